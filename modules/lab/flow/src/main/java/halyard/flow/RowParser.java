@@ -26,7 +26,6 @@ final class RowParser {
     private static final TermInForce[] TERMS_IN_FORCE = TermInForce.values();
     private static final SelfTradeMode[] SELF_TRADE_MODES = SelfTradeMode.values();
     private static final OperatorAction.Kind[] OPERATOR_KINDS = OperatorAction.Kind.values();
-    private static final Enum<?>[] NO_OTHERS = {};
     /** Thirty years, so that a time in nanoseconds fits a long. */
     private static final long MAX_TIME_MICROS = 1_000_000_000_000_000L;
 
@@ -55,10 +54,11 @@ final class RowParser {
             throw new Malformed("time_us goes back from " + lastTimeMicros + " to " + row.timeMicros);
         }
         row.site = isEmpty(Column.SITE) ? null : keyword(Column.SITE, SITES);
-        OperatorAction.Kind byOperator = find(Column.ACTION, OPERATOR_KINDS);
-        row.operatorAction = byOperator == null ? null : operatorAction(byOperator);
+        ActionKind kind = find(Column.ACTION, KINDS);
+        row.operatorAction = kind != null ? null : operatorAction(furtherKeyword(Column.ACTION, KINDS, OPERATOR_KINDS));
         row.terms.clear();
-        if (byOperator == null) {
+        if (kind != null) {
+            row.action.kind = kind;
             parseAction(row.action, row.terms);
             check(row);
         }
@@ -81,7 +81,6 @@ final class RowParser {
     private void parseAction(Action action, OrderTerms terms) throws Malformed {
         action.account = (int) number(Column.ACCOUNT, scope.firstAccount(), scope.lastAccount());
         action.instrument = instrument();
-        action.kind = keyword(Column.ACTION, KINDS, OPERATOR_KINDS);
         boolean isNew = action.kind == ActionKind.NEW;
         readId(Column.CLIENT_ID, action.clientId);
         if (action.hasRef()) {
@@ -106,10 +105,9 @@ final class RowParser {
     }
 
     private void parseTimeInForce(Action action, OrderTerms terms) throws Malformed {
-        TermInForce term = find(Column.TIF, TERMS_IN_FORCE);
-        if (term == null && !isEmpty(Column.TIF)) {
-            action.timeInForce = keyword(Column.TIF, TIMES_IN_FORCE, TERMS_IN_FORCE);
-        }
+        TimeInForce usual = isEmpty(Column.TIF) ? TimeInForce.GTC : find(Column.TIF, TIMES_IN_FORCE);
+        TermInForce term = usual != null ? null : furtherKeyword(Column.TIF, TIMES_IN_FORCE, TERMS_IN_FORCE);
+        action.timeInForce = usual != null ? usual : TimeInForce.GTC;
         terms.auctionOnly = term == TermInForce.AUCTION;
         if (term == TermInForce.GTD) {
             terms.expiresMicros = number(Column.EXPIRES_US, 0, MAX_TIME_MICROS + OrderTerms.MAX_LIFE_MICROS);
@@ -164,17 +162,18 @@ final class RowParser {
     }
 
     private <T extends Enum<T>> T keyword(Column column, T[] choices) throws Malformed {
-        return keyword(column, choices, NO_OTHERS);
-    }
-
-    /** {@code others} are the column's words that only the reference book takes, which the caller has looked for. */
-    private <T extends Enum<T>> T keyword(Column column, T[] choices, Enum<?>[] others) throws Malformed {
         T found = find(column, choices);
         if (found == null) {
-            throw mustBe(
-                    column,
-                    oneOf(choices)
-                            + (others.length == 0 ? "" : " (or, for the reference book, " + oneOf(others) + ")"));
+            throw mustBe(column, oneOf(choices));
+        }
+        return found;
+    }
+
+    /** For a field that is none of its column's usual words. */
+    private <T extends Enum<T>> T furtherKeyword(Column column, Enum<?>[] usual, T[] further) throws Malformed {
+        T found = find(column, further);
+        if (found == null) {
+            throw mustBe(column, oneOf(usual) + " (or, for the reference book, " + oneOf(further) + ")");
         }
         return found;
     }
