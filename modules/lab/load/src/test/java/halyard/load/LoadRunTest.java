@@ -183,6 +183,22 @@ class LoadRunTest {
     }
 
     @Test
+    void aStopOrderEndsTheRunUnsent() {
+        FlowSource flow = file("""
+                account,instrument,action,client_id,side,price,quantity,stop_price
+                17,I0001,new,a-1,buy,100,5,
+                17,I0001,new,a-2,sell,,5,90
+                17,I0001,new,a-3,buy,100,5,
+                """);
+
+        LoadReport report = new LoadRun(settings, flow).run(progress -> {});
+
+        assertThat(report.offered()).isEqualTo(1);
+        assertThat(report.problems()).isNotEmpty();
+        assertThat(warnings).singleElement().asString().contains("line 3", "the engine has no stop orders");
+    }
+
+    @Test
     void oneAtATimeIgnoresThePaceAndKeepsOneRowOutstanding() {
         var outstanding = new ArrayList<Long>();
 
