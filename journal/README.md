@@ -11,6 +11,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [witness](witness.md) | Restarting a process while another site is away. |
 | [slow-parts](slow-parts.md) | Elections on slow disks, and reaching an engine that was frozen. |
 | [storage](storage.md) | The journal and checkpoints. |
+| [format-6](format-6.md) | Feature levels, the room left for steps and order terms, and what version 3 of the protocol still gets. |
+| [attempt-tags](attempt-tags.md) | Knowing whose attempt an event came of. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |

@@ -54,7 +54,7 @@ class ConnectionsTest {
     void aClientOfVersion2HearsOfAFullBookAsOverload() {
         venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
         RawClient present = venue.logOn(2);
-        RawClient earlier = logOnInVersion2();
+        RawClient earlier = logOnInVersion(2);
 
         present.submit(sell("a", 10, 100));
         earlier.submit(sell("b", 10, 100));
@@ -67,7 +67,7 @@ class ConnectionsTest {
     @Test
     void aClientOfVersion2HearsOfNoHaltAndOfTheEndOfADayAsAMassCancel() {
         RawClient present = venue.logOn(2);
-        RawClient earlier = logOnInVersion2();
+        RawClient earlier = logOnInVersion(2);
         Action first = sell("a", 10, 100);
         Action second = sell("b", 10, 100);
         present.submit(first);
@@ -194,7 +194,35 @@ class ConnectionsTest {
         return client.closeReason;
     }
 
-    private RawClient logOnInVersion2() {
+    @Test
+    void aClientOfVersion3GetsBlocksOfTheLengthsThatItKnows() {
+        RawClient earlier = logOnInVersion(3);
+        earlier.subscribe(false, List.of());
+        venue.run(20);
+        earlier.submit(TestVenue.sell("a", 1, 100));
+        earlier.submit(TestVenue.buy("b", 1, 100));
+        venue.run(20);
+
+        assertThat(earlier.blockLengths)
+                .containsEntry(24, 76)
+                .containsEntry(25, 83)
+                .containsEntry(33, 33);
+        assertThat(earlier.answers).startsWith("a RESTED #1", "b TRADED #2");
+        assertThat(earlier.symbols).isNotEmpty().isEqualTo(venue.logOn(7).symbols);
+    }
+
+    @Test
+    void eachAckNamesTheRequestThatItAnswers() {
+        RawClient client = venue.logOn(1);
+        client.submit(TestVenue.sell("a", 1, 100));
+        client.submit(TestVenue.sell("a", 1, 100));
+        venue.restElsewhere(1, "other", 1);
+        venue.run(20);
+
+        assertThat(client.ackedRequests).containsExactlyInAnyOrder(1L, 2L, Long.MIN_VALUE);
+    }
+
+    private RawClient logOnInVersion(int version) {
         RawClient client = venue.connect();
         var logon = ByteBuffer.allocate(16 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
         for (int field : new int[] {2, 1, 1, 2, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.

@@ -73,6 +73,10 @@ final class RawClient implements LinkHandler {
     final List<Integer> snapshotShards = new ArrayList<>();
 
     final List<String> symbols = new ArrayList<>();
+    /** What each ack said that it answers. */
+    final List<Long> ackedRequests = new ArrayList<>();
+    /** Of the last message with each ID. */
+    final Map<Integer, Integer> blockLengths = new TreeMap<>();
     /** What the last heartbeat said of shard 0. */
     Cursor reportCursor = new Cursor(0, -1, 0);
 
@@ -238,7 +242,8 @@ final class RawClient implements LinkHandler {
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
-        switch (in.wrap(frame, 0).templateId()) {
+        blockLengths.put(in.wrap(frame, 0).templateId(), in.blockLength());
+        switch (in.templateId()) {
             case ListingDecoder.TEMPLATE_ID ->
                 new ListingDecoder()
                         .wrapAndApplyHeader(frame, 0, in)
@@ -254,6 +259,7 @@ final class RawClient implements LinkHandler {
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
                 cancelCause = ack.cancelCause();
+                ackedRequests.add(ack.request());
                 report(ack.repeat(), ack.reportNumber(), ack.clientId() + " " + ack.outcome() + " #" + ack.sequence());
             }
             case OriginalDecoder.TEMPLATE_ID -> originals++;
