@@ -14,88 +14,82 @@ import java.util.List;
 public final class NameList {
     public static final int MAX_NAMES = 8;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = 24 + (MAX_NAMES + 1) * ClientId.MAX_ENCODED_LENGTH;
-    /** In place of a time: the name counts whenever it was sequenced. */
-    public static final long ANY_TIME = Long.MAX_VALUE;
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 1) * (20 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
-    private static final int HAS_FIRST_TIME = 32;
-    private static final int HAS_LAST_TIME = 64;
-    private static final int HAS_EXPECTED = 128;
+    private static final int HAS_EXPECTED = 32;
 
-    /** The chain goes on past the last name, so only the first can decide. */
+    /** An ID, and when it was named. What was sequenced with it after both limits may be another request. */
+    static final class Name {
+        final ClientId id = new ClientId();
+        boolean hasLimits;
+        long byPosition;
+        long byMicros;
+
+        private void set(ClientId newId, boolean limited, long position, long micros) {
+            id.set(newId);
+            hasLimits = limited;
+            byPosition = position;
+            byMicros = micros;
+        }
+    }
+
+    /** The chain goes on past the last name. */
     public boolean isCut;
-    /** The first name decides alone only if it was sequenced by this time of day. Later, it may be a reuse of the ID. */
-    public long firstByMicros = ANY_TIME;
-    /** The last name may be an amendment's only if that was sequenced by this time of day. */
-    public long lastByMicros = ANY_TIME;
     /** The first ID of the order that the gateway checked the request against, or empty. */
     public final ClientId expected = new ClientId();
 
-    private final List<ClientId> names = new ArrayList<>();
+    private final List<Name> names = new ArrayList<>();
     private int size;
 
     public int size() {
         return size;
     }
 
-    public ClientId get(int index) {
-        return names.get(index);
-    }
-
-    public ClientId last() {
-        return names.get(size - 1);
+    public ClientId idAt(int index) {
+        return get(index).id;
     }
 
     public void clear() {
         size = 0;
         isCut = false;
-        firstByMicros = ANY_TIME;
-        lastByMicros = ANY_TIME;
         expected.clear();
     }
 
-    /** A list that is full is cut instead. */
-    public void add(ClientId name) {
-        if (size > 0 && last().equals(name)) {
-            return;
-        }
-        if (size == MAX_NAMES) {
-            isCut = true;
-        } else {
-            next().set(name);
-        }
+    /** Adds a name that counts whenever it was sequenced. A list that is full is cut instead. */
+    public void add(ClientId id) {
+        add(id, false, 0, 0);
+    }
+
+    /** The same for one that is sure to count only if it was sequenced by this position or this time of day. */
+    public void add(ClientId id, long byPosition, long byMicros) {
+        add(id, true, byPosition, byMicros);
     }
 
     public void set(NameList other) {
         size = 0;
         for (int i = 0; i < other.size; i++) {
-            next().set(other.get(i));
+            Name name = other.get(i);
+            add(name.id, name.hasLimits, name.byPosition, name.byMicros);
         }
         isCut = other.isCut;
-        firstByMicros = other.firstByMicros;
-        lastByMicros = other.lastByMicros;
         expected.set(other.expected);
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(size
-                | (isCut ? CUT : 0)
-                | (firstByMicros == ANY_TIME ? 0 : HAS_FIRST_TIME)
-                | (lastByMicros == ANY_TIME ? 0 : HAS_LAST_TIME)
-                | (expected.isEmpty() ? 0 : HAS_EXPECTED));
-        if (firstByMicros != ANY_TIME) {
-            out.writeWord(firstByMicros, Long.BYTES);
-        }
-        if (lastByMicros != ANY_TIME) {
-            out.writeWord(lastByMicros, Long.BYTES);
-        }
+        out.writeByte(size | (isCut ? CUT : 0) | (expected.isEmpty() ? 0 : HAS_EXPECTED));
         if (!expected.isEmpty()) {
             expected.write(out);
         }
         for (int i = 0; i < size; i++) {
-            get(i).write(out);
+            Name name = get(i);
+            name.id.write(out);
+            out.writeByte(name.hasLimits ? 1 : 0);
+            if (name.hasLimits) {
+                out.writeWord(name.byPosition, Long.BYTES);
+                out.writeWord(name.byMicros, Long.BYTES);
+            }
         }
     }
 
@@ -107,23 +101,37 @@ public final class NameList {
         }
         clear();
         isCut = (head & CUT) != 0;
-        firstByMicros = (head & HAS_FIRST_TIME) == 0 ? ANY_TIME : in.readWord(Long.BYTES);
-        lastByMicros = (head & HAS_LAST_TIME) == 0 ? ANY_TIME : in.readWord(Long.BYTES);
         if ((head & HAS_EXPECTED) != 0) {
             expected.read(in);
         }
         while (size < (head & SIZE_MASK)) {
-            next().read(in);
+            Name name = next();
+            name.id.read(in);
             // Any of them may be journaled.
-            if (!last().hasValidText()) {
+            if (!name.id.hasValidText()) {
                 throw new MalformedDataException("a name must unpack to 1 to 36 printable ASCII characters");
             }
+            name.hasLimits = in.readByte() != 0;
+            name.byPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            name.byMicros = name.hasLimits ? in.readWord(Long.BYTES) : 0;
         }
     }
 
-    private ClientId next() {
+    Name get(int index) {
+        return names.get(index);
+    }
+
+    private void add(ClientId id, boolean hasLimits, long byPosition, long byMicros) {
+        if (size == MAX_NAMES) {
+            isCut = true;
+        } else {
+            next().set(id, hasLimits, byPosition, byMicros);
+        }
+    }
+
+    private Name next() {
         if (size == names.size()) {
-            names.add(new ClientId());
+            names.add(new Name());
         }
         return names.get(size++);
     }

@@ -2,16 +2,11 @@ package halyard.shardprotocol;
 
 import halyard.orders.ClientId;
 import halyard.shardprotocol.IdUses.Use;
+import halyard.shardprotocol.NameList.Name;
 
 /**
- * Finds the first ID of the order that a {@link NameList} means.
- *
- * <ol>
- *   <li>If the first name was sequenced in time, it decides.
- *   <li>Otherwise the last decides, and every other name that has been sequenced must lead to the same order.
- * </ol>
- *
- * <p>Clocks can only make a list ambiguous. They never choose between two orders.
+ * Finds the first ID of the order that a {@link NameList} means. The first name that was sequenced in time decides, or else
+ * the last. A name that was sequenced later may be a reuse of its ID, so it must lead to the same order.
  */
 public final class NameResolver {
     /** Only a binary client, or a release before 0.3.0, can have journaled an amendment that names another. */
@@ -19,47 +14,41 @@ public final class NameResolver {
 
     private final ClientId named = new ClientId();
     private final ClientId naming = new ClientId();
-    private final ClientId otherFirstId = new ClientId();
+    private final ClientId lateFirstId = new ClientId();
 
     /** The list must have a name. */
     public Resolution resolve(NameList names, IdUses uses, ClientId firstId) {
-        Resolution resolution = byFirstName(names, uses, firstId);
-        if (resolution == Resolution.UNDECIDED && !names.isCut) {
-            resolution = byLastName(names, uses, firstId);
-        }
+        Resolution resolution = decide(names, uses, firstId);
         boolean isUnexpected = resolution.hasFirstId() && !names.expected.isEmpty() && !names.expected.equals(firstId);
         return isUnexpected ? Resolution.UNDECIDED : resolution;
     }
 
-    private Resolution byFirstName(NameList names, IdUses uses, ClientId firstId) {
-        if (names.size() == 1 && !names.isCut) {
-            return Resolution.UNDECIDED; // It is the last too.
-        }
-        ClientId name = names.get(0);
-        Resolution found = follow(name, uses, firstId);
-        if (found == Resolution.PENDING) {
-            return found;
-        }
-        return isUnused(name, found, firstId)
-                ? Resolution.UNDECIDED
-                : ifSequencedBy(names.firstByMicros, name, uses, found, Resolution.UNDECIDED);
-    }
-
-    private Resolution byLastName(NameList names, IdUses uses, ClientId firstId) {
-        Resolution found = follow(names.last(), uses, firstId);
-        if (found.hasFirstId() && !firstId.equals(names.last())) {
-            found = ifSequencedBy(names.lastByMicros, names.last(), uses, found, Resolution.AMBIGUOUS);
-        }
-        for (int i = 0; i < names.size() - 1 && found.hasFirstId(); i++) {
-            Resolution other = follow(names.get(i), uses, otherFirstId);
-            if (!other.hasFirstId()) {
-                return other;
+    private Resolution decide(NameList names, IdUses uses, ClientId firstId) {
+        lateFirstId.clear();
+        // When a name was sequenced matters only if another leads elsewhere.
+        Resolution ifAtOdds = Resolution.AMBIGUOUS;
+        for (int i = 0; i < names.size(); i++) {
+            Name name = names.get(i);
+            Resolution found = follow(name.id, uses, firstId);
+            if (!found.hasFirstId()) {
+                return found == Resolution.PENDING ? found : ifAtOdds;
             }
-            if (!isUnused(names.get(i), other, otherFirstId) && !otherFirstId.equals(firstId)) {
-                return Resolution.AMBIGUOUS;
+            boolean isLast = i == names.size() - 1 && !names.isCut;
+            boolean isAmendment = !firstId.equals(name.id);
+            if (found == Resolution.UNUSED && !isAmendment && !isLast) {
+                continue;
             }
+            if (!lateFirstId.isEmpty() && !lateFirstId.equals(firstId)) {
+                return ifAtOdds;
+            }
+            Resolution verdict = isLast && !isAmendment ? found : ifInTime(name, uses, found);
+            if (verdict.hasFirstId()) {
+                return verdict;
+            }
+            ifAtOdds = verdict == Resolution.PENDING ? verdict : ifAtOdds;
+            lateFirstId.set(firstId);
         }
-        return found;
+        return names.isCut && ifAtOdds != Resolution.PENDING ? Resolution.UNDECIDED : ifAtOdds;
     }
 
     /** Follows what the journal says of one ID. A link leads only to an earlier amendment, so there are no rings. */
@@ -93,19 +82,15 @@ public final class NameResolver {
         return Resolution.AMBIGUOUS;
     }
 
-    private static boolean isUnused(ClientId name, Resolution resolution, ClientId firstId) {
-        return resolution == Resolution.UNUSED && firstId.equals(name);
-    }
-
-    private static Resolution ifSequencedBy(
-            long limitMicros, ClientId name, IdUses uses, Resolution inTime, Resolution late) {
-        if (limitMicros == NameList.ANY_TIME) {
-            return inTime;
+    private static Resolution ifInTime(Name name, IdUses uses, Resolution found) {
+        if (!name.hasLimits) {
+            return found;
         }
-        long timeMicros = uses.timeMicrosOf(name);
-        if (timeMicros == IdUses.NOT_KNOWN) {
+        long position = uses.positionOf(name.id);
+        long timeMicros = uses.timeMicrosOf(name.id);
+        if (position == IdUses.NOT_KNOWN || timeMicros == IdUses.NOT_KNOWN) {
             return Resolution.PENDING;
         }
-        return timeMicros <= limitMicros ? inTime : late;
+        return position <= name.byPosition || timeMicros <= name.byMicros ? found : Resolution.UNDECIDED;
     }
 }

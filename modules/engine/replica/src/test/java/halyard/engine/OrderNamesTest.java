@@ -51,7 +51,8 @@ class OrderNamesTest {
         link.submit(replace("c", "b"), names("b"));
         reach(age);
 
-        assertThat(openAfterCancel(names("unused", "c", "unused-too", "b"))).containsExactly("z");
+        assertThat(openAfterCancel(namedAt(0, 0, "unused", "c", "unused-too", "b", "a")))
+                .containsExactly("z");
     }
 
     @ParameterizedTest
@@ -60,7 +61,7 @@ class OrderNamesTest {
         link.submit(replace("b", "z"), names("z"));
         reach(age);
 
-        assertThat(openAfterCancel(names("unused", "b", "a"))).containsExactly("a", "z");
+        assertThat(openAfterCancel(namedAt(0, 0, "unused", "b", "a"))).containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
     }
 
@@ -69,10 +70,8 @@ class OrderNamesTest {
     void soDoesAFirstNameThatWasSequencedAfterTheRequestCame(Age age) {
         link.submit(replace("b", "z"), names("z"));
         reach(age);
-        NameList names = names("b", "a");
-        names.firstByMicros = 0;
 
-        assertThat(openAfterCancel(names)).containsExactly("a", "z");
+        assertThat(openAfterCancel(namedAt(0, 0, "b", "a"))).containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
     }
 
@@ -122,6 +121,13 @@ class OrderNamesTest {
     }
 
     @Test
+    void aPositionShowsThatANameWasInTimeWhateverTheClocksSay() {
+        link.submit(replace("b", "z"), names("z"));
+
+        assertThat(openAfterCancel(namedAt(1000, 0, "unused", "b", "a"))).containsExactly("a");
+    }
+
+    @Test
     void ringsAreAnswered() {
         link.submit(replace("x", "y"));
         link.submit(replace("y", "x"));
@@ -135,7 +141,7 @@ class OrderNamesTest {
 
     @Test
     void aListThatIsCutOrLeadsToAnUnexpectedOrderIsRejected() {
-        NameList cut = names("unused", "a");
+        NameList cut = namedAt(0, 0, "unused", "a");
         cut.isCut = true;
         NameList unexpected = names("a");
         unexpected.expected.setText("z");
@@ -190,7 +196,7 @@ class OrderNamesTest {
     }
 
     private List<String> openAfterCancel(NameList names) {
-        link.submit(amendment(ActionKind.CANCEL, "cancel", names.get(0).toString()), names);
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "as-it-was-given"), names);
         return openOrders();
     }
 
@@ -202,6 +208,12 @@ class OrderNamesTest {
     private static NameList names(String... ids) {
         var names = new NameList();
         List.of(ids).forEach(id -> names.add(ClientId.of(id)));
+        return names;
+    }
+
+    private static NameList namedAt(long position, long micros, String... ids) {
+        var names = new NameList();
+        List.of(ids).forEach(id -> names.add(ClientId.of(id), position, micros));
         return names;
     }
 

@@ -215,6 +215,40 @@ class LongChainTest {
     }
 
     @Test
+    void norDoesOneThatAnotherPortTookWhileItsOrderWasOnItsWay() {
+        RequestNote waiting = client.read(order("late"));
+        shed("head", "late");
+        venue.run(5);
+        sequence(replace("late", "other"));
+        client.send(order("late"), waiting);
+        venue.run(100);
+
+        assertThat(endedByCancelOf("head")).isEmpty();
+        assertThat(client.answers).containsExactly("late acked", "cancel invalid");
+    }
+
+    @Test
+    void aRequestThatCameAfterAReuseMeansThatThoughItReachedNoOrder() {
+        sequence(replace("r200", "unused"));
+        shed("head", "r200");
+
+        assertThat(endedByCancelOf("head")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel acked");
+    }
+
+    @Test
+    void aPrimaryWhoseClockIsAheadStillFindsTheOrder() {
+        Action elsewhere = replace("elsewhere", "other");
+        elsewhere.session = SessionKey.of(1, 2);
+        venue.shard.timeMicros = core.wallMicros() + 3_000_000;
+        venue.shard.sequence(elsewhere);
+        venue.run(100);
+        shed("head", "elsewhere");
+
+        assertThat(endedByCancelOf("head")).containsExactly("other");
+    }
+
+    @Test
     void anIdThatWasInUseAllAlongNamesItsOrderWhateverElseHadIt() {
         sequence(order("live"));
         shed("live", "r0");

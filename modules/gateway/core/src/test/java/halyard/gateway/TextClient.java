@@ -59,9 +59,10 @@ final class TextClient {
 
     private void hear(String call, Object[] arguments) {
         switch (call) {
+            case "onAnswer", "onOriginalAck" -> notebook.onAck(core, (EventReader) arguments[1], true);
             case "onAck" -> {
                 var event = (EventReader) arguments[0];
-                notebook.onAck(core, event);
+                notebook.onAck(core, event, false);
                 answers.add(event.action.clientId + " acked");
             }
             case "onInvalid" -> answers.add(idOf(arguments[0]) + " invalid");

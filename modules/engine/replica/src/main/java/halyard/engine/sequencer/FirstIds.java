@@ -64,7 +64,7 @@ final class FirstIds implements IdUses {
 
     private boolean hasChangedSince(OrderNames names, long number) {
         for (int i = 0; i < names.list.size(); i++) {
-            if (ids.mayBeSequencedSince(number, scope, names.list.get(i))) {
+            if (ids.mayBeSequencedSince(number, scope, names.list.idAt(i))) {
                 return true;
             }
         }

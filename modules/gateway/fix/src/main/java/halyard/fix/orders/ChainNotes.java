@@ -77,8 +77,8 @@ final class ChainNotes {
         notebook.keepToItself(core, note);
     }
 
-    void onAck(EventReader event) {
-        notebook.onAck(core, event);
+    void onAck(EventReader event, boolean isOriginal) {
+        notebook.onAck(core, event, isOriginal);
     }
 
     void close() {

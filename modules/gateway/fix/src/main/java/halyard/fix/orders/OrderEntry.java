@@ -181,7 +181,21 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        notes.onAck(event);
+        takeAck(event, repeat, false);
+    }
+
+    @Override
+    public void onAnswer(long number, EventReader event) {
+        takeAck(event, false, true);
+    }
+
+    @Override
+    public void onOriginalAck(long number, EventReader event) {
+        takeAck(event, true, true);
+    }
+
+    private void takeAck(EventReader event, boolean repeat, boolean isOriginal) {
+        notes.onAck(event, isOriginal);
         if (repeat) {
             withholdsRepeat = wouldPassOlderReports(event);
             if (withholdsRepeat) {

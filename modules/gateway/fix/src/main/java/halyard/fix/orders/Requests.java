@@ -370,7 +370,6 @@ public final class Requests {
     }
 
     private void send(Request request) {
-        Action action = request.action;
         if (context.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
             delayed.add(request);
         }

@@ -113,7 +113,7 @@ final class SharedSession extends QuietClient {
     }
 
     private void answer(long request, EventReader event, int slot, boolean wasUsed) {
-        sessions.chains.onAck(core, event);
+        sessions.chains.onAck(core, event, !wasUsed);
         Waiter waiter = waiters.get(request);
         if (waiter == null) {
             return; // It has been told that its fate is unknown.

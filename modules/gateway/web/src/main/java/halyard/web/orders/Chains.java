@@ -90,9 +90,9 @@ public final class Chains {
         }
     }
 
-    /** Call it with each ack that answers a request. */
-    public void onAck(GatewayCore core, EventReader event) {
-        notebookOf(SessionKey.firm(event.action.session)).onAck(core, event);
+    /** See {@link Notebook#onAck}. */
+    public void onAck(GatewayCore core, EventReader event, boolean isOriginal) {
+        notebookOf(SessionKey.firm(event.action.session)).onAck(core, event, isOriginal);
     }
 
     /** Returns when it wants its next turn. */

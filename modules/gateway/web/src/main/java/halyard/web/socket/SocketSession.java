@@ -120,6 +120,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onAnswer(long number, EventReader event) {
+        server.chains.onAck(core, event, true);
         Long request = requestOf(number);
         if (request == null) {
             onEarlierAck(event);
@@ -130,11 +131,13 @@ final class SocketSession implements Client {
 
     @Override
     public void onRepeat(long number, EventReader event) {
+        server.chains.onAck(core, event, false);
         sendAck(Objects.requireNonNullElse(requestOf(number), NO_REQUEST), event, true, null);
     }
 
     @Override
     public void onOriginalAck(long number, EventReader event) {
+        server.chains.onAck(core, event, true);
         Long request = requestOf(number);
         if (request == null) {
             onAck(event, true);
@@ -159,7 +162,6 @@ final class SocketSession implements Client {
     }
 
     private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
-        server.chains.onAck(core, event);
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)

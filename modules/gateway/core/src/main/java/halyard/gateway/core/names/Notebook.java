@@ -74,8 +74,8 @@ public final class Notebook {
         }
     }
 
-    /** Call it with each ack that the client's session gets. */
-    public void onAck(GatewayCore core, EventReader event) {
+    /** Call it with each ack that the client's session gets. It is original if a request of that session made it. */
+    public void onAck(GatewayCore core, EventReader event, boolean isOriginal) {
         Action action = event.action;
         Instrument instrument = ofFirm.isEmpty() ? null : core.instruments().byId(action.instrument);
         if (instrument == null) {
@@ -91,9 +91,9 @@ public final class Notebook {
         } else {
             ofFirm.retire(id);
         }
-        note.onAck();
+        ClientId firstId = action.hasRef() ? action.refId.copy() : id.id();
+        note.onAck(firstId, isOriginal);
         if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
-            ClientId firstId = action.hasRef() ? action.refId.copy() : id.id();
             port.facts.put(id, new Fact(firstId, eraOf(core, action.instrument), note.serial));
         }
     }
@@ -120,8 +120,15 @@ public final class Notebook {
 
     private RequestNote bound(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
         Instrument instrument = core.instruments().bySymbol(own.symbol());
+        long position =
+                instrument == null ? 0 : core.shardOf(instrument.id()).streams.position();
         var note = new RequestNote(
-                own, instrument == null ? 0 : instrument.id(), port.nextSerial(), core.wallMicros(), nowNs(core));
+                own,
+                instrument == null ? 0 : instrument.id(),
+                port.nextSerial(),
+                position,
+                core.wallMicros(),
+                nowNs(core));
         if (firstId != null) {
             note.nameFirstId(firstId);
         } else if (named != null && own.isVague()) {
@@ -154,7 +161,8 @@ public final class Notebook {
             return null;
         }
         SpelledId own = naming.own.withId(vague.own.id());
-        var note = new RequestNote(own, naming.instrument, vague.serial, vague.cameMicros, nowNs(core));
+        var note = new RequestNote(
+                own, naming.instrument, vague.serial, vague.camePosition, vague.cameMicros, nowNs(core));
         if (vague.isAmendment()) {
             bind(core, note, vague.named(), vagueLinks - 1);
         }

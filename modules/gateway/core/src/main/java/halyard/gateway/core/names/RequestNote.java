@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Times in nanoseconds are on the loop's own clock.
  */
 public final class RequestNote {
-    public static final String AMBIGUOUS = "an ID in its chain was reused; name the order by its first ID";
+    public static final String AMBIGUOUS = "its chain is ambiguous; name the order by its first ID";
 
     /** Every request and query has been answered by then, unless it was lost with its core. */
     private static final long ANSWERED_NS = 2_000_000_000;
@@ -31,6 +31,9 @@ public final class RequestNote {
     final int instrument;
     /** Its place among its port's requests. */
     final long serial;
+
+    /** Its shard had come at least so far. */
+    final long camePosition;
 
     final long cameMicros;
     private final long cameNs;
@@ -54,6 +57,8 @@ public final class RequestNote {
     private boolean isReuse;
 
     private State state = State.UNANSWERED;
+    /** Its ack may be that of another request with its ID, for another order. */
+    private boolean isAckForeign;
     /** How many requests that are bound to it would suffer if its ID were sequenced for another order. */
     private int holders;
 
@@ -62,15 +67,16 @@ public final class RequestNote {
 
     /** The {@link NameChecks} have looked {@link #named} up since this request came. */
     private boolean isChecked;
-    /** And it was unused, so this request meant {@link #via}, whatever the ID is used for later. */
-    private boolean meantTheNote;
+    /** The order that it led to. Null if it was unused: this request then meant {@link #via}, whatever the ID becomes. */
+    private @Nullable ClientId checkedFirstId;
 
     private long checkedByNs = Long.MIN_VALUE;
 
-    RequestNote(SpelledId own, int instrument, long serial, long cameMicros, long cameNs) {
+    RequestNote(SpelledId own, int instrument, long serial, long camePosition, long cameMicros, long cameNs) {
         this.own = own;
         this.instrument = instrument;
         this.serial = serial;
+        this.camePosition = camePosition;
         this.cameMicros = cameMicros;
         this.cameNs = cameNs;
         root = own.id();
@@ -114,24 +120,25 @@ public final class RequestNote {
         if (expectedFirstId != null) {
             names.expected.set(expectedFirstId);
         }
-        names.add(isAcked(nowNs) ? own.id() : named());
-        if (via != null && via.hasFailed(nowNs)) {
-            names.firstByMicros = cameMicros;
-            names.lastByMicros = cameMicros;
+        if (isAcked(nowNs)) {
+            names.add(own.id());
+        } else if (via == null || via.isUnanswered(nowNs)) {
+            names.add(named());
+        } else {
+            addNamed(names, cameMicros, nowNs);
         }
         ClientId checkedOrder = null;
         for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
-            boolean isLast = note.next(nowNs) == null;
-            if (!names.isCut && (isLast || !note.meantTheNote)) {
-                names.add(note.named());
-                names.lastByMicros = note.latestTimeOfNamed();
+            if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
+                // A failed request's ID is free, so no clock may say that its next use was meant.
+                note.addNamed(names, note.via != null && note.via.hasFailed(nowNs) ? 0 : note.cameMicros, nowNs);
             }
-            if (note.isChecked && !note.meantTheNote) {
-                if (checkedOrder != null && !checkedOrder.equals(note.named())) {
-                    return; // It has two orders, and more names would leave it as ambiguous.
+            if (note.checkedFirstId != null) {
+                if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
+                    return; // It has two orders, and more names would change nothing.
                 }
-                checkedOrder = note.named();
+                checkedOrder = note.checkedFirstId;
             }
         }
     }
@@ -186,10 +193,11 @@ public final class RequestNote {
     }
 
     /** Its ID has been sequenced. That answers every request with it, but says nothing of those that had failed. */
-    void onAck() {
+    void onAck(ClientId firstId, boolean isOriginal) {
         for (RequestNote note = this; note != null; note = note.earlier) {
             if (note.state == State.UNANSWERED) {
                 note.state = State.ACKED;
+                note.isAckForeign = !isOriginal && !note.root.equals(firstId);
                 note.unlink();
             }
         }
@@ -232,8 +240,7 @@ public final class RequestNote {
     void onChecked(@Nullable ClientId firstId, long nowNs) {
         release();
         isChecked = true;
-        meantTheNote = firstId == null;
-        named = firstId == null ? named : firstId.copy();
+        checkedFirstId = firstId == null ? null : firstId.copy();
         next(nowNs); // Shortening each link as it is checked keeps every walk short.
     }
 
@@ -256,21 +263,26 @@ public final class RequestNote {
         return isChecked
                 && !awaitsEarlier(nowNs)
                 && leadsOn(via, nowNs)
-                && (meantTheNote || (!later.meantTheNote && named().equals(later.named())));
+                && (checkedFirstId == null || checkedFirstId.equals(later.checkedFirstId));
     }
 
-    /** If an amendment took the named ID after this, it is not the request that was meant. */
-    private long latestTimeOfNamed() {
-        if (via == null) {
-            return cameMicros;
+    private boolean meantTheNote() {
+        return isChecked && checkedFirstId == null;
+    }
+
+    private void addNamed(NameList names, long byMicros, long nowNs) {
+        if (via == null || !via.isAcked(nowNs) || via.isAckForeign) {
+            names.add(named(), camePosition, byMicros);
+        } else {
+            names.add(named());
         }
-        return via.state == State.ACKED ? NameList.ANY_TIME : 0;
     }
 
     private void passIdleEarlier(long nowNs) {
         while (earlier != null && !earlier.isBusy(nowNs)) {
             if (earlier.state == State.ACKED) {
                 state = State.ACKED; // It came as a duplicate.
+                isAckForeign = earlier.isAckForeign;
                 drop();
             } else {
                 earlier = earlier.earlier;
