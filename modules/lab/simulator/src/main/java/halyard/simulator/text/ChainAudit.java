@@ -35,7 +35,7 @@ final class ChainAudit {
         }
         for (Request request : sent.all()) {
             venue.findings.require(
-                    request.answer != Answer.INVALID || request.flaw != Flaw.NONE || passesAReusedId(request),
+                    request.answer != Answer.INVALID || request.flaw != Flaw.NONE || mayLookReused(request),
                     Promise.CHAINS_ARE_FOLLOWED,
                     () -> "nothing was wrong with " + request);
         }
@@ -79,11 +79,17 @@ final class ChainAudit {
             uses.forEach(use -> addMeanings(use, meant, visited));
             Sequenced named = history.entry(request.namedId);
             if (named != null
+                    && !named.action().hasRef()
+                    && sent.usesOf(request.namedId).stream()
+                            .noneMatch(use -> cameBefore(use, request) || isKnownTo(request, use))) {
+                meant.add(request.namedId); // For all that its gateway knew, that order was on its way.
+            }
+            if (named != null
                     && named.action().hasRef()
                     && !isOrderBefore(named.firstId(), named)
                     && uses.stream().anyMatch(use -> use.couldBe(named))) {
-                // It reached no order, and stands for the ID in its ack, which a resent order or replace may yet bring.
-                meant.add(history.endOfChain(named.firstId()));
+                // It reached no order, and stands for the ID in its ack, which a resent order may yet bring.
+                meant.add(named.firstId());
             }
         }
     }
@@ -131,29 +137,43 @@ final class ChainAudit {
         return false;
     }
 
+    /** The venue can't tell a reuse from a link that was sequenced only after the amendment that named it. */
+    private boolean mayLookReused(Request request) {
+        if (!request.action.hasRef()) {
+            return false;
+        }
+        String promised = passesAReusedId(request) ? null : promisedOrder(request);
+        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
+    }
+
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */
     private @Nullable String promisedOrder(Request request) {
-        for (String id = request.namedId; ; ) {
-            Sequenced entry = history.entry(id);
-            if (entry != null && sent.wasAckedBefore(id, request.sentNs)) {
-                return entry.firstId();
-            }
-            List<Request> uses = sent.usesOf(id);
-            Request first = uses.get(0);
-            if (!first.action.hasRef()) {
-                return id;
-            }
-            boolean wentAstray = entry != null && !isOrderBefore(entry.firstId(), entry);
-            if (wentAstray || uses.stream().noneMatch(use -> isKnownTo(request, use))) {
-                return null;
-            }
-            id = first.namedId;
+        String id = request.namedId;
+        Sequenced entry = history.entry(id);
+        if (entry != null && sent.wasAckedBefore(id, request.sentNs)) {
+            return entry.firstId();
         }
+        List<Request> uses = sent.usesOf(id);
+        if (!uses.get(0).action.hasRef()) {
+            return id;
+        }
+        if (entry != null && !isOrderBefore(entry.firstId(), entry)) {
+            return null;
+        }
+        return uses.stream()
+                .filter(use -> isKnownTo(request, use))
+                .findFirst()
+                .map(this::promisedOrder)
+                .orElse(null);
+    }
+
+    private static boolean cameBefore(Request earlier, Request request) {
+        return earlier.connection.equals(request.connection) && earlier.number < request.number;
     }
 
     private static boolean isKnownTo(Request request, Request link) {
-        if (link.connection.equals(request.connection)) {
-            return link.number < request.number && (link.flaw == Flaw.NONE || link.connection instanceof FixConnection);
+        if (cameBefore(link, request)) {
+            return link.flaw == Flaw.NONE || link.connection instanceof FixConnection;
         }
         return link.connection.port.equals(request.connection.port)
                 && link.flaw == Flaw.NONE

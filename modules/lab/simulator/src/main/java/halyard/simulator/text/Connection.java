@@ -106,23 +106,6 @@ abstract class Connection implements LinkHandler {
         request.answeredNs = venue.world.nowNs();
     }
 
-    /** A report names no request, so it is taken for the answer to the oldest with its ID. */
-    final void onReportOf(String id) {
-        Request request = oldestUnanswered(id);
-        if (request != null) {
-            onAnswer(request, Answer.ACKED);
-        }
-    }
-
-    /** If a report was taken for this request's answer, it was that of another with the ID, or of none. */
-    final void onNumberedAnswer(Request request, Answer answer) {
-        if (request.answer == Answer.ACKED) {
-            request.answer = Answer.NONE;
-            onReportOf(request.id);
-        }
-        onAnswer(request, answer);
-    }
-
     /** Counts a message that has been handled. */
     final void age() {
         if (--messagesToLive == 0) {

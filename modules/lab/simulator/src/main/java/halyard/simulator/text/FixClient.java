@@ -28,6 +28,8 @@ final class FixClient extends TextClient {
     private Life life;
     private int session;
     private boolean followsNumberedReport;
+    /** It asks until a Logon is answered. */
+    private boolean wantsReplay;
 
     FixClient(TextVenue venue, String senderId, boolean isDropCopy) {
         super(venue, "fix-" + senderId);
@@ -40,13 +42,14 @@ final class FixClient extends TextClient {
     @Override
     Connection dial(boolean mayStartAfresh) {
         boolean resets = mayStartAfresh && venue.oneIn(8);
+        wantsReplay |= mayStartAfresh && venue.oneIn(8);
         store = resets ? new FixStore() : store;
         FixMessage logon = FixMessage.of(MsgType.LOGON)
                 .put(Tag.ENCRYPT_METHOD, 0)
                 .put(Tag.HEART_BT_INT, 30)
                 .put(Tag.PASSWORD, venue.key)
                 .putFlag(Tag.RESET_SEQ_NUM_FLAG, resets)
-                .putFlag(Tag.REPLAY_ALL, mayStartAfresh && venue.oneIn(8));
+                .putFlag(Tag.REPLAY_ALL, wantsReplay);
         if (saysNextExpected) {
             logon.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, store.nextIn);
         }
@@ -54,8 +57,9 @@ final class FixClient extends TextClient {
     }
 
     /** Returns the session's number. */
-    int onLogon(FixMessage logon, FixMessage answer) {
-        if (logon.flag(Tag.REPLAY_ALL)) {
+    int onLogon(FixMessage answer) {
+        if (wantsReplay) {
+            wantsReplay = false;
             life = beginLife(Start.FIRST_REPORT);
         }
         life.shards.forEach(HeardStream::onLogonAccepted);

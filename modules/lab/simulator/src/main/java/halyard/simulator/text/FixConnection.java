@@ -104,7 +104,7 @@ final class FixConnection extends Connection {
             resendFrom(message.number(Tag.BEGIN_SEQ_NO));
         } else if (message.type() == MsgType.LOGON) {
             loggedOn = true;
-            session = client.onLogon(logon, message);
+            session = client.onLogon(message);
             if (message.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM)) {
                 resendFrom(message.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM));
             }
@@ -148,7 +148,20 @@ final class FixConnection extends Connection {
         if (request == null) {
             throw new SimulationFailure(this + " had an answer to no request: " + refusal);
         }
-        onNumberedAnswer(request, answer);
+        if (request.answer == Answer.ACKED) {
+            // The report that was taken for its answer was that of another with its ID, or of none.
+            request.answer = Answer.NONE;
+            onReportOf(request.id);
+        }
+        onAnswer(request, answer);
+    }
+
+    /** A report names no request, so it is taken for the answer to the oldest with its ID. */
+    private void onReportOf(String id) {
+        Request request = oldestUnanswered(id);
+        if (request != null) {
+            onAnswer(request, Answer.ACKED);
+        }
     }
 
     private void resendFrom(long first) {

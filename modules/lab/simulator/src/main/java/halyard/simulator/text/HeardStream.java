@@ -58,10 +58,12 @@ final class HeardStream {
         while (!isStillRead && end > 0 && !names.contains(all.get(end - 1).name())) {
             end--;
         }
+        long unfinished =
+                isStillRead || end == 0 ? -1 : all.get(end - 1).cause().position();
         for (int i = firstOwed(all); i < end; i++) {
             TrueReport report = all.get(i);
             venue.findings.require(
-                    names.contains(report.name()),
+                    names.contains(report.name()) || report.cause().position() == unfinished,
                     switch (start) {
                         case NEW_SESSION -> Promise.NO_REPORT_LOST;
                         case FIRST_REPORT -> Promise.WHOLE_REPLAY;

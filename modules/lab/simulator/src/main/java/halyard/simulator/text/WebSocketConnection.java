@@ -89,7 +89,7 @@ final class WebSocketConnection extends Connection {
             case "fill" -> client.onReport(message);
             case "ack" -> onAck(message);
             case "close" -> onClose(message);
-            default -> onNumberedAnswer(requestOf(message), Json.answerIn(message));
+            default -> onAnswer(requestOf(message), Json.answerIn(message));
         }
     }
 
@@ -97,7 +97,13 @@ final class WebSocketConnection extends Connection {
         client.onReport(ack);
         String id = ack.path("client_id").asText();
         venue.sent.onAcked(id, venue.world.nowNs());
-        onReportOf(id);
+        if (ack.hasNonNull("request")) {
+            Request request = requestOf(ack);
+            if (!request.id.equals(id)) {
+                throw new SimulationFailure(request + " had another's answer: " + ack);
+            }
+            onAnswer(request, Json.answerIn(ack));
+        }
     }
 
     private void onClose(JsonNode message) {
