@@ -44,6 +44,9 @@ abstract class TextClient {
     /** From now on it breaks no connection. */
     final void calmDown() {
         restless = false;
+        if (connection != null) {
+            connection.breakAfter(Integer.MAX_VALUE);
+        }
     }
 
     final @Nullable Connection readyConnection() {
