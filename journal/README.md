@@ -17,6 +17,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
+| [rulebook](rulebook.md) | Auctions, stops, quotes and risk limits as the reference book has them, and how their steps are numbered. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
 | [fences](fences.md) | Keeping a session's order across links, connections and resent mass cancels. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |
