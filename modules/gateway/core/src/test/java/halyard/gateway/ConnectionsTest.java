@@ -225,7 +225,7 @@ class ConnectionsTest {
     private RawClient logOnInVersion(int version) {
         RawClient client = venue.connect();
         var logon = ByteBuffer.allocate(16 + KEY.length()).order(ByteOrder.LITTLE_ENDIAN);
-        for (int field : new int[] {2, 1, 1, 2, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.
+        for (int field : new int[] {2, 1, 1, version, 1, 28, 0, KEY.length()}) { // The header, session, and no cursors.
             logon.putShort((short) field);
         }
         client.send(logon.put(KEY.getBytes(StandardCharsets.UTF_8)).array());
