@@ -75,6 +75,8 @@ ended the public view, which has none.
 
 ## Any ID of a chain
 
+This was the design until 0.3.0, when [the primary took it over](order-names.md).
+
 The venue names an order by its first ID. Following the chain in the primary would cost no round trip, but would add work to each cancel on every
 interface, and the primary never sees a replace that a gateway rejected. So the gateway looks the ID up, with one `OrderSearch` for the web and FIX. It believes, in order:
 

@@ -19,7 +19,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Over FIX, the cancel of a shed order cancelled another](fix-shed-order-cancel-hits-other.md)
 - [A cancel followed its `ref_id` to another order, inside the gateway](gateway-search-follows-reused-id.md)
 - [A cancel whose guess was wrong followed only one link of its chain](guessed-cancel-follows-one-link.md)
-- [Open: an ID that is used again at another port can lead a request to the wrong order](id-reused-elsewhere-redirects-request.md) †
+- [An ID that was used again at another port could lead a request to the wrong order](id-reused-elsewhere-redirects-request.md) †
 - [An invalid replace's ID could turn a cancel to the wrong order](invalid-replace-misleads-cancel.md) †
 - [A request that changed nothing sent a cancel of a live order's ID to another order](outdated-duplicate-overrules-venue.md) †
 - [The Python client cancelled the wrong order](python-cancel-hits-wrong-order.md) †
@@ -28,6 +28,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The Python client stayed with a gateway that did not hear it, and then missed an order](python-cancel-names-timed-out-replace.md)
 - [The Python client cancelled the wrong order once an invalid replace's ID was used again](python-invalid-id-cancels-wrong-order.md) †
 - [A Python cancel that waited for a gateway followed its `ref_id` to another order](python-resend-follows-reused-id.md) †
+- [The Python client could rewrite a `ref_id` to another order's ID](python-first-id-names-another-order.md) †
 - [While a backup rebuilt its ID index, its site rejected cancels that needed a lookup](rebuilding-backup-rejects-cancels.md)
 - [A reduce was shed when it came right behind the repeat of its order](reduce-shed-behind-repeat.md)
 - [A resent FIX replace kept the cancel that named it waiting](resent-replace-holds-cancel.md) †
@@ -137,7 +138,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Reports of an order that the session doesn't follow lack its history (partly open)](known-07-reports-lack-history.md)
 - [After a reconnect, a live order was Rejected under a fresh ExecID](rejected-again-after-reconnect.md)
 - [An order's session never heard the fills of another session's replace](replace-fill-wrong-session.md)
-- [Open: an invalid FIX replace that names its own used ClOrdID is refused, not repeated](self-naming-invalid-skips-repeat.md)
+- [An invalid FIX replace that named its own used ClOrdID was refused, not repeated](self-naming-invalid-skips-repeat.md)
 - [A status request behind its own order said Rejected](status-passes-order.md)
 
 ## Where a session's reports start

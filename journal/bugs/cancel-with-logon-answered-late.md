@@ -10,4 +10,4 @@
 
 **Cost.** Such a cancel waits for a primary for that much less.
 
-**Test.** `WaitedCancelTest`. It starts at `ChainFollower`, so only the audit covers the socket's part.
+**Test.** `WaitedCancelTest`.

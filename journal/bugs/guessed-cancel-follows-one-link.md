@@ -11,4 +11,6 @@ The cancel was then refused for good, while its order rested. Without the race, 
 
 **Cost.** Two trips to the primary for each further link, only in that race.
 
-**Test.** `GuessedCancelTest`.
+[The primary now resolves names](../order-names.md), and that code is gone.
+
+**Test.** `OrderNamesTest`: `amendmentsThatWereJournaledAsTheyCameAreFollowedLinkByLink` and `ringsAreAnswered`.

@@ -10,4 +10,6 @@
 
 **Cost.** None in speed. It makes the answers true, and serves no reduce sooner: one whose order a cold primary can't look up in 350 ms still gets a retryable `NO_PRIMARY`.
 
-**Test.** `CancelsFirstTest`: `aReduceThatAnAdapterGaveUpOnKeepsItsCause` and `aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed`. That run of the audit then passed.
+[The primary now resolves names](../order-names.md), so a reduce waits for no lookup, and `Session.recall` is gone.
+
+**Test.** `CancelsFirstTest`: `aTextClientsReduceThatAColdPrimaryLeavesUnansweredIsNotCalledOverload` and `aResubmissionWhoseLookupNobodyAnswersIsUnknownAndNotShed`. That run of the audit then passed.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LongChainTest.aReplaceThatIsResentBehindItsShedOrderIsNotItsOwnRival`.
+**Test.** `LongChainTest.aReplaceThatIsResentBehindItsShedOrderHoldsNoCancelUp`.

@@ -20,6 +20,8 @@ An action whose ID was missed is flagged (`Action.guessesRef`). The primary that
 
 One bit of an action in the shard protocol, which is never journaled. The primary looks up the ID of a flagged replace or reduce. Not measured.
 
+[The primary now resolves names](../order-names.md), and that code is gone.
+
 ## Test
 
-`AdmissionTest.aGuessAtAnOrdersFirstIdIsRejectedOnlyIfItMayBeAnAmendments`, and `ChainsTest.norDoesOneThatIsStillInFlight` in gateway/web for the second lookup.
+`OrderNamesTest.aNameThatIsSequencedDecides`, and `ChainsTest.norDoesOneThatIsStillInFlight` in gateway/web.
