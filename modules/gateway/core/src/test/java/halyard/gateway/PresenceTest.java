@@ -16,13 +16,15 @@ class PresenceTest {
             core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), 1, List.of(), LookupsTest.deafClient());
 
     @Test
-    void aSessionThatOutlivesItsConnectionToPassOnACancelIsNotCalledPresent() {
+    void aSessionWhoseCancelOutlivesItsConnectionIsNotCalledPresent() {
         ScriptedReplica primary = venue.shard.in(Site.NORTH);
         session.cancelOnDisconnect(1000);
         venue.run(500);
         assertThat(primary.presences).isPositive();
 
-        session.onInputEnded();
+        primary.swallowing = true;
+        session.submit(1, TestVenue.cancel("c", TestVenue.sell("a", 1, 100)), false, Long.MAX_VALUE);
+        session.close();
         venue.run(50);
         primary.presences = 0;
         venue.run(500);

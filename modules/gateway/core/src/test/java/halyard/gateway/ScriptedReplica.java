@@ -328,9 +328,7 @@ final class ScriptedReplica implements Duty {
                     ? RejectCause.NO_PRIMARY
                     : sentTo != epoch
                             ? RejectCause.EPOCH_ENDED
-                            : shard.guessesWrongly(action) || names == Resolution.UNDECIDED
-                                    ? RejectCause.OVERLOAD
-                                    : rejecting;
+                            : names == Resolution.UNDECIDED ? RejectCause.OVERLOAD : rejecting;
             if (group != null && !(stalled && group.position() > matchedPosition)) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()

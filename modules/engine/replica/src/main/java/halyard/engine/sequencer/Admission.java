@@ -154,10 +154,6 @@ public final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
-        if (action.guessesRef && mayNameAnAmendment(attempt, ref)) {
-            attempt.reject(RejectCause.OVERLOAD);
-            return true;
-        }
         if (attempt.names != null && !attempt.names.resolution.hasFirstId()) {
             refuseForNames(attempt, attempt.names.resolution);
             return true;
@@ -174,7 +170,6 @@ public final class Admission implements MatcherView.Answers {
             action.reservation = action.kind == ActionKind.NEW
                     ? own == IdState.RESERVED
                     : action.kind == ActionKind.CANCEL && ref != IdState.SEQUENCED;
-            action.guessesRef = false;
             sequencer.append(attempt);
         } else {
             attempt.reject(cause);
@@ -182,19 +177,14 @@ public final class Admission implements MatcherView.Answers {
         return true;
     }
 
-    /** Then it would be refused for good while its order rests. The gateway can now look that ID up. */
-    private boolean mayNameAnAmendment(Attempt attempt, IdState ref) {
-        return ref == IdState.SEQUENCED
-                && !attempt.action.refId.equals(attempt.action.clientId)
-                && !ids.namesLatestOrder(attempt);
-    }
-
     private IdState stateOfRef(Attempt attempt) {
         if (attempt.names != null && attempt.names.list.size() > 0) {
             return firstIds.resolve(attempt, attempt.names);
         }
         Action action = attempt.action;
-        return !action.dependsOnRef() || action.refId.equals(action.clientId) ? IdState.SEQUENCED : ids.ofRef(attempt);
+        return action.kind != ActionKind.CANCEL || action.refId.equals(action.clientId)
+                ? IdState.SEQUENCED
+                : ids.ofRef(attempt);
     }
 
     /** The matcher is asked at once, so that a session's questions are on their way together. */

@@ -92,7 +92,7 @@ public final class KnownIds {
             Attempt attempt = group[i];
             Action action = attempt.action;
             attempt.ownHash = latest.hash(action, action.clientId);
-            attempt.refHash = action.dependsOnRef() ? latest.hash(action, action.refId) : attempt.ownHash;
+            attempt.refHash = action.kind == ActionKind.CANCEL ? latest.hash(action, action.refId) : attempt.ownHash;
             attempt.refInHistory = IdState.PENDING;
         }
         long sum = 0;
@@ -127,7 +127,7 @@ public final class KnownIds {
         return latest.find(attempt.ownHash, attempt.action, attempt.action.clientId) == IdState.SEQUENCED;
     }
 
-    /** Of the ID that an attempt {@linkplain Action#dependsOnRef depends on}. Call it after {@link #ofOwnId}. */
+    /** Of the ID that a cancel names. Call it after {@link #ofOwnId}. */
     IdState ofRef(Attempt attempt) {
         Action cancel = attempt.action;
         IdState state = latest.find(attempt.refHash, cancel, cancel.refId);
@@ -138,12 +138,6 @@ public final class KnownIds {
             attempt.refInHistory = IdState.ABSENT;
         }
         return attempt.refInHistory;
-    }
-
-    /** Whether the ID that an attempt names is that of a new order among the latest. */
-    boolean namesLatestOrder(Attempt attempt) {
-        Action action = attempt.action;
-        return useOf(action, action.refId, new ClientId()) == Use.NEW_ORDER;
     }
 
     /** See {@link IdUses#of}. It is pending if only the matcher knows. */

@@ -12,7 +12,6 @@ import halyard.gateway.core.orders.Lookups;
 import halyard.gateway.core.orders.MassCancels;
 import halyard.gateway.core.orders.Router;
 import halyard.gateway.core.orders.SessionOrderQueue;
-import halyard.gateway.core.orders.SoughtCancels;
 import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.session.Session;
@@ -44,7 +43,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final FreshRounds fresh;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
-    public final SoughtCancels soughtCancels;
     public final Router router;
     public final Lookups lookups;
     public final MassCancels massCancels;
@@ -75,7 +73,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
-        soughtCancels = new SoughtCancels(context.clock());
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);

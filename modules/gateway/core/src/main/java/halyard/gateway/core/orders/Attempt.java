@@ -43,9 +43,6 @@ public final class Attempt extends Submission {
     /** The last earlier epoch that this cancel went to, while the stream may still show it there. Otherwise 0. */
     int doubtfulEpoch;
 
-    /** How often the ID that it names has been looked up. */
-    int linksFollowed;
-
     /** Its place among its shard's attempts and mass cancels. */
     long turn;
     /** Why it was only looked up. */

@@ -34,7 +34,6 @@ public final class Backlog {
 
     private final AwakeClock clock;
     private final int shard;
-    private final SoughtCancels sought;
     private final Demand demand;
     private final Lane urgent = new Lane();
     private final Lane orders = new Lane();
@@ -57,8 +56,7 @@ public final class Backlog {
     /** The pace at which orders have lately left while others waited. */
     private double ordersPerNs;
 
-    Backlog(AwakeClock clock, int shard, SoughtCancels sought) {
-        this.sought = sought;
+    Backlog(AwakeClock clock, int shard) {
         this.clock = clock;
         this.shard = shard;
         demand = new Demand(clock);
@@ -70,14 +68,14 @@ public final class Backlog {
 
     /** Whether an attempt would pass nothing that it mustn't, and nothing of its own kind. */
     boolean isClearFor(Attempt attempt) {
-        if (isEmpty() && !cancelsHoldOrders()) {
+        if (isEmpty() && heldCancels == 0) {
             return true;
         }
         Lines lines = linesOf(attempt.owner());
         return switch (attempt.action.kind) {
             case CANCEL -> urgent.size() == 0;
             case REDUCE -> urgent.size() == 0 && lines.orders.first() == null;
-            case NEW, REPLACE -> orders.size() == 0 && !cancelsHoldOrders() && lines.urgent.first() == null;
+            case NEW, REPLACE -> orders.size() == 0 && heldCancels == 0 && lines.urgent.first() == null;
         };
     }
 
@@ -128,7 +126,7 @@ public final class Backlog {
     void serve(ReplicaRequests link, Lane.Exit exit) {
         if (!isEmpty()) {
             urgent.serve(link.credit(true), attempt -> true, exit);
-            servedSinceLook += cancelsHoldOrders() ? 0 : orders.serve(link.credit(false), isFirstOfItsSession, exit);
+            servedSinceLook += heldCancels > 0 ? 0 : orders.serve(link.credit(false), isFirstOfItsSession, exit);
         }
         demand.onServed(link.takeSent());
     }
@@ -170,10 +168,6 @@ public final class Backlog {
         Lines lines = linesOf(session);
         Attempt order = lines.orders.first();
         return order != null && isFirstOfItsSession(order) ? order : lines.urgent.first();
-    }
-
-    private boolean cancelsHoldOrders() {
-        return heldCancels > 0 || sought.holdOrders();
     }
 
     private boolean isFirstOfItsSession(Attempt order) {

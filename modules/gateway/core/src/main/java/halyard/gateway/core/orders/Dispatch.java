@@ -25,7 +25,7 @@ public final class Dispatch {
         sessionOrderQueue = parts.sessionOrderQueue;
         connectionFence = parts.connectionFence;
         nameChecks = parts.names;
-        backlog = new Backlog(context.clock(), shard, parts.soughtCancels);
+        backlog = new Backlog(context.clock(), shard);
         table = new AttemptTable(
                 shard,
                 context.settings().pendingAttempts(),

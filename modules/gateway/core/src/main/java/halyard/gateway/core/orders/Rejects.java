@@ -1,6 +1,5 @@
 package halyard.gateway.core.orders;
 
-import halyard.events.EventReader;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
@@ -11,9 +10,6 @@ import halyard.orders.RejectCause;
 
 /** Ends a shard's attempts that were not sequenced, with the right cause. A cancel or a resubmission gets another chance first. */
 final class Rejects {
-    /** A client's IDs may form a ring. Its retry starts with an {@link OrderSearch}, which has no such limit. */
-    private static final int MAX_LINKS = 8;
-
     private final Context context;
     private final Replicas replicas;
     private final Dispatch dispatch;
@@ -36,41 +32,6 @@ final class Rejects {
         } else {
             holdOrReject(attempt, cause);
         }
-    }
-
-    /** The primary may know the ID that this cancel guessed at. If so it goes again, by the ID that that action named. */
-    void lookUpRef(Attempt cancel) {
-        if (++cancel.linksFollowed > MAX_LINKS) {
-            reject(cancel, RejectCause.OVERLOAD);
-            return;
-        }
-        table.renumber(cancel);
-        cancel.state = Attempt.State.LOOKING_UP;
-        cancel.lookupCause = RejectCause.OVERLOAD;
-        long number = cancel.number;
-        Action probe = Lookup.probe(cancel.action, cancel.action.refId);
-        cancel.owner().lookUp(probe, new Lookup() {
-            @Override
-            public void onFound(EventReader event) {
-                if (table.find(number) != null) {
-                    cancel.action.refId.set(event.action.hasRef() ? event.action.refId : event.action.clientId);
-                    cancel.action.guessesRef = !OrderSearch.givesFirstId(event);
-                    dispatch.enqueue(cancel, false);
-                }
-            }
-
-            @Override
-            public void onMissing() {
-                onFailed(RejectCause.OVERLOAD);
-            }
-
-            @Override
-            public void onFailed(RejectCause cause) {
-                if (table.find(number) != null) {
-                    reject(cancel, cause);
-                }
-            }
-        });
     }
 
     /** Only the primary's miss counts, since a backup may be lagging. A cancel goes on to the primary anyway. */
@@ -128,7 +89,6 @@ final class Rejects {
     boolean wouldShedUnseen(Attempt attempt) {
         RejectCause cause = causeOfUnsent(attempt);
         return attempt.state == Attempt.State.LOOKING_UP
-                && attempt.linksFollowed == 0
                 && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);
     }
 

@@ -41,7 +41,6 @@ public final class Router {
     private final NameWaits nameWaits;
     private final SessionOrderQueue sessionOrderQueue;
     private final ConnectionFence connectionFence;
-    private final SoughtCancels soughtCancels;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
     private final Lane.Exit sendWaiting = this::sendWaiting;
     private final Lane.Exit shedOrder = this::shedOrder;
@@ -59,7 +58,6 @@ public final class Router {
         replicas = parts.replicas;
         sessionOrderQueue = parts.sessionOrderQueue;
         connectionFence = parts.connectionFence;
-        soughtCancels = parts.soughtCancels;
         this.sessions = sessions;
         this.dispatch = dispatch;
         table = dispatch.table;
@@ -69,18 +67,14 @@ public final class Router {
         nameWaits = new NameWaits(context.loop(), parts.names, dispatch);
     }
 
-    /**
-     * Takes an action that its session has admitted.
-     *
-     * @param givenUp why an adapter has let it expire, or null */
+    /** Takes an action that its session has admitted. Returns false if it is rejected before it becomes an attempt. */
     public boolean submit(
             Session session,
             long request,
             Action action,
             boolean resubmission,
             long markedExpiryNs,
-            @Nullable RequestNote note,
-            @Nullable RejectCause givenUp) {
+            @Nullable RequestNote note) {
         long nowNs = context.loop().recentNanoTime();
         long expiresNs = Expiry.of(action.kind, markedExpiryNs);
         boolean urgent = action.kind.isUrgent();
@@ -98,20 +92,15 @@ public final class Router {
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
-        attempt.linksFollowed = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
         attempt.isShared = !session.livenessProof.hasBegun();
         attempt.turn = sessionOrderQueue.nextTurn();
-        if (action.kind == ActionKind.CANCEL) {
-            soughtCancels.remove(action);
-        } else {
+        if (action.kind != ActionKind.CANCEL) {
             connectionFence.onUse(session);
         }
-        if (givenUp != null) {
-            rejects.turnAway(attempt, givenUp);
-        } else if (!admitted) {
+        if (!admitted) {
             rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
         } else if (!route(attempt, nowNs)) {
             hold(attempt);
@@ -153,10 +142,6 @@ public final class Router {
                 replicas.choose();
             }
             onLostWithPrimary(attempt, cause);
-        } else if (cause == RejectCause.OVERLOAD
-                && attempt.action.guessesRef
-                && attempt.action.kind == ActionKind.CANCEL) {
-            rejects.lookUpRef(attempt);
         } else {
             rejects.reject(attempt, cause);
         }
@@ -227,11 +212,8 @@ public final class Router {
             }
             return;
         }
-        if (!hadPrimary || primary.epoch > newestEpoch) {
-            soughtCancels.onPrimary();
-            if (!handover.isUnderWay()) {
-                handover.onPassingPossible();
-            }
+        if ((!hadPrimary || primary.epoch > newestEpoch) && !handover.isUnderWay()) {
+            handover.onPassingPossible();
         }
         hadPrimary = true;
         if (primary.epoch > newestEpoch) {
@@ -295,7 +277,7 @@ public final class Router {
         lastIndexGeneration = index.generation;
         for (Attempt attempt = table.oldest(), next; attempt != null; attempt = next) {
             next = attempt.newer;
-            if (attempt.state == Attempt.State.LOOKING_UP && attempt.linksFollowed == 0) {
+            if (attempt.state == Attempt.State.LOOKING_UP) {
                 rejects.turnAway(attempt, attempt.lookupCause);
             }
         }

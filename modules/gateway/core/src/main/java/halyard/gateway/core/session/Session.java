@@ -10,8 +10,6 @@ import halyard.gateway.core.orders.Attempt;
 import halyard.gateway.core.orders.AttemptTable;
 import halyard.gateway.core.orders.Backlog;
 import halyard.gateway.core.orders.ConnectionFence;
-import halyard.gateway.core.orders.Expiry;
-import halyard.gateway.core.orders.FirstIdQuery;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.orders.MassCancelCall;
 import halyard.gateway.core.queries.Freshness;
@@ -137,43 +135,20 @@ public final class Session {
         livenessProof.onRead(sinceNs);
     }
 
-    /** For an adapter whose connection has ended, but which has actions to pass on before it closes the session. */
-    public void onInputEnded() {
-        livenessProof.end();
-    }
-
     /**
      * Makes one attempt at an action, whose session is set here.
      *
      * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
      */
     public void submit(long request, Action action, boolean resubmission, long expiresNs) {
-        submit(request, action, resubmission, expiresNs, null, null);
+        submit(request, action, resubmission, expiresNs, null);
     }
 
     /** The same for a text client's action. Its note says which order it means. */
-    public void submit(long request, Action action, boolean resubmission, long expiresNs, RequestNote note) {
-        if (action.hasRef()) {
+    public void submit(long request, Action action, boolean resubmission, long expiresNs, @Nullable RequestNote note) {
+        if (note != null && action.hasRef()) {
             action.refId.set(note.named());
         }
-        submit(request, action, resubmission, expiresNs, note, null);
-    }
-
-    /**
-     * For a resubmission, other than a cancel, that an adapter has given up on. It is never sequenced, and gets its ID's
-     * first outcome or else a reject with this cause.
-     */
-    public void recall(long request, Action action, RejectCause cause) {
-        submit(request, action, true, Expiry.PAST, null, cause);
-    }
-
-    private void submit(
-            long request,
-            Action action,
-            boolean resubmission,
-            long expiresNs,
-            @Nullable RequestNote note,
-            @Nullable RejectCause givenUp) {
         boolean isUnderWay = false;
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
@@ -183,7 +158,7 @@ public final class Session {
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
-            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, note, givenUp));
+            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, note));
             isUnderWay = true;
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
@@ -191,9 +166,8 @@ public final class Session {
                 && permissions.admitInstrument(request, action.instrument)) {
             action.session = key;
             action.reservation = false;
-            isUnderWay = core.shardOf(action.instrument)
-                    .router
-                    .submit(this, request, action, resubmission, expiresNs, note, givenUp);
+            isUnderWay =
+                    core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs, note);
         }
         if (note != null && !isUnderWay) {
             note.onUnsent(core);
@@ -293,11 +267,6 @@ public final class Session {
      */
     public void lookUp(Action action, Lookup listener) {
         core.shardOf(action.instrument).lookups.find(unreported(action), listener);
-    }
-
-    /** Like {@link #lookUp}, for an ID that names an order. If it is that of the order's new, no more may be said. */
-    public void lookUpOrder(Action action, Runnable ifFirstId, Lookup otherwise) {
-        new FirstIdQuery(core.shardOf(action.instrument), unreported(action), ifFirstId, otherwise).start();
     }
 
     /**
