@@ -25,6 +25,8 @@ final class TextSimulation {
     /** For the bytes of closed connections, and the cancels that gateways hold for them. */
     private static final long STRAGGLER_LIMIT_NS = 2 * SECOND;
 
+    private static final String CLOCK_JUMP = "CLOCK_JUMP";
+
     private final FakeWorld world;
     private final RandomGenerator random;
     private final SimulatedVenue venue;
@@ -40,7 +42,13 @@ final class TextSimulation {
                 world, shards, random.nextBoolean() ? shards : 1, 1, Simulation.settingsFor(world), log);
         venue.gateways.forEach(SimulatedGateway::serveText);
         narrator = world.newLoop("fault", 0);
-        clients = new TextClients(new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log));
+        var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
+        venue.onLog(line -> {
+            if (line.text().startsWith(CLOCK_JUMP)) {
+                textVenue.onClockJump();
+            }
+        });
+        clients = new TextClients(textVenue);
     }
 
     /** Throws if anything went wrong. */
@@ -109,7 +117,7 @@ final class TextSimulation {
             }
             default -> {
                 long micros = random.nextLong(-5_000_000, 5_000_000);
-                narrator.log("the clock jumps by " + micros / 1000 + " ms at " + thread.name());
+                narrator.log(CLOCK_JUMP + " by " + micros / 1000 + " ms at " + thread.name());
                 thread.jumpWallClock(micros);
             }
         }

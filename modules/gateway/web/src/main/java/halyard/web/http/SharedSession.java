@@ -56,7 +56,6 @@ final class SharedSession extends QuietClient {
     private final GatewayCore core;
     private final int key;
     private final Session session;
-    /** Oldest first. */
     private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
 
     private final Map<Long, Query> queries = new HashMap<>();
@@ -191,8 +190,8 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onTick() {
-        while (!waiters.isEmpty() && core.awakeNs() - oldest().sinceNs > ANSWER_LIMIT_NS) {
-            onUnknown(oldest().request);
+        if (!waiters.isEmpty()) {
+            answerOverdue();
         }
         if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
             session.close();
@@ -218,8 +217,13 @@ final class SharedSession extends QuietClient {
         return ++lastRequest;
     }
 
-    private Waiter oldest() {
-        return waiters.values().iterator().next();
+    /** One that waited behind a mass cancel is older than others that started before it. */
+    private void answerOverdue() {
+        long limitNs = core.awakeNs() - ANSWER_LIMIT_NS;
+        List<Waiter> overdue = waiters.values().stream()
+                .filter(waiter -> waiter.sinceNs < limitNs)
+                .toList();
+        overdue.forEach(waiter -> onUnknown(waiter.request));
     }
 
     private void finish(Receipt receipt) {

@@ -137,13 +137,18 @@ final class ChainAudit {
         return false;
     }
 
-    /** The venue can't tell a reuse from a link that was sequenced only after the amendment that named it. */
+    /**
+     * The venue can't tell a reuse from a link that was sequenced only after the amendment that named it. Nor, if clocks
+     * disagree, from one that the amendment's gateway had yet to hear of.
+     */
     private boolean mayLookReused(Request request) {
         if (!request.action.hasRef()) {
             return false;
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
-        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
+        return promised == null
+                || !venue.didClocksAgreeUntil(request.answeredNs)
+                || sent.usesOf(promised).get(0).action.hasRef();
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */

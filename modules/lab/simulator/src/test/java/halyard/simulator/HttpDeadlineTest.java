@@ -1,0 +1,53 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.venue.Service;
+import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
+
+final class HttpDeadlineTest extends PlainScenario {
+    private static final String BOOK = "'account': 1, 'instrument': 'I1', ";
+
+    @Test
+    void aCancelThatWaitedBehindAMassCancelIsNotKeptByAnotherConnectionsLaterOne() {
+        venue.gateway(Site.WEST).serveText();
+        var pipeliner = new Caller();
+        var other = new Caller();
+        network.isolate(WEST);
+        run(500);
+
+        pipeliner.post("/mass_cancel", "'client_id': 'm', 'scope': 'firm'");
+        pipeliner.post("", BOOK + "'client_id': 'a', 'side': 'buy', 'quantity': 1, 'price': 1");
+        pipeliner.post("/cancel", BOOK + "'client_id': 'c', 'ref_id': 'a'");
+        run(1200);
+        other.post("/cancel", BOOK + "'client_id': 'd', 'ref_id': 'b'");
+        run(800);
+
+        assertThat(pipeliner.heard.toString().split("HTTP/1.1 ")).hasSize(1 + 3);
+    }
+
+    private final class Caller implements LinkHandler {
+        final StringBuilder heard = new StringBuilder();
+        private final Link link = world.newLoop("caller", WEST)
+                .connect(venue.gateway(Site.WEST).port(Service.HTTP).address(), Integer.MAX_VALUE, this);
+
+        void post(String path, String fields) {
+            String body = "{" + fields.replace('\'', '"') + "}";
+            String request = "POST /v1/orders" + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY
+                    + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+            link.commit(link.claim(request.length()).putStringWithoutLengthAscii(0, request));
+        }
+
+        @Override
+        public void onFrame(Link from, DirectBuffer frame, int length) {
+            heard.append(frame.getStringWithoutLengthAscii(0, length));
+        }
+
+        @Override
+        public void onClosed(Link closed) {}
+    }
+}
