@@ -159,6 +159,7 @@
     <field name="silenceNs" id="23" type="int64" sinceVersion="2" description="How long it has heard nothing on this link."/>
     <field name="clockNs" id="24" type="int64" sinceVersion="3" description="The replica's own clock, for the next Ping."/>
     <field name="lacksIndex" id="25" type="Bool" sinceVersion="3" description="It is loading or rebuilding its ID index, so its lookups may wait."/>
+    <field name="directoryVersion" id="140" type="int32" description="Directory.version, of its copy."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
@@ -236,7 +237,7 @@
   </sbe:message>
   <sbe:message name="ShardRules" id="33" description="A link that follows gets all definitions and rate limits at once, and the new definitions and all rate limits before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>
-    <field name="lastUsedInstrument" id="3" type="int32" description="Only in answer to QueryRules: the highest ID that has had an action, listed or not."/>
+    <field name="lastRetiredInstrument" id="3" type="int32" description="Of a seeded shard: the highest ID that has had an action and is not listed."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
   <sbe:message name="Filtered" id="34" description="All later Events and HistoryPages obey that Filter.">
@@ -268,7 +269,13 @@
   <sbe:message name="Fenced" id="84" description="In place of a Reject, for a reduce that was sent in ignorance of its session's last Fence. It has not been looked up.">
     <field name="attempt" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="Define" id="60" description="A gateway offers the primary what its venue file has and the journal lacks. There is no answer but ShardRules.">
+  <sbe:message name="Define" id="60" description="A gateway offers the primary what its shard lacks of the directory. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>
+  </sbe:message>
+  <sbe:message name="HasVenueFile" id="140" description="A gateway says which venue file it has, on each link and after each change.">
+    <field name="fingerprint" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="QueryOtherFiles" id="141" description="Answered by CommandResult. Its message names the engine and the gateways, with spaces between, whose venue file is not this one.">
+    <field name="fingerprint" id="1" type="int64"/>
   </sbe:message>
 </sbe:messageSchema>

@@ -9,6 +9,7 @@ import halyard.admin.InstrumentCommand;
 import halyard.admin.KeyCommand;
 import halyard.admin.ResumeCommand;
 import halyard.admin.UnfinishedException;
+import halyard.admin.VenueCommand;
 import halyard.admin.journal.JournalCommand;
 import halyard.labcommands.BenchCommand;
 import halyard.labcommands.ChaosCommand;
@@ -55,6 +56,7 @@ import picocli.CommandLine.TypeConversionException;
             LocalNodeCommand.class,
             CredentialsCommand.class,
             KeyCommand.class,
+            VenueCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
             InstrumentCommand.class,

@@ -1,5 +1,7 @@
 package halyard.cli;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import halyard.admin.FileCheck;
 import halyard.admin.VenueOption;
 import halyard.admin.Wait;
 import halyard.monitor.ShardState;
@@ -25,6 +27,8 @@ final class StatusCommand implements Callable<Integer> {
     /** A takeover is no halt. */
     private static final Duration TAKEOVER_LIMIT = Duration.ofSeconds(2);
 
+    private record WithFiles(@JsonUnwrapped ClusterStatus status, List<String> outdatedFiles) {}
+
     @ArgGroup
     VenueOption where = new VenueOption();
 
@@ -39,12 +43,18 @@ final class StatusCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         if (json) {
             // Programs poll this through faults, and read the primaries from it.
-            out.println(Json.text(look()));
+            ClusterStatus seen = look();
+            out.println(
+                    Json.text(new WithFiles(seen, new FileCheck(where.read(), seen.shards()).nodesWithOtherFiles())));
             return ExitCode.OK;
         }
         ClusterStatus status =
                 Wait.poll(TAKEOVER_LIMIT, this::look, seen -> halted(seen).isEmpty());
         status.lines().forEach(out::println);
+        var files = new FileCheck(where.read(), status.shards());
+        files.nodesWithOtherFiles()
+                .forEach(node -> out.println(node + ": its venue file is out of date, or this one is"));
+        files.differenceFromDirectory().ifPresent(out::println);
         List<Integer> halted = halted(status);
         if (halted.isEmpty()) {
             return ExitCode.OK;

@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPaths;
 import halyard.testbed.ClusterPlan;
-import halyard.testbed.LocalCluster;
+import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
-import halyard.venue.Venue;
 import halyard.venue.VenueFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -94,9 +93,8 @@ class ChangedVenueFileTest {
         String cause = at(changed, "0.05") + "instrument 1 has the tick 0.05 here, but 0.01 in the journal";
         Files.writeString(file, changed);
 
-        awaitLogged("north-gateway-1", "ignores a change to the venue file: " + cause);
-        assertRefusedAtStart(GATEWAY, cause);
-        assertRefusedAtStart("west-engine", cause);
+        assertNotInForce(GATEWAY, cause);
+        assertNotInForce("west-engine", cause);
         run("instrument limits GOLD --max-price 200").failsWith(cause);
         run("journal trades").failsWith(cause);
         run("journal book --instrument GOLD").failsWith(cause);
@@ -113,7 +111,7 @@ class ChangedVenueFileTest {
                 original.replace("GOLD", "@").replace("\"TIN", "\"GOLD").replace("@", "TIN");
         Files.writeString(file, changed);
 
-        assertRefusedAtStart(GATEWAY, " in the journal; a listing is for good");
+        assertNotInForce(GATEWAY, " in the journal; a listing is for good");
         run("instrument halt TIN").failsWith(at(changed, "\"TIN") + "instrument 1 has the symbol TIN here, but GOLD");
     }
 
@@ -154,8 +152,7 @@ class ChangedVenueFileTest {
                 + " is firm-2's here, but firm-1's in the journal";
         Files.writeString(file, changed);
 
-        awaitLogged("north-gateway-1", "ignores a change to the venue file: " + cause);
-        assertRefusedAtStart(GATEWAY, cause);
+        assertNotInForce(GATEWAY, cause);
         run("firm block firm-2").failsWith(cause);
     }
 
@@ -165,6 +162,8 @@ class ChangedVenueFileTest {
         Files.writeString(
                 file,
                 original.replace(TIN, TIN + TIN.replace("id = 2", "id = 9").replace("TIN", "LEAD")));
+        assertThat(run("status").succeeds()).contains("not in force: 1");
+        assertThat(Run.of("venue", "apply", file).succeeds()).containsPattern("listed +LEAD");
         awaitLogged(GATEWAY, "lists LEAD as instrument 9");
 
         Files.writeString(file, original);
@@ -173,26 +172,49 @@ class ChangedVenueFileTest {
 
     @Test
     @Order(7)
-    void anInstrumentThatCanNotBeListedKeepsNoOtherFromItsHalt() throws IOException {
-        order("LEAD", "rests", 1, "buy", "1.00");
-        Path operatorsFile = Files.writeString(
-                folder.resolve("operator.toml"),
-                original.replace(TIN, TIN + TIN.replace("id = 2", "id = 7").replace("TIN", "LOW")));
+    void aKeyIsAddedAndRevokedAtAGatewayThatNeverGetsTheFile() throws IOException {
+        Path own = Files.writeString(folder.resolve("operator.toml"), original);
+        Run.of("key", "add", "firm-1", "--venue", own, "--out", folder.resolve("new.key"))
+                .succeeds();
+        String key = Files.readString(folder.resolve("new.key")).strip();
+        await(() -> statusWith(key) == 200);
+        assertThat(Run.of("status", "--venue", own).succeeds())
+                .contains(GATEWAY + ": its venue file is out of date", "west-engine: its venue file")
+                .doesNotContain("not in force");
 
-        Run.of("instrument", "halt", "LOW", "GOLD", "--venue", operatorsFile).failsWith("may have used the ID of LOW");
+        Files.writeString(file, Files.readString(own));
+        await(() -> !Run.of("status", "--venue", own).succeeds().contains("out of date"));
+        Run.of("key", "revoke", "firm-1", Firm.digestOf(key), "--venue", own).succeeds();
 
-        assertThat(run("instrument show GOLD").succeeds()).contains("halted");
+        await(() -> statusWith(key) == 401);
+        Run.of("venue", "apply", file).failsWith("was revoked for good");
+        await(() -> JournalCommandTest.journal("controls", "--dir", folder)
+                .succeeds()
+                .contains(",operator,key_revoked,"));
     }
 
-    private static void assertRefusedAtStart(String node, String cause) {
+    private static int statusWith(String key) {
+        return HttpClient.newHttpClient()
+                .sendAsync(request("/v1/orders", key).build(), HttpResponse.BodyHandlers.discarding())
+                .join()
+                .statusCode();
+    }
+
+    private static HttpRequest.Builder request(String path, String key) {
+        GatewayNode node = cluster.venue().gateways().stream()
+                .filter(each -> each.name().equals(GATEWAY))
+                .findFirst()
+                .orElseThrow();
+        return HttpRequest.newBuilder(URI.create("http://" + node.services().get(Service.HTTP) + path))
+                .header("Authorization", "Bearer " + key);
+    }
+
+    /** The node is started on the file, which only the commands refuse. */
+    private static void assertNotInForce(String node, String cause) {
         run("fault kill " + node).succeeds();
-        int before = log(node).length();
-        run("up").failsWith(cause);
-        await(() -> log(node)
-                .substring(before)
-                .lines()
-                .anyMatch(line -> line.startsWith("halyard: ") && line.contains(cause)));
-        await(() -> new LocalCluster(cluster).crashes().stream().anyMatch(crash -> crash.startsWith(node)));
+        run("up").succeeds();
+        Run.of("venue", "apply", file).failsWith(cause);
+        assertThat(run("status").succeeds()).contains(cause);
     }
 
     private static String trades() {
@@ -226,17 +248,11 @@ class ChangedVenueFileTest {
 
     /** Sends one lot over HTTP, again after a retryable reject, and returns the ack. */
     private static String order(String symbol, String id, int account, String side, String price) {
-        Venue venue = cluster.venue();
-        GatewayNode node = venue.gateways().stream()
-                .filter(each -> each.name().equals(GATEWAY))
-                .findFirst()
-                .orElseThrow();
         String body = """
                 {"account": %d, "instrument": "%s", "client_id": "%s", "side": "%s", "quantity": "1", "price": "%s"}
                 """.formatted(account, symbol, id, side, price);
-        var request = HttpRequest.newBuilder(
-                        URI.create("http://" + node.services().get(Service.HTTP) + "/v1/orders"))
-                .header("Authorization", "Bearer " + cluster.keyOf(venue.firms().get(0)))
+        var request = request(
+                        "/v1/orders", cluster.keyOf(cluster.venue().firms().get(0)))
                 .POST(HttpRequest.BodyPublishers.ofString(body))
                 .build();
         HttpClient client = HttpClient.newHttpClient();

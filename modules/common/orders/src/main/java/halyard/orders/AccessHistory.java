@@ -1,27 +1,17 @@
 package halyard.orders;
 
+import halyard.orders.AccountRanges.Range;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The ranges of accounts that each firm has had, in order, and how far each gateway's venue file has come through them.
- * Files carry no version, so only a change tells which is newer: a gateway that changes to a range that lies ahead of it
- * is catching up, and any other change is news. A gateway's range is the firm's until it, or another at that place, moves on.
+ * How release 0.2.0 guessed a firm's accounts from the order in which gateways read their venue files. It widened mass
+ * cancels by that, so it stays, frozen, for its journals to replay. Nothing journaled since has a range to widen.
  */
 public final class AccessHistory {
-    public record Range(int first, int last) {
-        public boolean contains(int account) {
-            return first <= account && account <= last;
-        }
-
-        public Range spanning(Range other) {
-            return new Range(Math.min(first, other.first), Math.max(last, other.last));
-        }
-    }
 
     private record Reader(int firm, String gateway) {}
 
@@ -38,34 +28,14 @@ public final class AccessHistory {
         }
     }
 
-    private static final int NOWHERE = -1;
-
     private final Int2ObjectHashMap<List<Range>> rangesByFirm = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Range> presentByFirm = new Int2ObjectHashMap<>();
     private final Map<Reader, Place> places = new HashMap<>();
 
-    /** What the gateway must journal if its file has these accounts. Null if that is known, or the firm isn't. */
-    public Setting.@Nullable Access changeTo(Setting.Accounts inFile, String gateway) {
-        int number = placeOf(inFile.firm(), gateway).changes + 1;
-        var change = new Setting.Access(inFile.firm(), gateway, number, inFile.first(), inFile.last());
-        return admits(change) ? change : null;
-    }
-
-    /**
-     * Adds the firm's present accounts to those of the gateway that the request came through. Those stay even if its
-     * file looks outdated, since the firm can still trade on them there.
-     */
+    /** Adds the firm's accounts to those of the gateway that the request came through. */
     public MassCancel widen(int firm, MassCancel request) {
         Range taken = withPresent(firm, new Range(request.firstAccount(), request.lastAccount()));
-        return request.within(taken.first, taken.last);
-    }
-
-    /** The same for a gateway's file, whose change may have yet to be journaled. It may span other firms' accounts. */
-    public Range widen(Setting.Accounts inFile, String gateway) {
-        var range = new Range(inFile.first(), inFile.last());
-        boolean isNews = changeTo(inFile, gateway) != null && stepsTo(inFile.firm(), gateway, range) < 0;
-        int from = placeOf(inFile.firm(), gateway).index;
-        return isNews ? withThoseInUse(inFile.firm(), range, from) : withPresent(inFile.firm(), range);
+        return request.within(taken.first(), taken.last());
     }
 
     private Range withPresent(int firm, Range range) {
@@ -94,7 +64,7 @@ public final class AccessHistory {
         var range = new Range(given.first(), given.last());
         if (!ranges.contains(range)) {
             ranges.add(range);
-            presentByFirm.put(given.firm(), withThoseInUse(given.firm(), range, NOWHERE));
+            presentByFirm.put(given.firm(), withThoseInUse(given.firm(), range));
         }
     }
 
@@ -111,15 +81,15 @@ public final class AccessHistory {
         places.replaceAll((reader, place) ->
                 reader.firm == change.firm() && place.index == from && index != from ? place.left() : place);
         places.put(new Reader(change.firm(), change.gateway()), new Place(index, change.change(), latest, false));
-        presentByFirm.put(change.firm(), withThoseInUse(change.firm(), ranges.get(latest), NOWHERE));
+        presentByFirm.put(change.firm(), withThoseInUse(change.firm(), ranges.get(latest)));
     }
 
     /** What looks like news may be an old edit that came late, so it outdates only the place that its gateway leaves. */
-    private Range withThoseInUse(int firm, Range range, int leftIndex) {
+    private Range withThoseInUse(int firm, Range range) {
         return places.entrySet().stream()
                 .filter(each -> each.getKey().firm == firm)
                 .map(Map.Entry::getValue)
-                .filter(place -> !place.isLeft && place.index != leftIndex)
+                .filter(place -> !place.isLeft)
                 .map(place -> rangesByFirm.get(firm).get(place.index))
                 .reduce(range, Range::spanning);
     }

@@ -66,6 +66,16 @@ public final class AccountRanges {
         return ranges;
     }
 
+    /** 1 if there is none. */
+    public int lowest() {
+        return ranges.isEmpty() ? 1 : firsts[0];
+    }
+
+    /** 0 if there is none. */
+    public int highest() {
+        return ranges.isEmpty() ? 0 : lasts[lasts.length - 1];
+    }
+
     public boolean contains(int account) {
         int found = Arrays.binarySearch(firsts, account);
         int below = found >= 0 ? found : -found - 2;

@@ -33,6 +33,10 @@ public abstract sealed class Catalogue permits Definitions, Directory {
                 .toList();
     }
 
+    public int listingCount() {
+        return byId.size();
+    }
+
     public Setting.@Nullable Listing listingOf(int instrument) {
         return byId.get(instrument);
     }

@@ -10,6 +10,7 @@ import halyard.orders.DirectoryChange.Withdraw;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -32,8 +33,15 @@ public final class Directory extends Catalogue {
     private final Int2ObjectHashMap<AccountRanges> grantedByFirm = new Int2ObjectHashMap<>();
     private final Map<String, AddKey> keysByDigest = new LinkedHashMap<>();
     private final Set<String> removedKeys = new HashSet<>();
+    private final Int2ObjectHashMap<List<Setting.Listing>> listingsByShard = new Int2ObjectHashMap<>();
+    private final Set<Setting.Listing> reserved = new HashSet<>();
     private long hash;
     private int completeInEra = NEVER;
+
+    /** An empty one if there are none. */
+    public static Directory longestOf(Stream<Directory> copies) {
+        return copies.max(Comparator.comparingInt(Directory::number)).orElseGet(Directory::new);
+    }
 
     /** Of its last change. */
     public int number() {
@@ -73,6 +81,10 @@ public final class Directory extends Catalogue {
         return Collections.unmodifiableSet(revocations);
     }
 
+    public List<Revocation> lacking(Collection<Revocation> others) {
+        return others.stream().filter(each -> !revocations.contains(each)).toList();
+    }
+
     public boolean isRevoked(String digest) {
         return revocations.contains(Revocation.of(digest));
     }
@@ -87,11 +99,11 @@ public final class Directory extends Catalogue {
     }
 
     public Stream<Setting.Listing> listingsOn(int shard) {
-        return changes.stream().mapMulti((change, found) -> {
-            if (change.edit() instanceof Listed listed && listed.shard() == shard) {
-                found.accept(listed.listing());
-            }
-        });
+        return listingsByShard.getOrDefault(shard, List.of()).stream();
+    }
+
+    public int listingCountOn(int shard) {
+        return listingsByShard.getOrDefault(shard, List.of()).size();
     }
 
     /** Whether it has all of the other's changes. */
@@ -135,7 +147,9 @@ public final class Directory extends Catalogue {
             return nameOf(key.firm()) != null
                     && keysByDigest.getOrDefault(key.digest(), key).firm() == key.firm();
         }
-        return !(change.edit() instanceof Listed listed) || isFree(listed.listing());
+        return !(change.edit() instanceof Listed listed)
+                || isFree(listed.listing())
+                || (!listed.onlyReserved() && reserved.contains(listed.listing()));
     }
 
     void add(DirectoryChange change) {
@@ -153,8 +167,15 @@ public final class Directory extends Catalogue {
             removedKeys.remove(key.digest());
         } else if (change.edit() instanceof RemoveKey removed) {
             removedKeys.add(removed.digest());
+        } else if (change.edit() instanceof Listed listed && listed.onlyReserved()) {
+            record(listed.listing());
+            reserved.add(listed.listing());
         } else if (change.edit() instanceof Listed listed) {
             record(listed.listing());
+            reserved.remove(listed.listing());
+            listingsByShard
+                    .computeIfAbsent(listed.shard(), shard -> new ArrayList<>())
+                    .add(listed.listing());
         } else {
             completeInEra = ((Complete) change.edit()).era();
         }

@@ -40,10 +40,14 @@ public record DirectoryChange(int number, long after, Edit edit) implements Sett
     }
 
     /** Unlike a {@link Revocation}, it lets the key be added again. */
-    public record RemoveKey(String digest) implements Edit {}
+    public record RemoveKey(int firm, String digest) implements Edit {}
 
-    /** Takes an ID and a symbol for good. Trading begins when that shard journals the listing itself. */
-    public record Listed(Setting.Listing listing, int shard) implements Edit {}
+    /**
+     * Takes an ID and a symbol for good. Trading begins when that shard journals the listing itself.
+     *
+     * @param onlyReserved nobody carries it to the shard until a later change lists it again
+     */
+    public record Listed(Setting.Listing listing, int shard, boolean onlyReserved) implements Edit {}
 
     /** In this era of shard 0, no other shard holds anything that the changes so far lack. */
     public record Complete(int era) implements Edit {}
@@ -66,12 +70,13 @@ public record DirectoryChange(int number, long after, Edit edit) implements Sett
             writeDigest(key.digest, out);
             out.writeByte(key.role.ordinal());
         } else if (edit instanceof RemoveKey removed) {
-            out.writeByte(REMOVE_KEY);
+            ControlCodec.write(out, REMOVE_KEY, removed.firm);
             writeDigest(removed.digest, out);
         } else if (edit instanceof Listed listed) {
             out.writeByte(LISTED);
             ControlCodec.writeListing(listed.listing, out);
             out.writeVarLong(listed.shard);
+            out.writeByte(listed.onlyReserved ? 1 : 0);
         } else {
             ControlCodec.write(out, COMPLETE, ((Complete) edit).era);
         }
@@ -86,8 +91,8 @@ public record DirectoryChange(int number, long after, Edit edit) implements Sett
             case GRANT -> new Grant(ControlCodec.readAccounts(in));
             case WITHDRAW -> new Withdraw(in.readVarInt(), new AccountRanges.Range(in.readVarInt(), in.readVarInt()));
             case KEY -> new AddKey(in.readVarInt(), readDigest(in), ByteReader.constant(ROLES, in.readByte()));
-            case REMOVE_KEY -> new RemoveKey(readDigest(in));
-            case LISTED -> new Listed(ControlCodec.readListing(in), in.readVarInt());
+            case REMOVE_KEY -> new RemoveKey(in.readVarInt(), readDigest(in));
+            case LISTED -> new Listed(ControlCodec.readListing(in), in.readVarInt(), in.readByte() != 0);
             case COMPLETE -> new Complete(in.readVarInt());
             default -> throw new MalformedDataException("unknown change to the directory");
         };

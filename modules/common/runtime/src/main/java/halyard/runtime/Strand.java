@@ -75,6 +75,11 @@ final class Strand implements Link {
     }
 
     @Override
+    public String memberName() {
+        return trunk == null ? "" : trunk.link().memberName();
+    }
+
+    @Override
     public long inputSinceNs() {
         return trunk().link().inputSinceNs();
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class DirectoryPlan {
     private final Venue venue;
     private final Directory draft;
-    private final int firstNumber;
+    private int firstNumber;
 
     public DirectoryPlan(Venue venue, Directory present) {
         this.venue = venue;
@@ -37,9 +38,27 @@ public final class DirectoryPlan {
 
     /** The directory of a new venue. */
     public static Directory of(Venue venue) {
-        return new DirectoryPlan(venue, new Directory())
-                .begin(List.of(), id -> false, 0)
-                .result();
+        return completing(venue, List.of(), shard -> 0, 0).result();
+    }
+
+    /**
+     * Starts from all that the shards hold: the longest copy, or if that is not yet in force, what earlier releases
+     * journaled and then the file. Only later edits count as its {@link #changes}.
+     *
+     * @param lastRetired by shard, the highest ID that release 0.1.0 delisted; the file's up to that are left out
+     */
+    public static DirectoryPlan completing(
+            Venue venue, List<Definitions> shards, IntUnaryOperator lastRetired, int era) {
+        var plan = new DirectoryPlan(venue, Directory.longestOf(shards.stream().map(Definitions::directory)));
+        if (!plan.draft.isInForce()) {
+            shards.forEach(plan::takeOver);
+            plan.follow(id -> id <= lastRetired.applyAsInt(Sharding.shardOf(id, venue.shardCount())));
+        }
+        if (!plan.draft.isCompleteIn(era)) {
+            plan.draft.append(new Complete(era));
+        }
+        plan.firstNumber = plan.draft.number();
+        return plan;
     }
 
     public Directory result() {
@@ -50,34 +69,15 @@ public final class DirectoryPlan {
         return List.copyOf(draft.changesAfter(firstNumber));
     }
 
-    /**
-     * Puts the directory in force, with all that earlier releases journaled and then the file.
-     *
-     * @param mayBeRetired whether an instrument that release 0.1.0 delisted may have had this ID; it is then left out
-     */
-    public DirectoryPlan begin(List<Definitions> shards, IntPredicate mayBeRetired, int era) {
-        for (Definitions shard : shards) {
-            for (Setting.Accounts accounts : shard.accounts()) {
-                if (!draft.covers(accounts)) {
-                    draft.append(new Grant(accounts));
-                }
-            }
-            shard.listings().forEach(this::list);
-        }
-        return follow(mayBeRetired).complete(era);
-    }
-
-    /** Says that no shard has changes that this lacks. */
-    public DirectoryPlan complete(int era) {
-        if (!draft.isCompleteIn(era)) {
-            draft.append(new Complete(era));
-        }
-        return this;
-    }
-
     /** Makes the firms' accounts and keys just those of the file, and lists its instruments. */
     public DirectoryPlan follow() {
         return follow(id -> false);
+    }
+
+    /** See {@link Seed#requireAgreesWith}. */
+    public DirectoryPlan requireAgreement() {
+        new Seed(venue).requireAgreesWith(draft);
+        return this;
     }
 
     /** A file with a key that was taken away is likely an old copy, which would undo later changes too. */
@@ -97,7 +97,6 @@ public final class DirectoryPlan {
 
     /** Adds one key, and its firm if that is new. */
     public DirectoryPlan addKey(Firm firm, String digest, KeyRole role) {
-        new Seed(venue).requireAgreesWith(draft);
         if (draft.nameOf(firm.id()) == null) {
             grant(firm);
         }
@@ -107,19 +106,28 @@ public final class DirectoryPlan {
 
     /** It does nothing if the ID or the symbol is taken. */
     public DirectoryPlan list(Setting.Listing listing) {
-        draft.append(new Listed(listing, Sharding.shardOf(listing.instrument(), venue.shardCount())));
+        return list(listing, false);
+    }
+
+    /** For a command that gives the shard the listing itself, together with a halt or limits. */
+    public DirectoryPlan reserve(Setting.Listing listing) {
+        return list(listing, true);
+    }
+
+    private DirectoryPlan list(Setting.Listing listing, boolean onlyReserved) {
+        draft.append(new Listed(listing, Sharding.shardOf(listing.instrument(), venue.shardCount()), onlyReserved));
         return this;
     }
 
     /** Keys go first and come last, so that a plan that is cut short has opened nothing to the wrong key. */
     private DirectoryPlan follow(IntPredicate mayBeRetired) {
-        new Seed(venue).requireAgreesWith(draft);
+        requireAgreement();
         Set<String> digests = venue.firms().stream()
                 .flatMap(firm -> firm.keyDigests().stream())
                 .collect(Collectors.toSet());
         for (AddKey key : draft.validKeys().toList()) {
             if (!digests.contains(key.digest())) {
-                draft.append(new RemoveKey(key.digest()));
+                draft.append(new RemoveKey(key.firm(), key.digest()));
             }
         }
         venue.firms().forEach(this::grant);
@@ -142,6 +150,15 @@ public final class DirectoryPlan {
                 .filter(instrument -> !mayBeRetired.test(instrument.id()))
                 .forEach(instrument -> list(instrument.toListing()));
         return this;
+    }
+
+    private void takeOver(Definitions shard) {
+        for (Setting.Accounts accounts : shard.accounts()) {
+            if (!draft.covers(accounts)) {
+                draft.append(new Grant(accounts));
+            }
+        }
+        shard.listings().forEach(this::list);
     }
 
     private void grant(Firm firm) {

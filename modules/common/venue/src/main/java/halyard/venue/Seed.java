@@ -9,7 +9,6 @@ import halyard.orders.Sharding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** A venue file's instruments and firms, held against what the journals define. The file may add, but never change. */
@@ -28,56 +27,17 @@ public record Seed(Venue venue) {
         }
     }
 
-    /** The firms' accounts that a shard lacks. */
-    public List<Setting.Accounts> accountsMissingFrom(Definitions journal) {
-        return venue.firms().stream()
-                .map(Firm::toAccounts)
-                .filter(range -> !journal.covers(range))
-                .toList();
-    }
-
-    /** For each firm whose accounts differ from those that the shard last heard of from the gateway. */
-    public List<Setting.Access> changesMissingFrom(Definitions journal, String gateway) {
-        return venue.firms().stream()
-                .flatMap(firm -> Stream.ofNullable(journal.access().changeTo(firm.toAccounts(), gateway)))
-                .toList();
-    }
-
-    /** The instruments that a shard lacks, and then its {@link Setting.Seeded} if that is due. */
-    public List<Setting.Definition> listingsMissingFrom(Definitions journal, int shard) {
-        var missing = new ArrayList<Setting.Definition>();
-        instrumentsOf(shard)
-                .filter(instrument -> journal.listingOf(instrument.id()) == null)
-                .forEach(instrument -> missing.add(instrument.toListing()));
-        if (journal.firstInstrument() == 0) {
-            // Notes from before the seed are on the file's lowest instrument, or else on the lowest that was listed.
-            OptionalInt inFile = instrumentsOf(shard).mapToInt(Instrument::id).min();
-            int listed =
-                    journal.listings().stream().mapToInt(Setting::subject).min().orElse(0);
-            int first = journal.isSeeded() && listed != 0 ? listed : inFile.orElse(listed);
-            if (first != 0 || !journal.isSeeded()) {
-                missing.add(new Setting.Seeded(first));
-            }
-        }
-        return missing;
-    }
-
-    /** What a shard lacks of a directory: revocations, changes, and then the listings that trade on it. */
+    /** What a shard lacks of a directory that is final somewhere: its changes, and then the listings that trade there. */
     public List<Setting> missingFrom(Definitions journal, int shard, Directory directory) {
-        Directory copy = journal.directory();
-        var missing = new ArrayList<Setting>(directory.revocations());
-        missing.removeAll(copy.revocations());
-        if (!directory.isInForce() || !directory.beginsWith(copy)) {
-            return missing;
+        if (!directory.isInForce() || !directory.beginsWith(journal.directory())) {
+            return List.of();
         }
-        missing.addAll(directory.changesAfter(copy.number()));
-        // Not with the changes, which may yet lose to another writer's.
-        if (copy.number() == directory.number()) {
-            directory.listingsOn(shard).filter(journal::admits).forEach(missing::add);
-            Stream.of(new Setting.Seeded(firstInstrument(directory, shard)))
-                    .filter(journal::admits)
-                    .forEach(missing::add);
-        }
+        var missing = new ArrayList<Setting>(
+                directory.changesAfter(journal.directory().number()));
+        Stream.<Setting.Definition>concat(
+                        directory.listingsOn(shard), Stream.of(new Setting.Seeded(firstInstrument(directory, shard))))
+                .filter(journal::admits)
+                .forEach(missing::add);
         return missing;
     }
 

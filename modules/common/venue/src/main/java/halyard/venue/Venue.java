@@ -133,9 +133,13 @@ public record Venue(
 
     /** Where the replica of a shard in a site listens. */
     public Address replicaAddress(int shard, Site site) {
+        return engineOf(shard, site).addressOf(shard);
+    }
+
+    public EngineNode engineOf(int shard, Site site) {
         for (EngineNode engine : engines) {
             if (engine.site() == site && engine.shards().contains(shard)) {
-                return engine.addressOf(shard);
+                return engine;
             }
         }
         throw new IllegalArgumentException("no engine in " + site + " has shard " + shard);

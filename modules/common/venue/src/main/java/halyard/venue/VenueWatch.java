@@ -10,17 +10,17 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** The venue file as it is now, for the parts of it that may change while a node runs. Safe from any thread. */
 public final class VenueWatch {
     private static final long PERIOD_MS = 200;
 
     private final Path file;
-    /** Its own lock, which a check doesn't hold: that may wait for a thread that is about to listen. */
+
     private final List<Consumer<Venue>> listeners = new ArrayList<>();
 
     private final Venue first;
-    private volatile Consumer<Venue> check = venue -> {};
     private volatile Venue current;
     private String seenVersion = "";
     private String readVersion = "";
@@ -67,11 +67,6 @@ public final class VenueWatch {
         }
     }
 
-    /** A change is ignored if the check, which runs on the watcher's thread, throws. */
-    public void vetWith(Consumer<Venue> check) {
-        this.check = check;
-    }
-
     /** Looks five times a second, for as long as the process lives. */
     @SuppressWarnings("FutureReturnValueIgnored") // It reports its own failures.
     public void start(Consumer<String> log) {
@@ -87,7 +82,11 @@ public final class VenueWatch {
      * A file that can't be used is reported once, and changes nothing. Unless its text is at fault it is tried again,
      * since neither chmod nor the end of a passing fault makes another version.
      */
-    synchronized void look(Consumer<String> log) {
+    void look(Consumer<String> log) {
+        look(VenueFile::read, log);
+    }
+
+    synchronized void look(Function<Path, Venue> reader, Consumer<String> log) {
         String version = version();
         // Half of a file can be valid, and would revoke the keys in the other half. So it must first stand still.
         boolean stoodStill = version.equals(seenVersion);
@@ -96,13 +95,12 @@ public final class VenueWatch {
             return;
         }
         try {
-            Venue read = VenueFile.read(file);
+            Venue read = reader.apply(file);
             if (!version().equals(version)) {
                 return;
             }
             requireSameVenue(read);
             requireOldHoldersShutOut(read);
-            check.accept(read);
             if (!read.equals(current)) {
                 adopt(read, log);
             }

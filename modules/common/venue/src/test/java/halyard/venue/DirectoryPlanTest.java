@@ -108,9 +108,8 @@ class DirectoryPlanTest {
         old.add(new Setting.Accounts(8, "firm-8", 1575001, 1900000));
         old.add(zinc);
 
-        Directory begun = new DirectoryPlan(original, new Directory())
-                .begin(List.of(old), id -> id == 5, 3)
-                .result();
+        Directory begun =
+                DirectoryPlan.completing(original, List.of(old), shard -> 5, 3).result();
 
         assertThat(begun.listingOf("zinc")).isEqualTo(zinc);
         assertThat(begun.listingOf(5)).isNull();

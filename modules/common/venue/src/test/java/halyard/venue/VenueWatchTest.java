@@ -8,8 +8,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,21 +34,6 @@ class VenueWatchTest {
 
         assertThat(heard).hasSize(2).last().isEqualTo(files.read()).isEqualTo(watch.current());
         assertThat(files.log).singleElement().asString().startsWith("has read a change");
-    }
-
-    @Test
-    void aCheckMayWaitForAThreadThatIsStartingToListen() {
-        List<Venue> heardLate = new ArrayList<>();
-        watch.vetWith(changed -> CompletableFuture.runAsync(() -> watch.listen(heardLate::add))
-                .orTimeout(10, TimeUnit.SECONDS)
-                .join());
-        Venue before = watch.current();
-
-        files.edit(text -> text.replace("firm-8", "acme"));
-        files.show(watch);
-
-        assertThat(files.log).singleElement().asString().startsWith("has read a change");
-        assertThat(heardLate).containsExactly(before, files.read());
     }
 
     @Test
@@ -115,14 +98,16 @@ class VenueWatchTest {
 
     @Test
     void aChangeThatMetAPassingFaultIsTriedAgainAndReportedOnce() {
-        watch.vetWith(changed -> {
-            throw new UncheckedIOException("can't read it", new IOException("Permission denied"));
-        });
         files.edit(text -> text.replace("firm-8", "acme"));
-        files.show(watch, watch);
+        for (int looks = 0; looks < 4; looks++) {
+            watch.look(
+                    file -> {
+                        throw new UncheckedIOException("can't read it", new IOException("Permission denied"));
+                    },
+                    files.log::add);
+        }
         assertThat(files.log).singleElement().asString().startsWith("ignores a change");
 
-        watch.vetWith(changed -> {});
         files.show(watch);
 
         assertThat(watch.current()).isEqualTo(files.read());

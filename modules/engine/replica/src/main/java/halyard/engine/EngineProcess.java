@@ -11,7 +11,6 @@ import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
-import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
 import java.nio.file.Path;
@@ -57,7 +56,10 @@ public final class EngineProcess {
             List<Running> running = venue.crewsOf(node).parallelStream()
                     .flatMap(shards -> start(venue, node, shards, opener))
                     .toList();
-            watch.listen(changed -> running.forEach(each -> each.loop.execute(() -> each.replica.follow(changed))));
+            watch.listen(changed -> running.forEach(each -> {
+                each.replica.files().follow(changed);
+                each.loop.execute(() -> each.replica.follow(changed));
+            }));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> {
                 handOver(running);
                 flushHistories(running);
@@ -88,11 +90,7 @@ public final class EngineProcess {
         var loop = new NettyLoop("sequencer-" + shards.get(0), venue.tuning().spinNs(node.site()), failure -> {
             if (started.isDone()) {
                 System.err.println("one of the shards " + shards + " has failed, so the node stops");
-                if (failure instanceof InvalidVenueException) {
-                    System.err.println("halyard: " + failure.getMessage());
-                } else {
-                    failure.printStackTrace();
-                }
+                failure.printStackTrace();
                 Runtime.getRuntime().halt(1);
             }
         });

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 11 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 12 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -25,6 +25,8 @@ public final class Progress {
     /** No instrument from this one up has had an action. */
     public int instrumentLimit;
 
+    public int directoryVersion;
+
     // Of all the questions that it was sent.
     public long questionsSeen;
     public long questionsEnded;
@@ -41,6 +43,7 @@ public final class Progress {
         out.putLong(64, questionsEnded);
         out.putLong(72, missingBytes);
         out.putLong(80, hasWholeIndex ? 1 : 0);
+        out.putLong(88, directoryVersion);
     }
 
     public void read(DirectBuffer in) {
@@ -55,5 +58,6 @@ public final class Progress {
         questionsEnded = in.getLong(64);
         missingBytes = in.getLong(72);
         hasWholeIndex = in.getLong(80) != 0;
+        directoryVersion = (int) in.getLong(88);
     }
 }

@@ -217,6 +217,7 @@ public final class Replies {
                 .handedOver(replication.hasHandedOver() ? Bool.YES : Bool.NO)
                 .silenceNs(nowNs - heardNs)
                 .clockNs(nowNs)
+                .directoryVersion(state.directoryVersion)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .note(note);
         link.commit(status.limit());
@@ -322,12 +323,12 @@ public final class Replies {
                 .limit());
     }
 
-    public void rules(long position, int lastUsedInstrument, List<Setting> settings) {
+    public void rules(long position, int lastRetiredInstrument, List<Setting> settings) {
         byte[] bytes = Setting.encode(settings);
         link.commit(new ShardRulesEncoder()
                 .wrapAndApplyHeader(claim(bytes.length), 0, header)
                 .position(position)
-                .lastUsedInstrument(lastUsedInstrument)
+                .lastRetiredInstrument(lastRetiredInstrument)
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
     }
@@ -335,6 +336,10 @@ public final class Replies {
     /** Answers an operator's command, which was accepted if there is no objection. */
     public void commandResult(@Nullable String objection) {
         answerCommand(objection == null, false, objection == null ? "" : objection);
+    }
+
+    public void otherFiles(String nodes) {
+        answerCommand(true, false, nodes);
     }
 
     public void commandInDoubt(String why) {

@@ -21,6 +21,7 @@ import halyard.engine.sequencer.Room;
 import halyard.engine.sequencer.SequencedIds;
 import halyard.engine.sequencer.Sequencer;
 import halyard.engine.sequencer.SyncWatch;
+import halyard.engine.sequencer.VenueFiles;
 import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
@@ -65,6 +66,7 @@ public final class ShardReplica implements Duty {
     private final Controls controls;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
+    private final VenueFiles files;
     /** The other thread's. */
     private final MatcherParts matcherParts;
 
@@ -141,8 +143,9 @@ public final class ShardReplica implements Duty {
         var arrivals = new Arrivals(admission, shard, venue.shardCount());
         var credits = new Credits(settings.creditStep());
         syncs = new SyncWatch(journal);
+        files = new VenueFiles(venue, shard, site);
         inboundLinks = new InboundLinks(
-                new InboundLink.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls),
+                new InboundLink.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls, files),
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();
@@ -191,6 +194,10 @@ public final class ShardReplica implements Duty {
     /** Passes the shard to a peer if this replica leads it and one is fit. */
     public void handOver() {
         replication.handOver(null, loop.nanoTime());
+    }
+
+    VenueFiles files() {
+        return files;
     }
 
     /** Takes a changed venue file's instruments and firms, against which a first seed is checked. */

@@ -67,15 +67,4 @@ class RuleChangesTest {
         shard.trade(List.of(TestShard.order(1, "a", Side.BUY, 1, 100)));
         shard.assertSameState();
     }
-
-    @Test
-    void anOperatorIsToldTheLastInstrumentThatHasAnOrderEvenIfItWasNeverListed() {
-        Action order = TestShard.order(1, "a", Side.BUY, 1, 100);
-        order.instrument = 7;
-        shard.trade(List.of(order));
-
-        ShardLink link = shard.connect(shard.primary());
-        assertThat(link.rules()).isEmpty();
-        assertThat(link.lastUsedInstrument).isEqualTo(7);
-    }
 }

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
+import halyard.orders.Definitions;
+import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import halyard.orders.Side;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
+import halyard.venue.Seed;
 import halyard.venue.Step;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
@@ -19,82 +23,78 @@ import org.junit.jupiter.api.Test;
 class SeedCheckTest {
     private static final Instrument GOLD = new Instrument(1, "GOLD", Step.parse("0.01"), Step.ONE);
     private static final Firm ACME = new Firm(1, "acme", 1, 100, List.of());
-    private static final List<Setting> SEED = List.of(ACME.toAccounts(), GOLD.toListing(), new Setting.Seeded(1));
+    private static final Instrument MENDED = new Instrument(1, "GOLD", Step.parse("0.05"), Step.ONE);
 
     private final FakeWorld world = new FakeWorld(1);
     private final TestShard shard = new TestShard(
-            world,
-            TestShard.emptyDisks(world),
-            Collections.nCopies(3, ReplicaSettings.tiny()),
-            new Venue(
-                    7,
-                    1,
-                    TestShard.VENUE.engines(),
-                    List.of(),
-                    List.of(GOLD),
-                    List.of(ACME),
-                    Map.of(),
-                    Tuning.DEFAULT));
+            world, TestShard.emptyDisks(world), Collections.nCopies(3, ReplicaSettings.tiny()), fileWith(GOLD));
     private final ShardLink primary = shard.connect(shard.primary());
 
     @Test
     void aFirstSeedThatThePrimarysOwnFileContradictsIsNotTaken() {
-        primary.define(List.of(ACME.toAccounts(), new Setting.Listing(1, "GOLD", "0.05", "1"), new Setting.Seeded(1)));
+        primary.define(seedWith(MENDED));
 
         assertThat(primary.rules()).isEmpty();
         assertThat(world.logs()).anyMatch(line -> line.text().contains("takes no seed"));
 
-        primary.define(SEED);
-        assertThat(primary.rules()).isEqualTo(SEED);
+        primary.define(seedWith(GOLD));
+
+        assertThat(primary.rules()).isEqualTo(seedWith(GOLD));
     }
 
     @Test
     void whatIsKnownOrDisputedIsNotJournaledAgain() {
-        primary.define(SEED);
+        primary.define(seedWith(GOLD));
         ShardReplica replica = shard.replicas.get(shard.primary().ordinal());
         long position = replica.position();
-        var more = new Setting.Accounts(1, "acme", 1, 200);
 
-        primary.define(SEED);
-        primary.define(List.of(
-                new Setting.Listing(2, "gold", "1", "1"),
-                new Setting.Accounts(2, "rival", 100, 150),
-                new Setting.Accounts(1, "renamed", 300, 400),
-                more));
+        primary.define(seedWith(GOLD));
+        primary.define(seedWith(MENDED));
+        primary.define(List.of(new Revocation(5)));
 
         assertThat(replica.position()).isEqualTo(position + 1);
-        assertThat(primary.rules()).startsWith(SEED.toArray(Setting[]::new)).endsWith(more);
+        assertThat(primary.rules()).endsWith(new Revocation(5));
     }
 
     @Test
     void aFirstSeedIsHeldAgainstTheFileAsItIsNow() {
-        var mended = new Instrument(1, "GOLD", Step.parse("0.05"), Step.ONE);
-        var changed = new Venue(
-                7, 1, TestShard.VENUE.engines(), List.of(), List.of(mended), List.of(ACME), Map.of(), Tuning.DEFAULT);
-        shard.replicas.forEach(replica -> replica.follow(changed));
+        shard.replicas.forEach(replica -> replica.follow(fileWith(MENDED)));
 
-        primary.define(SEED);
+        primary.define(seedWith(GOLD));
         assertThat(primary.rules()).isEmpty();
 
-        primary.define(List.of(ACME.toAccounts(), mended.toListing(), new Setting.Seeded(1)));
-        assertThat(primary.rules()).contains(mended.toListing());
+        primary.define(seedWith(MENDED));
+        assertThat(primary.rules()).contains(MENDED.toListing());
     }
 
     @Test
-    void aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument() {
+    void anIdWithAPastAndNoListingCountsAsRetiredFromTheFirstSeedOn() {
         Action left = TestShard.order(1, "left-resting", Side.SELL, 5, 250);
         left.instrument = 2;
         shard.trade(List.of(left));
-        primary.define(SEED);
-        var added = new Setting.Listing(2, "SILVER", "1", "100");
+        primary.rules();
+        assertThat(primary.lastRetiredInstrument).isZero();
 
-        primary.define(List.of(added));
+        primary.define(seedWith(GOLD));
+        primary.rules();
 
-        assertThat(primary.rules().contains(added) ? primary.openOrders() : List.of())
-                .as("the orders that the new symbol starts with")
-                .isEmpty();
-        var unused = new Setting.Listing(3, "SILVER", "1", "100");
-        primary.define(List.of(added, unused));
-        assertThat(primary.rules()).contains(unused);
+        assertThat(primary.lastRetiredInstrument).isEqualTo(2);
+    }
+
+    private static List<Setting> seedWith(Instrument instrument) {
+        Venue file = fileWith(instrument);
+        return new Seed(file).missingFrom(new Definitions(), 0, DirectoryPlan.of(file));
+    }
+
+    private static Venue fileWith(Instrument instrument) {
+        return new Venue(
+                7,
+                1,
+                TestShard.VENUE.engines(),
+                List.of(),
+                List.of(instrument),
+                List.of(ACME),
+                Map.of(),
+                Tuning.DEFAULT);
     }
 }

@@ -79,7 +79,7 @@ public final class ShardLink implements LinkHandler {
     public int orderStates;
     public int failedQueries;
     int ambiguous;
-    int lastUsedInstrument;
+    int lastRetiredInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
 
@@ -413,7 +413,7 @@ public final class ShardLink implements LinkHandler {
             }
             case ShardRulesDecoder.TEMPLATE_ID -> {
                 ShardRulesDecoder answer = new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in);
-                lastUsedInstrument = answer.lastUsedInstrument();
+                lastRetiredInstrument = answer.lastRetiredInstrument();
                 answer.wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
                 told.addAll(rules);

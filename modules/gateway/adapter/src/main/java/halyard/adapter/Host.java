@@ -2,6 +2,7 @@ package halyard.adapter;
 
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.directory.Logins;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
@@ -16,6 +17,7 @@ import java.util.function.Consumer;
 /**
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
+ * @param logins which a gateway's binary core keeps current, since that one is always in touch
  * @param meters of each interface of a gateway, by its name: {@code binary}, {@code feed}, {@code http} or {@code fix}
  * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
  * @param onFailure hears the exception that stopped an adapter's loop
@@ -25,19 +27,28 @@ public record Host(
         Site site,
         VenueWatch venue,
         GatewaySettings settings,
+        Logins logins,
         Map<String, Meters> meters,
         Map<String, Path> folders,
         Consumer<Throwable> onFailure) {
     public Host(String name, Site site, VenueWatch venue, Consumer<Throwable> onFailure) {
-        this(name, site, venue, GatewaySettings.DEFAULT, new ConcurrentSkipListMap<>(), Map.of(), onFailure);
+        this(
+                name,
+                site,
+                venue,
+                GatewaySettings.DEFAULT,
+                new Logins(),
+                new ConcurrentSkipListMap<>(),
+                Map.of(),
+                onFailure);
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, settings, meters, filled, onFailure);
+        return new Host(name, site, venue, settings, logins, meters, filled, onFailure);
     }
 
     public Host withSettings(GatewaySettings limits) {
-        return new Host(name, site, venue, limits, meters, folders, onFailure);
+        return new Host(name, site, venue, limits, logins, meters, folders, onFailure);
     }
 
     public void start(Map<Service, Address> services) {

@@ -35,7 +35,7 @@ public final class OnDemandCore implements Duty {
     private final Meters meters;
     private final Lobby hurried = new Lobby(CONNECT_LIMIT_NS);
     private final Lobby patient = new Lobby(PATIENT_LIMIT_NS);
-    private Logins logins;
+    private final Logins logins;
     private @Nullable GatewayCore core;
     private long usedNs;
 
@@ -49,13 +49,18 @@ public final class OnDemandCore implements Duty {
         trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
         turn = trunks.around(this::workCore);
         meters = host.metersOf(interfaceName);
-        logins = new Logins(host.venue().current());
+        logins = host.logins();
         host.venue().listen(changed -> loop.execute(() -> update(changed)));
     }
 
     /** Checks a key without building the core, so that strangers cost the replicas nothing. */
     public @Nullable Login authenticate(String key) {
         return logins.find(key);
+    }
+
+    /** See {@link Logins#isSurelyBad}. */
+    public boolean isSurelyBad(String key) {
+        return logins.isSurelyBad(key);
     }
 
     /** See {@link Logins#renew}. */
@@ -96,12 +101,20 @@ public final class OnDemandCore implements Duty {
         patient.enter(demand(), user);
     }
 
+    /** Runs a task at once, unless the gateway has only just started. It then gives that a second to learn the keys. */
+    public void awaitKeys(Runnable task) {
+        if (logins.areKnown()) {
+            task.run();
+        } else {
+            usePatiently(started -> task.run());
+        }
+    }
+
     /** The core, which may be so new that it knows nothing yet. */
     GatewayCore demand() {
         usedNs = loop.nanoTime();
         if (core == null) {
-            core = new GatewayCore(
-                    host.venue().forDialling(), host.name(), host.site(), trunks, host.settings(), meters);
+            core = new GatewayCore(host.venue().forDialling(), logins, host.site(), trunks, host.settings(), meters);
             hurried.open = false;
             patient.open = false;
         }
@@ -122,8 +135,6 @@ public final class OnDemandCore implements Duty {
         boolean letIn = hurried.letIn(live);
         letIn |= patient.letIn(live);
         if (letIn) {
-            // A key may have been revoked while its user waited.
-            live.update(host.venue().current());
             dueNs = nowNs;
         }
         if (!live.isIdle() || !hurried.waiting.isEmpty() || !patient.waiting.isEmpty()) {
@@ -136,7 +147,6 @@ public final class OnDemandCore implements Duty {
     }
 
     private void update(Venue venue) {
-        logins = new Logins(venue);
         if (core != null) {
             core.update(venue);
         }

@@ -4,11 +4,10 @@ import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.directory.Logins;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.GatewayNode;
-import halyard.venue.InvalidVenueException;
-import halyard.venue.Seed;
 import halyard.venue.Venue;
 
 /** One gateway: the core, and the protocols that clients speak to it. */
@@ -20,15 +19,24 @@ public final class Gateway implements Duty {
     private final Meters meters;
     private final int shardCount;
     private long nextReachNs;
+    private long fileFingerprint;
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
-        this(venue, node, loop, settings, new Meters(), FeedDesk.NONE);
+        this(venue, node, loop, settings, new Logins(), new Meters(), FeedDesk.NONE);
     }
 
-    public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings, Meters meters, FeedDesk feeds) {
+    public Gateway(
+            Venue venue,
+            GatewayNode node,
+            Loop loop,
+            GatewaySettings settings,
+            Logins logins,
+            Meters meters,
+            FeedDesk feeds) {
         this.meters = meters;
         shardCount = venue.shardCount();
-        core = new GatewayCore(venue, node.name(), node.site(), loop, settings, meters);
+        fileFingerprint = venue.fingerprint();
+        core = new GatewayCore(venue, logins, node.site(), loop, settings, meters);
         binary = new BinaryServer(venue, node.site(), loop, settings, core, feeds);
         binary.listen(node.address());
     }
@@ -36,18 +44,7 @@ public final class Gateway implements Duty {
     /** See {@link GatewayCore#update}. */
     public void update(Venue venue) {
         core.update(venue);
-    }
-
-    /** Throws {@link InvalidVenueException} if a changed venue file contradicts the journals. */
-    public void vet(Venue venue) {
-        for (int shard = 0; shard < shardCount; shard++) {
-            new Seed(venue).requireAgreesWith(core.definitionsOf(shard));
-        }
-    }
-
-    /** See {@link GatewayCore#requireSoundFile}. */
-    public void requireSoundFile() {
-        core.requireSoundFile();
+        fileFingerprint = venue.fingerprint();
     }
 
     @Override
@@ -56,6 +53,7 @@ public final class Gateway implements Duty {
         binary.serveStrangers();
         if (nowNs >= nextReachNs) {
             nextReachNs = nowNs + REACH_PERIOD_NS;
+            core.tellVenueFile(fileFingerprint);
             meters.setShardsInReach(shardsInReach(), nowNs);
         }
         return Math.min(dueNs, binary.tellSuperseded());

@@ -71,6 +71,7 @@ class ConnectionsTest {
         Action first = sell("a", 10, 100);
         Action second = sell("b", 10, 100);
         present.submit(first);
+        venue.run(1);
         earlier.submit(second);
         venue.run(5);
         present.subscribe(false, List.of());

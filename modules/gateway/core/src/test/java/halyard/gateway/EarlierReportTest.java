@@ -65,7 +65,9 @@ class EarlierReportTest {
     void soDoesOneThatThePrimaryRejectsAfterTheReport() {
         north().rejecting = RejectCause.OVERLOAD;
         north().stalled = true;
+        venue.world.network().setDelay(Site.NORTH.ordinal(), Site.SOUTH.ordinal(), 5 * TestVenue.MS, 5 * TestVenue.MS);
         client.submit(sell("used1", 1, 100));
+        venue.run(1);
         venue.restElsewhere(1, "used", 1);
         venue.run(20);
 
@@ -101,6 +103,7 @@ class EarlierReportTest {
     void aUsedIdIsARepeatThoughThePrimaryIsLost() {
         north().loop.pause();
         client.submit(sell("used1", 1, 100));
+        venue.run(1);
         venue.restElsewhere(1, "used", 1);
         venue.run(500);
 

@@ -91,7 +91,7 @@ class FailuresTest {
         List<String> grown = open(core, TestVenue.OTHER_KEY, 1, "nothing");
         List<String> revoked = open(core, TestVenue.KEY, 1, "nothing");
 
-        core.update(venue.withFirms(
+        venue.apply(venue.withFirms(
                 new Firm(1, "first", 1, 100, List.of(Firm.digestOf("a new key"))),
                 new Firm(2, "second", TestVenue.OTHER_ACCOUNT, 300, List.of(Firm.digestOf(TestVenue.OTHER_KEY)))));
 
@@ -105,9 +105,9 @@ class FailuresTest {
         Login first = Objects.requireNonNull(core.authenticate(TestVenue.KEY));
         List<String> heard = open(core, first.forAnyKey(), 1, "nothing");
 
-        core.update(venue.withFirms(new Firm(1, "first", 1, 100, List.of(Firm.digestOf("a new key")))));
+        venue.apply(venue.withFirms(new Firm(1, "first", 1, 100, List.of(Firm.digestOf("a new key")))));
         assertThat(heard).isEmpty();
-        core.update(venue.withFirms(new Firm(2, "second", TestVenue.OTHER_ACCOUNT, 200, List.of(Firm.digestOf("b")))));
+        venue.apply(venue.withFirms(new Firm(2, "second", TestVenue.OTHER_ACCOUNT, 200, List.of(Firm.digestOf("b")))));
         assertThat(heard).containsExactly("REVOKED");
     }
 

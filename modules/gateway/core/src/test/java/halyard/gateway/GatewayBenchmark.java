@@ -25,6 +25,7 @@ import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -119,8 +120,7 @@ final class GatewayBenchmark implements Loop {
                         .silenceNs(0)
                         .note("")
                         .limit());
-        var seed = new ArrayList<Setting.Definition>(new Seed(venue).accountsMissingFrom(new Definitions()));
-        seed.addAll(new Seed(venue).listingsMissingFrom(new Definitions(), 0));
+        List<Setting> seed = new Seed(venue).missingFrom(new Definitions(), 0, DirectoryPlan.of(venue));
         byte[] definitions = Setting.encode(seed);
         primary.hear(
                 frame,

@@ -7,11 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.gateway.core.GatewayCore;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
-import halyard.venue.Instrument;
 import org.junit.jupiter.api.Test;
 
 /** A gateway takes nothing for missing that only the replica which it follows has yet to hear of. */
@@ -40,41 +41,9 @@ class LaggingSourceTest {
     }
 
     @Test
-    void itListsNoSymbolOfItsFileThatAShardOutOfTouchMayHave() {
-        GatewayCore core = venue.startCore();
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
-        venue.run(100);
-        assertThat(core.canReach(0)).isFalse();
-
-        core.update(venue.withOneMore(new Instrument(6, "E")));
-        venue.run(500);
-        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNull();
-
-        venue.shard.lead(Site.NORTH);
-        venue.run(1000);
-        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNotNull();
-    }
-
-    @Test
-    void ofTwoFilesThatWaitedWithOneSymbolOnlyOneListsIt() {
-        GatewayCore first = venue.startCore();
-        GatewayCore second = venue.startCore();
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
-        venue.run(100);
-        first.update(venue.withOneMore(new Instrument(5, "E")));
-        second.update(venue.withOneMore(new Instrument(6, "E")));
-
-        venue.shard.lead(Site.NORTH);
-        venue.run(2000);
-
-        assertThat(venue.shard.books.rules().definitions().listingOf("E")).isNotNull();
-        assertThat(venue.secondShard.books.rules().definitions().listingOf("E")).isNull();
-    }
-
-    @Test
     void aListOfOpenOrdersLeavesOutNoAccountThatItHearsOfMeanwhile() {
         RawClient client = venue.logOn(TestVenue.OTHER_KEY, 1);
-        venue.shard.books.rules().apply(new Setting.Accounts(2, "second", TestVenue.OTHER_ACCOUNT, 250));
+        grant(new Setting.Accounts(2, "second", TestVenue.OTHER_ACCOUNT, 250));
         Action order = sell("a", 1, 100);
         order.account = 240;
         order.session = SessionKey.of(2, 2);
@@ -82,9 +51,9 @@ class LaggingSourceTest {
 
         client.send(client.openOrdersRequest(0, 1));
         venue.run(200);
-        assertThat(client.answers).singleElement().asString().startsWith("reject");
+        assertThat(client.answers).containsExactly("close UNAVAILABLE");
 
-        client.answers.clear();
+        client = venue.logOn(TestVenue.OTHER_KEY, 1);
         client.send(client.openOrdersRequest(0, 1));
         venue.run(200);
         assertThat(client.answers).containsExactly("open a session 2", "no more");
@@ -92,17 +61,14 @@ class LaggingSourceTest {
 
     @Test
     void aFirmWhoseRangesLieAroundAnothersGetsJustItsOwnOrders() {
+        grant(new Setting.Accounts(1, "first", 201, 300));
+        venue.restartGateway();
         RawClient client = venue.logOn(1);
-        venue.shard.books.rules().apply(new Setting.Accounts(1, "first", 201, 300));
         venue.restElsewhere(2, "own", 1);
         Action foreign = sell("foreign", 1, 100);
         foreign.account = TestVenue.OTHER_ACCOUNT;
         foreign.session = SessionKey.of(2, 2);
         venue.shard.sequence(foreign);
-        client.send(client.openOrdersRequest(0, 1));
-        venue.run(200);
-        client.answers.clear();
-
         client.send(client.openOrdersRequest(0, 1));
         venue.run(200);
 
@@ -136,5 +102,12 @@ class LaggingSourceTest {
         venue.run(100);
 
         assertThat(client.answers).singleElement().asString().startsWith("repeat r ");
+    }
+
+    /** No replica tells of it until it is asked something. */
+    private void grant(Setting.Accounts accounts) {
+        Directory draft = venue.shard.books.rules().definitions().directory().draft();
+        draft.append(new DirectoryChange.Grant(accounts));
+        draft.changesAfter(draft.number() - 1).forEach(venue.shard.books.rules()::apply);
     }
 }

@@ -99,6 +99,8 @@ final class ScriptedReplica implements Duty {
     /** What its status says. */
     boolean lacksIndex;
 
+    boolean ignoresDefinitions;
+
     int pagesRead;
     int pings;
     int presences;
@@ -206,6 +208,9 @@ final class ScriptedReplica implements Duty {
                     sendRules();
                 }
                 case DefineDecoder.TEMPLATE_ID -> {
+                    if (ignoresDefinitions) {
+                        return;
+                    }
                     Setting.readAll(bytesAt(frame, MessageHeaderDecoder.ENCODED_LENGTH))
                             .forEach(shard.books.rules()::apply);
                     shard.replicas.forEach(ScriptedReplica::publishRules);
@@ -255,7 +260,7 @@ final class ScriptedReplica implements Duty {
             send(frame -> new ShardRulesEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .position(matchedPosition)
-                    .lastUsedInstrument(0)
+                    .lastRetiredInstrument(0)
                     .putSettings(settings, 0, settings.length)
                     .limit());
         }
@@ -270,6 +275,8 @@ final class ScriptedReplica implements Duty {
                     .handedOver(handedOver ? Bool.YES : Bool.NO)
                     .silenceNs(0)
                     .clockNs(loop.nanoTime())
+                    .directoryVersion(
+                            shard.books.rules().definitions().directory().version())
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());

@@ -16,6 +16,7 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -28,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 
 /** Scripted replicas of two shards, both led by North, and one real gateway. Odd instruments are on shard 0. */
 final class TestVenue {
@@ -95,15 +95,18 @@ final class TestVenue {
         return Objects.requireNonNull(made.get());
     }
 
-    Venue withFirms(Firm... firms) {
-        return with(venue.instruments(), List.of(firms));
+    /** As an operator does, but it leaves the second shard to the gateways. */
+    void apply(Venue file) {
+        new DirectoryPlan(file, shard.books.rules().definitions().directory())
+                .follow()
+                .changes()
+                .forEach(shard.books.rules()::apply);
+        shard.replicas.forEach(ScriptedReplica::publishRules);
+        run(200);
     }
 
-    Venue withOneMore(Instrument instrument) {
-        return with(
-                Stream.concat(venue.instruments().stream(), Stream.of(instrument))
-                        .toList(),
-                venue.firms());
+    Venue withFirms(Firm... firms) {
+        return with(venue.instruments(), List.of(firms));
     }
 
     private Venue with(List<Instrument> instruments, List<Firm> firms) {

@@ -8,6 +8,7 @@ import static halyard.orders.Site.SOUTH;
 
 import halyard.fix.session.Logon;
 import halyard.orders.Site;
+import halyard.venue.Firm;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -56,6 +57,25 @@ class ChangedAccountsTest {
                 copy.next().has("11=new|150=0");
                 copy.next().has("11=new|150=F");
             }
+        }
+    }
+
+    @Test
+    void aReadOnlyKeyGetsOnlyADropCopyAndAMarketDataKeyNothing(@TempDir Path folder) throws IOException {
+        try (var venue = new TestVenue(folder);
+                var reader = new RawClient(venue.address(NORTH), venue.newSession());
+                var copy = new RawClient(venue.address(NORTH), venue.newSession());
+                var watcher = new RawClient(venue.address(NORTH), venue.newSession())) {
+            venue.edit(
+                    "last_account = 100",
+                    "last_account = 100\nread_only_key_digests = ['%s']\nmarket_data_key_digests = ['%s']"
+                            .formatted(Firm.digestOf("reads"), Firm.digestOf("watches")));
+            copy.target = Logon.DROP_COPY;
+            watcher.target = Logon.DROP_COPY;
+
+            copy.logOn("reads", "141=Y").has("35=A");
+            reader.logOn("reads", "141=Y").says("can't send orders");
+            watcher.logOn("watches", "141=Y").says("can't read");
         }
     }
 

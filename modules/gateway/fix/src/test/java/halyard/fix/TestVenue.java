@@ -17,9 +17,11 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
+import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import halyard.venue.Authority;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -66,6 +68,8 @@ public final class TestVenue implements AutoCloseable {
     private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
     private final Map<Site, VenueWatch> watches = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
+    private final Map<Site, NettyLoop> binaryCores = new EnumMap<>(Site.class);
+    private final List<CompletableFuture<Boolean>> keysKnown = new ArrayList<>();
     private final Security security;
     private volatile long maxFreeBytes = Long.MAX_VALUE;
     private int sessions;
@@ -114,7 +118,28 @@ public final class TestVenue implements AutoCloseable {
             loop.secureWith(security);
             FixAdapter.serve(host, loop, address(site));
             gateways.put(site, loop);
+            followDirectory(host);
         }
+        keysKnown.forEach(known -> known.orTimeout(60, TimeUnit.SECONDS).join());
+    }
+
+    private GatewayCore newCore(Loop loop) {
+        var core = new GatewayCore(venue, Site.NORTH, loop, GatewaySettings.DEFAULT);
+        core.logins().follow(DirectoryPlan.of(venue), 0);
+        return core;
+    }
+
+    /** As a real gateway's binary core does. */
+    private void followDirectory(Host host) {
+        var known = new CompletableFuture<Boolean>();
+        keysKnown.add(known);
+        host.logins().listen(() -> known.complete(true));
+        var loop = new NettyLoop(host.name(), 0, failures::add);
+        loop.mute();
+        loop.secureWith(security);
+        loop.start(started -> new GatewayCore(
+                venue, host.logins(), host.site(), started, GatewaySettings.TINY, host.metersOf("binary")));
+        binaryCores.put(host.site(), loop);
     }
 
     static TestVenue withTls(Path folder) {
@@ -157,10 +182,14 @@ public final class TestVenue implements AutoCloseable {
 
     /** Only the gateway in {@code reader} gets the changed venue file. */
     void endRivalsAccountsAt(int last, Site reader) throws IOException {
-        Path file = folder.resolve("venue.toml");
-        Files.writeString(
-                file, Files.readString(file).replace("last_account = " + RIVAL_ACCOUNT, "last_account = " + last));
+        edit("last_account = " + RIVAL_ACCOUNT, "last_account = " + last);
         Objects.requireNonNull(watches.get(reader)).start(line -> {});
+    }
+
+    void edit(String before, String after) throws IOException {
+        Path file = folder.resolve("venue.toml");
+        Files.writeString(file, Files.readString(file).replace(before, after));
+        new VenueOperator(VenueFile.read(file)).directory().apply(false);
     }
 
     void endDay() {
@@ -209,7 +238,7 @@ public final class TestVenue implements AutoCloseable {
         var kept = new CompletableFuture<String>();
         try (var loop = new NettyLoop("notes", 0, failures::add)) {
             loop.start(started -> {
-                var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
+                var core = newCore(started);
                 new NoteWriter(core, note, kept).start();
                 return core;
             });
@@ -222,7 +251,7 @@ public final class TestVenue implements AutoCloseable {
         var fate = new CompletableFuture<String>();
         try (var loop = new NettyLoop("other", 0, failures::add)) {
             loop.start(started -> {
-                var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
+                var core = newCore(started);
                 new OrderSender(core, session, fate).onTick();
                 return core;
             });
@@ -326,6 +355,7 @@ public final class TestVenue implements AutoCloseable {
 
     void lose(Site site) {
         Objects.requireNonNull(gateways.get(site)).close();
+        Objects.requireNonNull(binaryCores.get(site)).close();
         stopEngine(site);
     }
 

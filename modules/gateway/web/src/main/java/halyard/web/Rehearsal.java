@@ -6,6 +6,7 @@ import halyard.adapter.Host;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
@@ -45,6 +46,7 @@ final class Rehearsal {
         try (ServerSocket replicas = listen();
                 var loop = new NettyLoop("rehearsal", 0, failure -> {})) {
             var host = new Host("rehearsal", Site.NORTH, VenueWatch.fixed(venue(replicas, key)), failure -> {});
+            host.logins().follow(DirectoryPlan.of(host.venue().current()), 0);
             Address address = freeAddress();
             loop.mute();
             loop.start(started -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));

@@ -9,6 +9,7 @@ import halyard.venue.Service;
 import halyard.web.http.Api;
 import halyard.web.http.HttpConnection;
 import halyard.web.market.MarketData;
+import halyard.web.net.Peer;
 import halyard.web.net.Peers;
 import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
@@ -28,12 +29,20 @@ public final class WebServer implements Duty {
         requestCore = new OnDemandCore(host, Service.HTTP, loop);
         socketCore = new OnDemandCore(host, Service.HTTP, loop);
         peers = new Peers(loop, limits, this::recoverFrom);
-        host.venue().listen(changed -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
+        host.logins().listen(() -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
         chains = new Chains(loop);
         var sockets = new SocketServer(host, socketCore, market, chains);
         var api = new Api(host, loop, requestCore, market, sockets, chains);
-        loop.listenForText(address, channel -> HttpConnection.serve(peers.accept(channel), api));
+        loop.listenForText(address, channel -> {
+            Peer peer = peers.accept(channel);
+            HttpConnection.serve(peer, api);
+            if (!host.logins().areKnown()) {
+                peer.setHandling(false);
+                // In a later turn, since the channel has yet to be registered.
+                requestCore.awaitKeys(() -> requestCore.later(() -> peer.setHandling(true)));
+            }
+        });
     }
 
     @Override

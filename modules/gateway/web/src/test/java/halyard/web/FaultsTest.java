@@ -8,8 +8,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -73,13 +71,11 @@ class FaultsTest extends VenueTest {
 
     @Test
     void aRevokedKeyStopsWorkingOnOpenConnections() throws IOException {
-        venue.watch.start(line -> {});
         try (Stream stream = rival.session(1)) {
             rival.place(201, "I3", "a", "buy", "1", "1");
             north.get("/v1/depth?instrument=I3").ok();
 
-            Path file = venue.watch.file();
-            Files.writeString(file, Files.readString(file).replace(Firm.digestOf("key-2"), Firm.digestOf("new")));
+            venue.edit(Firm.digestOf("key-2"), Firm.digestOf("new"));
 
             assertHas(stream.next(), "{'type':'close','cause':'bad_key'}");
             rival.get("/v1/orders").refuses(401, "no firm has this key");

@@ -9,6 +9,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,23 @@ class FirstRequestTest extends VenueTest {
     void aFirstQueryIsAnswered(String query) {
         assertThat(new Caller(venue.newServer(Site.SOUTH), "key-1").get(query).status())
                 .isEqualTo(200);
+    }
+
+    @Test
+    void aGatewayThatHasHeardNoShardAsksACallerToTryAgain() throws IOException {
+        Address started = venue.newServerOnThisFile(Site.SOUTH);
+        venue.freeze(Site.values());
+        try {
+            for (int connections = 0; connections < 2; connections++) {
+                try (var socket = new RawSocket(started)) {
+                    assertThat(socket.write(RawSocket.get("/v1/venue")).response())
+                            .startsWith("HTTP/1.1 503");
+                }
+            }
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
     }
 
     @Test

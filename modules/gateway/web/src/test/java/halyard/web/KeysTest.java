@@ -15,7 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** What a change of the venue file does to connections that are open. */
+/** What a change of the directory does to connections that are open. */
 class KeysTest extends VenueTest {
     private static final int LIMIT = 4;
 
@@ -57,15 +57,17 @@ class KeysTest extends VenueTest {
         rival.place(201, "I3", "kept", "buy", "5", "1");
         rival.place(290, "I3", "lost", "buy", "5", "2");
         venue.caller(Site.NORTH, 3).place(301, "I3", "taker", "sell", "1", "2");
+        var outdated = new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-2");
         try (Stream stream = rival.session(1)) {
             venue.edit("last_account = 299", "last_account = 250");
 
             assertHas(stream.next(), "{'type':'close','cause':'unavailable'}");
         }
 
-        assertThat(rival.get("/v1/fills").ok().get("fills")).isEmpty();
+        assertThat(outdated.get("/v1/orders").ok().get("orders")).hasSize(1);
+        assertThat(outdated.get("/v1/fills").ok().get("fills")).isEmpty();
         assertHas(
-                rival.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}")
+                outdated.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}")
                         .ok(),
                 "{'cancelled':'1'}");
         assertHas(rival.get("/v1/depth?instrument=I3").ok().at("/bids/0"), "{'price':'2','quantity':'4'}");
@@ -84,5 +86,32 @@ class KeysTest extends VenueTest {
         third.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}").ok();
 
         assertThat(third.get("/v1/depth?instrument=I3").ok().get("asks")).hasSize(1);
+    }
+
+    @Test
+    void aRoleBoundsWhatItsKeyMayDo() throws IOException {
+        String keys = "key_digests = [\"" + Firm.digestOf("key-2") + "\"]";
+        venue.edit(
+                keys,
+                keys
+                        + "\nread_only_key_digests = ['%s']\nmarket_data_key_digests = ['%s']"
+                                .formatted(Firm.digestOf("reads"), Firm.digestOf("watches")));
+        var reader = new Caller(venue.address(Site.NORTH), "reads");
+        var watcher = new Caller(venue.address(Site.NORTH), "watches");
+        TestVenue.await(() -> watcher.get("/v1/venue").status() == 200);
+
+        reader.get("/v1/orders").ok();
+        reader.post("/v1/orders", order(201, "I4", "a", "buy", "1", "1")).refuses(403, "read-only");
+        reader.post("/v1/orders/mass_cancel", "{'client_id':'r','scope':'firm'}")
+                .refuses(403, "read-only");
+        watcher.get("/v1/depth?instrument=I4").ok();
+        watcher.get("/v1/fills").refuses(403, "market-data");
+        watcher.get("/v1/orders").refuses(403, "market-data");
+        assertHas(watcher.get("/v1/venue").ok(), "{'role':'market_data'}");
+        assertHas(reader.get("/v1/venue").ok().at("/accounts/0"), "{'first':200}");
+        try (var stream = new Stream(reader.address())) {
+            stream.send("{'type':'logon','key':'reads','session':1}");
+            assertHas(stream.next(), "{'type':'close','cause':'bad_key'}");
+        }
     }
 }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 /** A gateway that has yet to get the venue file that the others have. */
 class OutdatedFileTest extends VenueTest {
     @Test
-    void itListsTheFillsAndOrdersOfAFirmsNewAccountsAndCallsNoneOfTheirActionsInvalid() throws IOException {
+    void itListsTheFillsAndOrdersOfAFirmsNewAccountsAndTakesTheirActions() throws IOException {
         var outdated = new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-3");
         Caller current = venue.caller(Site.NORTH, 3);
         venue.watch.start(line -> {});
@@ -24,7 +24,7 @@ class OutdatedFileTest extends VenueTest {
         assertThat(outdated.get("/v1/orders").ok().get("orders")).hasSize(1);
         assertThat(outdated.post("/v1/orders", order(420, "I3", "new", "sell", "5", "9"))
                         .status())
-                .isEqualTo(503);
+                .isEqualTo(200);
         assertThat(outdated.post("/v1/orders", order(451, "I3", "new", "sell", "5", "9"))
                         .status())
                 .isEqualTo(400);

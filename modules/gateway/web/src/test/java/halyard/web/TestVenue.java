@@ -4,11 +4,14 @@ import halyard.adapter.Host;
 import halyard.admin.ReplicaLink;
 import halyard.admin.ShardOperator;
 import halyard.admin.UsedEras;
+import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.binary.FeedDesk;
+import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -58,6 +61,7 @@ final class TestVenue implements AutoCloseable {
     private final List<NettyLoop> loops = new ArrayList<>();
     private final Map<Site, List<NettyLoop>> replicas = new EnumMap<>(Site.class);
     private final Map<Site, NettyLoop> servers = new EnumMap<>(Site.class);
+    private final Map<Site, Host> hosts = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
     private CompletableFuture<Boolean> thawed = new CompletableFuture<>();
 
@@ -73,10 +77,13 @@ final class TestVenue implements AutoCloseable {
         watch = new VenueWatch(folder.resolve("venue.toml"));
         venue.engines().forEach(this::start);
         for (GatewayNode node : venue.gateways()) {
-            newLoop().start(on -> new Gateway(venue, node, on, GatewaySettings.DEFAULT));
             NettyLoop loop = newLoop();
             servers.put(node.site(), loop);
             var host = new Host(node.name(), node.site(), watch, failures::add);
+            hosts.put(node.site(), host);
+            newLoop()
+                    .start(on -> new Gateway(
+                            venue, node, on, GatewaySettings.DEFAULT, host.logins(), new Meters(), FeedDesk.NONE));
             loop.start(on -> new WebServer(host, loop, address(node.site()), limits));
         }
         awaitPrimaries();
@@ -107,12 +114,12 @@ final class TestVenue implements AutoCloseable {
 
     /** Another server in the site, which has had no request. */
     Address newServer(Site site) {
-        return newServer(site, watch);
+        return newServer(Objects.requireNonNull(hosts.get(site)));
     }
 
-    /** One that never gets a later venue file. */
+    /** On a gateway that has just started, and never gets a later venue file. */
     Address newServerOnThisFile(Site site) {
-        return newServer(site, new VenueWatch(watch.file()));
+        return newServer(new Host("fresh", site, new VenueWatch(watch.file()), failures::add));
     }
 
     void edit(String before, String after) throws IOException {
@@ -120,12 +127,12 @@ final class TestVenue implements AutoCloseable {
         Path next = Files.writeString(
                 file.resolveSibling("next"), Files.readString(file).replace(before, after));
         Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        new VenueOperator(VenueFile.read(file)).directory().apply(false);
     }
 
-    private Address newServer(Site site, VenueWatch file) {
+    private Address newServer(Host host) {
         Address address = FreePorts.one();
         NettyLoop loop = newLoop();
-        var host = new Host("fresh", site, file, failures::add);
         loop.start(on -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
         return address;
     }

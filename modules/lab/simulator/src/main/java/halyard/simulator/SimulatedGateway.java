@@ -7,6 +7,8 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.binary.FeedDesk;
+import halyard.gateway.core.Meters;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -31,11 +33,13 @@ final class SimulatedGateway {
     private final Venue venue;
     private final Map<Service, Port> textPorts = new EnumMap<>(Service.class);
     private FakeLoop loop;
+    private Host host;
 
     SimulatedGateway(FakeWorld world, Venue venue, GatewayNode node) {
         this.world = world;
         this.venue = venue;
         this.node = node;
+        host = newHost();
         loop = launch();
     }
 
@@ -45,6 +49,7 @@ final class SimulatedGateway {
 
     void startIfDown() {
         if (!loop.isAlive()) {
+            host = newHost();
             loop = launch();
             if (!textPorts.isEmpty()) {
                 serveText();
@@ -54,8 +59,6 @@ final class SimulatedGateway {
 
     /** From now on it also has a thread for FIX and one for HTTP, as a node with those addresses does. */
     void serveText() {
-        Host host = new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
-                .withSettings(GatewaySettings.TINY);
         serve(Service.FIX, (thread, address) -> FixAdapter.listen(host, thread, address));
         serve(Service.HTTP, (thread, address) -> new WebServer(host, thread, address, Peers.Limits.DEFAULT));
     }
@@ -69,11 +72,17 @@ final class SimulatedGateway {
         textPorts.put(service, new Port(address, FakeChannelLoop.spawn(loop, thread -> server.apply(thread, address))));
     }
 
+    private Host newHost() {
+        return new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
+                .withSettings(GatewaySettings.TINY);
+    }
+
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
         fresh.start(self -> {
             Trunks trunks = venue.waysOfGateway(node.site()).on(self);
-            return trunks.around(new Gateway(venue, node, trunks, GatewaySettings.TINY));
+            return trunks.around(
+                    new Gateway(venue, node, trunks, host.settings(), host.logins(), new Meters(), FeedDesk.NONE));
         });
         return fresh;
     }

@@ -84,18 +84,19 @@ final class Readiness {
                 .or(() -> firstUnseeded(shards));
     }
 
-    /** Throws if the venue file contradicts a shard, since the nodes that have just read it are about to stop. */
+    /** Throws if the venue file contradicts a shard that has no directory yet, since no gateway can then begin one. */
     private Optional<String> firstUnseeded(List<ShardState> shards) {
         var seed = new Seed(cluster.venue());
         return shards.parallelStream()
                 .filter(shard -> {
                     Rules rules = ReplicaLink.rules(seed.venue(), shard.id(), Objects.requireNonNull(shard.primary()));
-                    if (rules != null) {
+                    if (rules != null && !rules.definitions().directory().isInForce()) {
                         seed.requireAgreesWith(rules.definitions());
+                        return true;
                     }
                     return rules == null || !rules.definitions().isSeeded();
                 })
-                .map(shard -> "shard " + shard.id() + " has yet to take its instruments from a gateway")
+                .map(shard -> "shard " + shard.id() + " has yet to take the directory from a gateway")
                 .findFirst();
     }
 

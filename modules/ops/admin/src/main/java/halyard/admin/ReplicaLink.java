@@ -22,6 +22,7 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
+import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -49,6 +50,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's short, blocking conversation with one replica. */
 public final class ReplicaLink implements AutoCloseable {
+    static final String NOT_LISTENING = "not listening";
+
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
     /** Less than the silence after which a replica closes the link, so no ping is needed. */
     private static final Duration COMMAND_LIMIT = Duration.ofSeconds(4);
@@ -70,7 +73,7 @@ public final class ReplicaLink implements AutoCloseable {
      */
     record OverrideState(int forcedEpoch, boolean isPending) {}
 
-    record Reading(Rules rules, int lastUsedInstrument) {}
+    record Reading(Rules rules, int lastRetiredInstrument) {}
 
     private final BlockingLink connection;
     private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
@@ -198,14 +201,31 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** With every change that was final before the call. Null if the replica doesn't answer, or can't be sure of that. */
     public static @Nullable Rules rules(Venue venue, int shard, Site site) {
-        Reading reading = read(venue, shard, site);
+        Reading reading = read(venue, shard, site, true);
         return reading == null ? null : reading.rules;
     }
 
-    static @Nullable Reading read(Venue venue, int shard, Site site) {
+    /** The nodes that a replica knows to have another venue file. None if it doesn't answer. */
+    static List<String> nodesWithOtherFiles(Venue venue, int shard, Site site, long fingerprint) {
+        Answer answer = command(
+                venue,
+                shard,
+                site,
+                link -> new QueryOtherFilesEncoder()
+                        .wrapAndApplyHeader(link.out, 0, link.header)
+                        .fingerprint(fingerprint)
+                        .encodedLength());
+        return answer.accepted() && !answer.message().isEmpty()
+                ? List.of(answer.message().split(" ", -1))
+                : List.of();
+    }
+
+    static @Nullable Reading read(Venue venue, int shard, Site site, boolean mustBeFresh) {
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
-            link.awaitFresh();
+            if (mustBeFresh) {
+                link.awaitFresh();
+            }
             link.send(new QueryRulesEncoder()
                     .wrapAndApplyHeader(link.out, 0, link.header)
                     .encodedLength());
@@ -215,7 +235,7 @@ public final class ReplicaLink implements AutoCloseable {
             answer.wrapSettings(bytes);
             var rules = new Rules();
             Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity())).forEach(rules::apply);
-            return new Reading(rules, answer.lastUsedInstrument());
+            return new Reading(rules, answer.lastRetiredInstrument());
         } catch (IOException e) {
             return null;
         }
@@ -289,7 +309,7 @@ public final class ReplicaLink implements AutoCloseable {
 
     private static String describe(IOException failure) {
         if (failure instanceof ConnectException) {
-            return "not listening";
+            return NOT_LISTENING;
         }
         if (failure instanceof SocketTimeoutException) {
             return "no answer";

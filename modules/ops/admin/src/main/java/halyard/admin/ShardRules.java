@@ -1,14 +1,16 @@
 package halyard.admin;
 
+import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
+import halyard.orders.Era;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.venue.Seed;
 import halyard.venue.Venue;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,24 +24,36 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     private static final Duration SWEEP_LIMIT = Duration.ofMinutes(30);
     private static final int SETTINGS_A_COMMAND = 4096;
 
-    /** They have every change that was final before the call. Throws if the venue file contradicts them. */
+    /** They have every change that was final before the call. */
     Rules read() {
         return reading().rules();
     }
 
-    /** The highest ID that has had an action. Release 0.1.0 may have delisted it, and left its book. */
-    int lastUsedInstrument() {
-        return reading().lastUsedInstrument();
+    /** As the furthest replica has them, even with no primary. Empty if none answers. */
+    Rules glance() {
+        return probe().replicas().stream()
+                .filter(replica -> replica.serves() || replica.phase() == Standing.SEEKING)
+                .max(Comparator.comparingInt(ReplicaState::epoch).thenComparingLong(ReplicaState::position))
+                .map(replica -> ReplicaLink.read(venue, shard, replica.site(), false))
+                .map(ReplicaLink.Reading::rules)
+                .orElseGet(Rules::new);
     }
 
-    private ReplicaLink.Reading reading() {
-        ReplicaLink.Reading reading = Wait.poll(
+    int era() {
+        return Era.of(state().epoch());
+    }
+
+    boolean hasPrimary() {
+        return probe().primary() != null;
+    }
+
+    ReplicaLink.Reading reading() {
+        return Wait.poll(
                         PRIMARY_LIMIT,
-                        () -> Optional.ofNullable(state().primary()).map(site -> ReplicaLink.read(venue, shard, site)),
+                        () -> Optional.ofNullable(state().primary())
+                                .map(site -> ReplicaLink.read(venue, shard, site, true)),
                         Optional::isPresent)
                 .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
-        new Seed(venue).requireAgreesWith(reading.rules().definitions());
-        return reading;
     }
 
     /**

@@ -1,5 +1,6 @@
 package halyard.admin;
 
+import halyard.orders.Directory;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -48,7 +50,7 @@ public final class VenueOperator {
     public Rules rules(int shard) {
         Rules known = rulesByShard.get(shard);
         if (known == null) {
-            known = shard(shard).read();
+            known = agreeing(shard(shard).read());
             rulesByShard.put(shard, known);
         }
         return known;
@@ -84,6 +86,17 @@ public final class VenueOperator {
                         .forEach(each -> trial.accept(each, rules)));
     }
 
+    public DirectoryOperator directory() {
+        return new DirectoryOperator(venue, effects);
+    }
+
+    /** Whether every engine's machine says that nothing listens there. One that doesn't answer may be running. */
+    boolean isStopped() {
+        return ReplicaLink.probeAll(venue, venue.credentials().ofOperator()).stream()
+                .flatMap(shard -> shard.replicas().stream())
+                .allMatch(replica -> replica.note().equals(ReplicaLink.NOT_LISTENING));
+    }
+
     public int shardOf(int instrument) {
         return Sharding.shardOf(instrument, venue.shardCount());
     }
@@ -97,7 +110,7 @@ public final class VenueOperator {
                 .toList();
     }
 
-    /** The venue file's, and then those that only the journal still has. */
+    /** As the directory has them, and those that only the venue file has. */
     public List<Firm> firms() {
         return firmsWith(allRules());
     }
@@ -105,11 +118,9 @@ public final class VenueOperator {
     private List<Firm> firmsWith(Collection<Rules> journals) {
         var byId = new LinkedHashMap<Integer, Firm>();
         venue.firms().forEach(firm -> byId.put(firm.id(), firm));
-        for (Rules rules : journals) {
-            for (Setting.Accounts each : rules.definitions().accounts()) {
-                byId.putIfAbsent(each.firm(), new Firm(each.firm(), each.name(), each.first(), each.last(), List.of()));
-            }
-        }
+        Firm.allIn(Directory.longestOf(
+                        journals.stream().map(rules -> rules.definitions().directory())))
+                .forEach(firm -> byId.put(firm.id(), firm));
         return List.copyOf(byId.values());
     }
 
@@ -166,32 +177,30 @@ public final class VenueOperator {
 
     /** Lists an instrument, or returns it if it is already listed on just these terms. It keeps an ID that the file gives it. */
     public Instrument list(String symbol, Step tick, Step lot) {
-        Optional<Instrument> known = find(symbol);
-        if (known.isEmpty()) {
-            int home = homeOf(symbol);
-            int lastUsed = shard(home).lastUsedInstrument();
-            change(
-                    List.of(home),
-                    (shard, rules) -> rules.definitions().listingOf(symbol) != null
-                            ? List.of()
-                            : List.of(new Instrument(freeId(home, rules, lastUsed), symbol, tick, lot).toListing()));
+        Optional<Instrument> inFile = venue.instruments().stream()
+                .filter(each -> each.symbol().equalsIgnoreCase(symbol))
+                .findAny();
+        Directory result = directory()
+                .change(plan -> {
+                    Setting.Listing known = plan.result().listingOf(symbol);
+                    if (known != null) {
+                        return plan.list(withTerms(Instrument.of(known), symbol, tick, lot, " is listed"));
+                    }
+                    Instrument wanted = inFile.orElseGet(
+                            () -> new Instrument(freeId(homeOf(symbol), plan.result()), symbol, tick, lot));
+                    return plan.list(withTerms(wanted, symbol, tick, lot, " is in the venue file"));
+                })
+                .result();
+        rulesByShard.clear();
+        return Instrument.of(Objects.requireNonNull(result.listingOf(symbol)));
+    }
+
+    private static Setting.Listing withTerms(Instrument known, String symbol, Step tick, Step lot, String where) {
+        if (!known.equals(new Instrument(known.id(), symbol, tick, lot))) {
+            throw new ClusterException(
+                    known.symbol() + where + " already, with tick " + known.tick() + " and lot " + known.lot());
         }
-        Instrument listed = instrument(symbol);
-        Rules rules = rules(shardOf(listed.id()));
-        boolean onlyInFile = rules.definitions().listingOf(listed.id()) == null;
-        if (!listed.equals(new Instrument(listed.id(), symbol, tick, lot))) {
-            throw new ClusterException(listed.symbol() + (onlyInFile ? " is in the venue file" : " is listed")
-                    + " already, with tick " + listed.tick() + " and lot " + listed.lot());
-        }
-        if (onlyInFile && !rules.definitions().isSeeded()) {
-            throw new ClusterException(symbol + " is in the venue file, and is listed once a gateway starts on that");
-        }
-        if (onlyInFile) {
-            change(
-                    List.of(shardOf(listed.id())),
-                    (shard, now) -> listingIfDue(listed, now).toList());
-        }
-        return listed;
+        return known.toListing();
     }
 
     /** Returns once every shard concerned has made the settings final. */
@@ -217,7 +226,10 @@ public final class VenueOperator {
             var settings = new ArrayList<Setting>();
             for (Instrument each : byShard.getOrDefault(shard, List.of())) {
                 try {
-                    listingIfDue(each, rules).forEach(settings::add);
+                    if (isUnlisted(each, rules)) {
+                        directory().change(plan -> plan.reserve(each.toListing()));
+                        settings.add(each.toListing());
+                    }
                     unlistable.remove(each.symbol());
                 } catch (ClusterException e) {
                     unlistable.put(each.symbol(), String.valueOf(e.getMessage()));
@@ -227,11 +239,16 @@ public final class VenueOperator {
             }
             return settings;
         });
+        for (Setting setting : journaled) {
+            if (setting instanceof Setting.Listing listing) {
+                directory().change(plan -> plan.list(listing));
+            }
+        }
         if (!unlistable.isEmpty()) {
             throw new ClusterException(unlistable.firstEntry().getValue() + " (not listed or changed: "
                     + String.join(", ", unlistable.keySet()) + "; any other instruments obey)");
         }
-        return journaled;
+        return List.copyOf(journaled);
     }
 
     /** Gives each shard the settings that a plan makes of its {@link #listedOn instruments} and rules. Returns them all. */
@@ -255,7 +272,7 @@ public final class VenueOperator {
     private List<Setting> change(Collection<Integer> shards, BiFunction<Integer, Rules, List<Setting>> plan) {
         var journaled = new ConcurrentLinkedQueue<Setting>();
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
-            journaled.addAll(shard(shard).change(rules -> plan.apply(shard, rules)));
+            journaled.addAll(shard(shard).change(rules -> plan.apply(shard, agreeing(rules))));
             rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
@@ -267,16 +284,10 @@ public final class VenueOperator {
         return List.copyOf(journaled);
     }
 
-    private Stream<Setting> listingIfDue(Instrument instrument, Rules rules) {
-        if (!isUnlisted(instrument, rules)) {
-            return Stream.empty();
-        }
-        allRules(); // Another shard may have the symbol.
-        if (instrument.id() <= shard(shardOf(instrument.id())).lastUsedInstrument()) {
-            throw new ClusterException("a delisted instrument may have used the ID of " + instrument.symbol()
-                    + "; give it a higher one, or copy the venue file to a gateway, which lists it if that is safe");
-        }
-        return Stream.of(instrument.toListing());
+    private Rules agreeing(Rules rules) {
+        new Seed(venue).requireAgreesWith(rules.definitions());
+        new Seed(venue).requireAgreesWith(rules.definitions().directory());
+        return rules;
     }
 
     /** Before the first seed, the file is all that there is. */
@@ -294,18 +305,20 @@ public final class VenueOperator {
                 .or(() -> instruments().stream().filter(named).findFirst());
     }
 
-    /** A symbol picks its shard, so that one journal decides between two listings of it. */
+    /** It spreads new listings over the shards. */
     private int homeOf(String symbol) {
         return Math.floorMod(symbol.toUpperCase(Locale.ROOT).hashCode(), venue.shardCount());
     }
 
     /** It passes over IDs that an earlier release gave orders, a halt or limits, and never listed. */
-    private int freeId(int shard, Rules rules, int lastUsed) {
-        int last = Stream.concat(venue.instruments().stream(), instrumentsOf(shard, rules))
-                .mapToInt(Instrument::id)
-                .reduce(lastUsed, Math::max);
+    private int freeId(int shard, Directory directory) {
+        ReplicaLink.Reading home = shard(shard).reading();
+        int last = IntStream.concat(
+                        venue.instruments().stream().mapToInt(Instrument::id),
+                        directory.listings().stream().mapToInt(Setting::subject))
+                .reduce(home.lastRetiredInstrument(), Math::max);
         int id = last + 1 + Math.floorMod(shard - last, venue.shardCount());
-        while (rules.restricts(id)) {
+        while (home.rules().restricts(id)) {
             id += venue.shardCount();
         }
         return id;

@@ -4,8 +4,12 @@ import de.siegmar.fastcsv.writer.CsvWriter;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Control;
+import halyard.orders.Definitions;
+import halyard.orders.DirectoryChange;
+import halyard.orders.Revocation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.venue.EditText;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.io.IOException;
@@ -30,6 +34,9 @@ public final class ControlExport {
     private long count;
     private boolean seedHasBegun;
 
+    /** Tells a change to the directory from one that lost its number to another. */
+    private Definitions defined = new Definitions();
+
     public ControlExport(Names names, Writer out, Consumer<String> notes) {
         this.names = names;
         this.notes = notes;
@@ -43,6 +50,7 @@ public final class ControlExport {
     /** Writes the changes that are stamped from {@code fromMicros} and before {@code toMicros}. */
     public void write(Replica replica, long fromMicros, long toMicros) throws IOException {
         seedHasBegun = false;
+        defined = new Definitions();
         try (var blocks = Blocks.near(replica, 1, notes)) {
             while (blocks.next()) {
                 event.wrapBlock(blocks.buffer(), blocks.block());
@@ -69,12 +77,23 @@ public final class ControlExport {
             signedSettings -= signed ? 1 : 0;
             // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
             // gave.
-            seedHasBegun |= setting instanceof Setting.Accounts || setting instanceof Setting.Seeded;
+            seedHasBegun |= setting instanceof Setting.Definition && !(setting instanceof Setting.Listing);
             boolean isChange = !(setting instanceof Setting.AskedState); // The states that come of it follow.
-            if (wanted && isChange && (signed || !seedHasBegun || !(setting instanceof Setting.Definition))) {
+            if (isOperators(setting, signed, shard) && wanted && isChange) {
                 writeRow(signed ? operator : "", describe(setting), shard);
             }
         }
+    }
+
+    /** Shard 0 decides the directory, and the others only copy it. */
+    private boolean isOperators(Setting setting, boolean signed, int shard) {
+        if (setting instanceof DirectoryChange change) {
+            return defined.add(change) && signed && shard == 0;
+        }
+        if (setting instanceof Setting.Definition && !(setting instanceof Revocation)) {
+            return !defined.directory().isInForce() && (signed || !seedHasBegun);
+        }
+        return true;
     }
 
     /** These are journaled at once, even in the middle of a command. */
@@ -111,6 +130,13 @@ public final class ControlExport {
         if (setting instanceof Setting.Listing listing) {
             return new Change(
                     "listed", Cells.text(listing.symbol()), "tick=" + listing.tick() + " lot=" + listing.lot());
+        }
+        if (setting instanceof DirectoryChange change) {
+            EditText text = EditText.of(change.edit(), firm -> names.firmOf(SessionKey.of(firm, 0)));
+            return new Change(text.kind(), Cells.text(text.subject()), text.detail());
+        }
+        if (setting instanceof Revocation revocation) {
+            return new Change("key_revoked", "", "key=" + revocation);
         }
         if (setting instanceof Setting.DayEnd end) {
             return new Change("end_of_day", "", "day=" + end.day());

@@ -78,7 +78,9 @@ public final class Names {
         Replica replica = replicas.best(shard);
         Definitions journal = Replay.retrying(() -> definitionsIn(replica));
         new Seed(venue).instrumentsWith(journal, shard).forEach(each -> instruments.put(each.id(), each));
-        journal.accounts().forEach(each -> firms.put(each.firm(), Cells.text(each.name())));
+        new Seed(venue).requireAgreesWith(journal.directory());
+        Stream.concat(journal.accounts().stream(), journal.directory().accounts().stream())
+                .forEach(each -> firms.put(each.firm(), Cells.text(each.name())));
     }
 
     private static Definitions definitionsIn(Replica replica) {

@@ -92,7 +92,7 @@ public class NodeCommand implements Runnable {
                 adapters.join();
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
-                GatewayProcess.run(watch, gateway, host.metersOf("binary"), FeedThread.start(host));
+                GatewayProcess.run(watch, gateway, host.logins(), host.metersOf("binary"), FeedThread.start(host));
             }));
         }
         return runners;

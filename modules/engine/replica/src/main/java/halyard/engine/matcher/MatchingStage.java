@@ -115,7 +115,7 @@ public final class MatchingStage implements Duty {
             more |= followers.get(i).work(nowNs);
         }
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
-        seedCheck.work();
+
         deadline = Math.min(deadline, sweeper.work(nowNs));
         if (!sequencer.standing().isDiskFull()) {
             deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
@@ -192,6 +192,8 @@ public final class MatchingStage implements Duty {
             progress.neededByCopiesFrom =
                     Math.min(progress.neededByCopiesFrom, followers.get(i).neededFrom());
         }
+        progress.directoryVersion =
+                state.books.rules().definitions().directory().version();
         progress.instrumentLimit = state.books.instrumentLimit();
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();

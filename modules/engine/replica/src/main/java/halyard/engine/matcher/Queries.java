@@ -5,6 +5,7 @@ import halyard.history.OrderEnding;
 import halyard.history.PageCallback;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.Definitions;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
 import halyard.shardprotocol.NameList;
@@ -84,7 +85,13 @@ final class Queries {
         }
         DiskWaits waits = parts.matcher().diskWaits();
         if (!waits.tryInMemory(query)) {
-            query.firm = parts.matcher().state().books.rules().definitions().firmOf(account);
+            query.firm = parts.matcher()
+                    .state()
+                    .books
+                    .rules()
+                    .definitions()
+                    .directory()
+                    .firmOf(account);
             waits.add(query, parts.loop().nanoTime(), Long.MAX_VALUE);
         }
     }
@@ -111,7 +118,7 @@ final class Queries {
         if (parts.isServing() && !replies.isBackedUp()) {
             replies.rules(
                     state.position,
-                    lastUsedInstrument(state),
+                    lastRetiredInstrument(state),
                     state.books.rules().forOperators());
         } else {
             replies.queryFailed(0);
@@ -138,7 +145,7 @@ final class Queries {
             sentRules = rules.gatewayHash();
             replies.rules(
                     state.position,
-                    lastUsedInstrument(state),
+                    lastRetiredInstrument(state),
                     rules.forGateways(rules == sentOf ? sentDefinitions : 0));
             sentOf = rules;
             sentDefinitions = rules.definitions().all().size();
@@ -248,9 +255,15 @@ final class Queries {
         }
     }
 
-    private static int lastUsedInstrument(MatchedState state) {
-        var lastUsed = new MutableInteger();
-        state.books.forEachSequence((instrument, sequence) -> lastUsed.set(instrument));
-        return lastUsed.get();
+    /** Release 0.1.0 journaled no listings, so once a shard is seeded, an ID with a past and no listing was delisted then. */
+    private static int lastRetiredInstrument(MatchedState state) {
+        Definitions definitions = state.books.rules().definitions();
+        var last = new MutableInteger();
+        state.books.forEachSequence((instrument, sequence) -> {
+            if (definitions.isSeeded() && definitions.listingOf(instrument) == null) {
+                last.set(instrument);
+            }
+        });
+        return last.get();
     }
 }

@@ -5,6 +5,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
+import halyard.orders.Directory;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
@@ -68,9 +69,19 @@ public final class Sweep {
     }
 
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
-    boolean covers(OpenOrder order) {
+    boolean covers(OpenOrder order, Directory directory) {
         int index = Arrays.binarySearch(instruments, order.instrument);
-        return index >= 0 && order.orderId <= sequences[index] && request.touches(order.account);
+        return index >= 0
+                && order.orderId <= sequences[index]
+                && request.touches(order.account)
+                && !spares(order.account, directory);
+    }
+
+    /** A firm can't cancel on accounts that it has lost. The venue's own sweeps can. */
+    private boolean spares(int account, Directory directory) {
+        return cause == CancelCause.MASS_CANCEL
+                && directory.isInForce()
+                && !directory.accountsOf(firm()).contains(account);
     }
 
     long hash() {

@@ -107,9 +107,9 @@ final class SweepRound {
         }
     }
 
-    private static long earliest(@Nullable List<Sweep> sweeps, OpenOrder order) {
+    private long earliest(@Nullable List<Sweep> sweeps, OpenOrder order) {
         for (int i = 0; sweeps != null && i < sweeps.size(); i++) {
-            if (sweeps.get(i).covers(order)) {
+            if (sweeps.get(i).covers(order, books.rules().definitions().directory())) {
                 return sweeps.get(i).id;
             }
         }

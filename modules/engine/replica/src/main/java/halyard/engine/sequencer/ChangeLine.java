@@ -1,5 +1,7 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.DirectoryChange;
+import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,10 +16,13 @@ final class ChangeLine {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
         for (Setting setting : settings) {
             if (setting instanceof Setting.AskedState) {
-                continue; // The states that come of it follow.
+ continue; // The states that come of it follow.
+ }
+ StringJoiner alike =
+                    subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""));
+            if (setting.subject() != 0) {
+                alike.add(Integer.toString(setting.subject()));
             }
-            subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""))
-                    .add(setting.subject() == 0 ? "" : Integer.toString(setting.subject()));
         }
         var line = new StringJoiner("; ", "journals for " + (operator.isEmpty() ? "an operator" : operator) + ": ", "");
         subjects.values().forEach(change -> line.add(change.toString()));
@@ -39,6 +44,12 @@ final class ChangeLine {
         }
         if (setting instanceof Setting.Rate rate) {
             return (rate.isDefault() ? "no rate limit" : rate.perSecond() + " a second") + " for firm ";
+        }
+        if (setting instanceof DirectoryChange) {
+            return "changes to the directory";
+        }
+        if (setting instanceof Revocation revocation) {
+            return "revoked key " + revocation;
         }
         if (setting instanceof Setting.Listing listing) {
             return listing.symbol() + " listed as instrument ";

@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.orders.Control;
+import halyard.orders.DirectoryChange;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
@@ -10,7 +11,6 @@ import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -106,17 +106,9 @@ public final class Controls {
         if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
             throw new MalformedDataException("a seed holds only definitions");
         }
-        List<Setting> seed = new ArrayList<>();
-        for (Setting setting : offered) {
-            if (!(setting instanceof Setting.Access)) {
-                seed.add(setting);
-            } else if (isOpen() && sequencer.hasRoom(true)) {
-                sequencer.append(setting); // At once, so that the gateway's next mass cancel finds it.
-            }
-        }
-        if (!seed.isEmpty() && !isCheckingSeed && !hasSeed()) {
+        if (!isCheckingSeed && !hasSeed()) {
             isCheckingSeed = true;
-            matcher.ask(stage -> stage.seedCheck().newsIn(seed), this::onSeedChecked);
+            matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
         }
     }
 
@@ -262,6 +254,9 @@ public final class Controls {
         }
         if (setting instanceof Setting.Listing listing) {
             Instrument.of(listing);
+        } else if (setting instanceof DirectoryChange change
+                && change.edit() instanceof DirectoryChange.Listed listed) {
+            Instrument.of(listed.listing());
         }
     }
 }

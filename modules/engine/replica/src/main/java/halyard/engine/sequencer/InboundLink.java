@@ -20,11 +20,13 @@ import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.GatewayLinkDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
+import halyard.shardprotocol.sbe.HasVenueFileDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
+import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
@@ -50,7 +52,8 @@ public final class InboundLink implements LinkHandler {
             MatcherView matcher,
             Arrivals arrivals,
             Credits credits,
-            Controls controls) {}
+            Controls controls,
+            VenueFiles files) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
     /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
@@ -175,6 +178,7 @@ public final class InboundLink implements LinkHandler {
             peer.onClosed(from);
         }
         closed = true;
+        desk.files.forget(link);
         if (relayed != null && account != null) {
             desk.matcher.close(relayed);
             account.close();
@@ -264,6 +268,11 @@ public final class InboundLink implements LinkHandler {
                 requireGateway();
                 onPresence(request.as(new PresenceDecoder()));
             }
+            case HasVenueFileDecoder.TEMPLATE_ID ->
+                desk.files.hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
+            case QueryOtherFilesDecoder.TEMPLATE_ID ->
+                replies.otherFiles(desk.files.nodesWithout(
+                        request.as(new QueryOtherFilesDecoder()).fingerprint()));
             case DefineDecoder.TEMPLATE_ID -> {
                 requireGateway();
                 desk.controls.onSeed(request.settings());

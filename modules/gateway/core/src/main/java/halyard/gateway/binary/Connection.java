@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
@@ -365,8 +366,11 @@ final class Connection implements LinkHandler, Client {
     private boolean logOn(RequestReader.Logon logon) {
         Login login = server.core.authenticate(logon.key());
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
+        String bar = login == null ? null : login.barToSession(logon.session());
         if (login == null) {
-            close(CloseCode.BAD_KEY, "no firm has this key");
+            refuseKey(logon.key());
+        } else if (bar != null) {
+            close(CloseCode.BAD_KEY, bar);
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
         } else if (moved == null && !server.core.hasListingsToTell()) {
@@ -388,5 +392,13 @@ final class Connection implements LinkHandler, Client {
             sendHeartbeat();
         }
         return session != null;
+    }
+
+    private void refuseKey(String key) {
+        if (server.core.logins().isSurelyBad(key)) {
+            close(CloseCode.BAD_KEY, Logins.NO_SUCH_KEY);
+        } else {
+            close(CloseCode.UNAVAILABLE, Logins.OUT_OF_TOUCH);
+        }
     }
 }

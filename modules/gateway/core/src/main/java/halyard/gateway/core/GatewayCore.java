@@ -1,10 +1,10 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.directory.DirectoryCopies;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.directory.Seeding;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.session.Client;
@@ -16,7 +16,6 @@ import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
-import halyard.orders.AccessHistory;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
@@ -27,7 +26,6 @@ import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
-import halyard.venue.InvalidVenueException;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -43,16 +41,14 @@ public final class GatewayCore implements Duty {
     private static final int SESSION_TICKS_PER_TURN = 16;
 
     private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
-    private static final String UNKNOWN_FIRM =
-            "the journal doesn't have the firm as this gateway's venue file does; log on again, at another if need be";
 
     public final Context context;
     public final Shard[] shards;
     public final Presence presence;
     public final Repeats repeats;
-    public final Seeding seeding;
+    private final DirectoryCopies directory;
 
-    private Logins logins;
+    private final Logins logins;
     private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
@@ -64,12 +60,15 @@ public final class GatewayCore implements Duty {
     private @Nullable RuntimeException damage;
     private long totalBacklog;
 
+    /** The {@link Logins#version} that all sessions have been held against. */
+    private int reviewedLogins;
+
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(venue, site.toString(), site, loop, settings, new Meters());
+        this(venue, new Logins(), site, loop, settings, new Meters());
     }
 
-    /** The cores of one node share its name, as they do its venue file. */
-    public GatewayCore(Venue venue, String node, Site site, Loop loop, GatewaySettings settings, Meters meters) {
+    /** The cores of one node share its logins. */
+    public GatewayCore(Venue venue, Logins logins, Site site, Loop loop, GatewaySettings settings, Meters meters) {
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
         context = new Context(
@@ -84,10 +83,10 @@ public final class GatewayCore implements Duty {
         sessions = new FairPlaces(settings.sessions());
         repeats = new Repeats(clock);
         presence = new Presence(context);
-        logins = new Logins(venue);
+        this.logins = logins;
         shards = new Shard[venue.shardCount()];
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update));
-        seeding = new Seeding(context, node, shards);
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules));
+        directory = new DirectoryCopies(context, logins, shards);
     }
 
     /** The firm that a key logs on as, if any. */
@@ -95,14 +94,20 @@ public final class GatewayCore implements Duty {
         return logins.find(key);
     }
 
-    /** Takes the keys and additions of a changed venue file, and ends the sessions that it no longer allows. */
+    public Logins logins() {
+        return logins;
+    }
+
+    /** Takes a changed venue file, and ends the sessions whose keys it revokes. */
     public void update(Venue venue) {
-        seeding.update(venue);
-        logins = new Logins(venue);
-        for (Session session : byNextTick) {
-            if (session.isOpen()) {
-                endUnlessAllowed(session);
-            }
+        directory.onFile(venue);
+        reviewSessions();
+    }
+
+    /** See {@link Venue#fingerprint}. Call it now and then, since links come and go. */
+    public void tellVenueFile(long fingerprint) {
+        for (Shard shard : shards) {
+            shard.replicas.tellVenueFile(fingerprint);
         }
     }
 
@@ -113,33 +118,25 @@ public final class GatewayCore implements Duty {
 
     /** If not, a symbol that {@link #instruments} lacks may have been listed, and is worth another try. */
     public boolean knowsAllListings() {
-        return Arrays.stream(shards).allMatch(this::knowsListings);
+        return Arrays.stream(shards).allMatch(directory::knowsListingsOf);
     }
 
     /** The shards for which {@link #knowsAllListings} is false. */
     public List<Integer> shardsOfUnknownListings() {
         return Arrays.stream(shards)
-                .filter(shard -> !knowsListings(shard))
+                .filter(shard -> !directory.knowsListingsOf(shard))
                 .map(shard -> shard.index)
                 .toList();
     }
 
     /** Whether a client that is told {@link #instruments} now would miss none but those of a shard that is away. */
     public boolean hasListingsToTell() {
-        return seeding.hasListingsToTell();
+        return directory.hasListingsToTell();
     }
 
     /** What a shard's journal defines, as far as this core has heard. For reading only. */
     public Definitions definitionsOf(int shard) {
         return shards[shard].rules.definitions;
-    }
-
-    /** Throws {@link InvalidVenueException} if a shard, when it was first heard, contradicted the venue file. */
-    public void requireSoundFile() {
-        InvalidVenueException refusal = seeding.refusal();
-        if (refusal != null) {
-            throw refusal;
-        }
     }
 
     /** Whether no session is open. */
@@ -149,6 +146,7 @@ public final class GatewayCore implements Duty {
 
     /** Drops the links to the replicas. The core must be idle, and is not used again. */
     public void close() {
+        directory.close();
         for (Shard shard : shards) {
             shard.replicas.close();
         }
@@ -250,7 +248,7 @@ public final class GatewayCore implements Duty {
             while (!failed.isEmpty()) {
                 Session session = failed.remove();
                 if (session.isOpen()) {
-                    session.end(EndCause.UNAVAILABLE, session.client.hasMissedReport() ? UNKNOWN_FIRM : INTERNAL_ERROR);
+                    session.end(EndCause.UNAVAILABLE, INTERNAL_ERROR);
                 }
             }
             return dueNs;
@@ -262,6 +260,7 @@ public final class GatewayCore implements Duty {
 
     private long takeTurn(long nowNs) {
         context.clock().onTurn(nowNs);
+        reviewSessions();
         long waitNs = context.clock().tickNs();
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
@@ -276,7 +275,7 @@ public final class GatewayCore implements Duty {
             waitNs = Math.min(waitNs, shards[i].work());
         }
         waitNs = Math.min(waitNs, repeats.work());
-        seeding.work();
+        directory.work();
         presence.work(shards);
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
@@ -288,44 +287,18 @@ public final class GatewayCore implements Duty {
     /** Also true for one that may have been listed while this gateway was not in touch with its shard. */
     public boolean mayBeListed(int instrument) {
         return isListed(instrument)
-                || (instrument >= 1 && instrument <= Action.MAX_INSTRUMENT && !knowsListings(shardOf(instrument)));
+                || (instrument >= 1
+                        && instrument <= Action.MAX_INSTRUMENT
+                        && !directory.knowsListingsOf(shardOf(instrument)));
     }
 
-    /** Whether the journals give the firm all the accounts that the venue file does. */
-    public boolean confirms(Firm firm) {
-        return seeding.confirms(firm.toAccounts());
-    }
-
-    /** Whether the account is the firm's by this gateway's file, or may be by a newer one. Only the first lets it act here. */
+    /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
     public boolean belongsTo(Firm firm, int account) {
-        return firm.owns(account) || seeding.mayHaveBeenGiven(firm, account);
+        return directory.mayBeOf(firm, account);
     }
 
-    /**
-     * For an account on which the firm has traded that instrument. One that only this gateway's file lacks is not lost,
-     * nor is one that it has yet to hear of.
-     */
     public boolean hasLost(Firm firm, int account, int instrument) {
-        if (firm.owns(account)) {
-            return false;
-        }
-        Shard shard = shardOf(instrument);
-        return shard.rules.definitions.firmOf(account) == firm.id()
-                && !seeding.accountsOf(firm, shard).contains(account);
-    }
-
-    /** The firm's accounts on the shard, even if this gateway's file is outdated. It may span other firms' accounts. */
-    public AccessHistory.Range accountsOf(Firm firm, Shard shard) {
-        return seeding.accountsOf(firm, shard);
-    }
-
-    /** Whether the venue file is known to give the firm every account that the journals ever have. */
-    public boolean hasAllItsAccounts(Firm firm) {
-        return confirms(firm)
-                && Arrays.stream(shards)
-                        .flatMap(shard -> shard.rules.definitions.accounts().stream())
-                        .allMatch(range ->
-                                range.firm() != firm.id() || (firm.owns(range.first()) && firm.owns(range.last())));
+        return !firm.owns(account);
     }
 
     public Shard shardOf(int instrument) {
@@ -367,19 +340,24 @@ public final class GatewayCore implements Duty {
         failed.add(session);
     }
 
-    /** The same for a report that the session may not hear. */
-    public void onReportWithheld(Session session) {
-        failed.add(session);
+    /** At once, since the events that follow may be on accounts that a session's login lacks. */
+    private void onRules() {
+        directory.onNews();
+        reviewSessions();
     }
 
-    private void endUnlessAllowed(Session session) {
-        Login now = logins.renew(session.login);
-        if (now == null) {
-            session.end(EndCause.REVOKED, "the session's key was revoked");
-        } else if (!now.firm().name().equals(session.login.firm().name())
-                || now.firm().firstAccount() != session.login.firm().firstAccount()
-                || now.firm().lastAccount() != session.login.firm().lastAccount()) {
-            session.end(EndCause.UNAVAILABLE, "the firm's accounts have changed; log on again with the cursors");
+    private void reviewSessions() {
+        if (reviewedLogins == logins.version()) {
+            return;
+        }
+        reviewedLogins = logins.version();
+        for (Session session : List.copyOf(byNextTick)) {
+            Login now = session.isOpen() ? logins.renew(session.login) : session.login;
+            if (now == null) {
+                session.end(EndCause.REVOKED, "the session's key was revoked");
+            } else if (!now.equals(session.login)) {
+                session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+            }
         }
     }
 
@@ -406,10 +384,6 @@ public final class GatewayCore implements Duty {
         damage = null;
     }
 
-    private boolean knowsListings(Shard shard) {
-        return shard.knowsListings() && seeding.isSettled(shard.index);
-    }
-
     private void announce(List<Instrument> listed) {
         Instrument first = listed.get(0);
         String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
@@ -431,12 +405,13 @@ public final class GatewayCore implements Duty {
             }
         }
         replace(outdated);
+        directory.onNews();
     }
 
     private void replace(Shard outdated) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
-        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update);
+        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update, this::onRules);
     }
 
     /** Returns whether more may be due. */
@@ -450,9 +425,7 @@ public final class GatewayCore implements Duty {
                 return true;
             }
             byNextTick.remove();
-            if (session.isOpen() && seeding.isContradicted() && seeding.misnames(session.login.firm())) {
-                session.end(EndCause.UNAVAILABLE, UNKNOWN_FIRM);
-            } else if (session.isOpen()) {
+            if (session.isOpen()) {
                 scheduleTick(session);
                 session.tick();
             }

@@ -53,13 +53,21 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final Acks acks;
 
     private final Context context;
+    private final Runnable onRules;
 
     private final EventBlock blocks = new EventBlock();
     private int era;
     private int latestEra;
 
     /** Replicas in an era before {@code era} are not believed. */
-    Shard(Context context, int index, int era, Int2ObjectHashMap<Session> sessions, FeedUpdate update) {
+    Shard(
+            Context context,
+            int index,
+            int era,
+            Int2ObjectHashMap<Session> sessions,
+            FeedUpdate update,
+            Runnable onRules) {
+        this.onRules = onRules;
         this.context = context;
 
         this.index = index;
@@ -213,8 +221,14 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void onRules(long position, int lastUsedInstrument, List<Setting> settings) {
-        rules.onRules(position, lastUsedInstrument, settings);
+    public void onRules(long position, int lastRetiredInstrument, List<Setting> settings) {
+        rules.onRules(position, lastRetiredInstrument, settings);
+        onRules.run();
+    }
+
+    @Override
+    public int directoryVersion() {
+        return rules.definitions.directory().version();
     }
 
     @Override
@@ -222,8 +236,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         queries.onAnswer(header, frame);
     }
 
-    /** Whether this gateway would have heard of a listing that is not brand new. */
-    public boolean knowsListings() {
+    /** Whether this gateway would have heard of a definition that is not brand new. */
+    public boolean knowsRules() {
         return rules.isKnown() && replicas.isCurrent();
     }
 

@@ -10,6 +10,7 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.runtime.InputClock;
@@ -228,21 +229,37 @@ public final class Connection extends ByteToMessageDecoder {
                 throw flaw;
             }
             Logon logon = Logon.read(message, null);
-            if (server.cores.authenticate(logon.key()) == null) {
-                logOut("no firm has this key");
-            } else {
-                server.cores.use(core -> open(logon, core));
-            }
+            server.cores.awaitKeys(() -> {
+                if (admit(logon) != null) {
+                    server.cores.use(core -> open(logon, core));
+                }
+            });
         } catch (Malformed e) {
             logOut(e.text);
         }
     }
 
+    /** Logs out a key that may not have the session. */
+    private @Nullable Login admit(Logon logon) {
+        Login login = server.cores.authenticate(logon.key());
+        if (login == null) {
+            logOut(server.cores.isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
+            return null;
+        }
+        String bar = logon.dropCopy() ? login.barToReading() : login.barToTrading();
+        if (bar != null) {
+            logOut(bar);
+            return null;
+        }
+        return login;
+    }
+
     private void open(Logon logon, GatewayCore core) {
-        Login login = core.authenticate(logon.key());
+        Login login = admit(logon);
         if (closed || login == null) {
-            logOut("no firm has this key");
-        } else if (!server.admit(this, core, login)) {
+            return;
+        }
+        if (!server.admit(this, core, login)) {
             logOut("this gateway has all the FIX sessions it can take");
         } else if (claim == null && NameClaim.isNeededFor(logon)) {
             claim = new NameClaim(server, this, core, login, logon, found -> open(logon.withSession(found), core));

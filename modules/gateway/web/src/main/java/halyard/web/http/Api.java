@@ -5,6 +5,7 @@ import halyard.adapter.HttpDate;
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
@@ -77,10 +78,14 @@ public final class Api {
 
     @Nullable
     Login loginOf(HttpRequest request) {
-        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
-        boolean hasKey = header.regionMatches(true, 0, BEARER, 0, BEARER.length());
-        return hasKey ? cores.authenticate(header.substring(BEARER.length()).strip()) : null;
-    }
+        String key = keyOf(request);
+        return key == null ? null : cores.authenticate(key);
+ }
+
+ boolean isKeyInDoubt(HttpRequest request) {
+ String key = keyOf(request);
+ return key != null && !cores.isSurelyBad(key);
+ }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
     void accept(Exchange exchange, byte[] body) {
@@ -94,6 +99,7 @@ public final class Api {
             // No cookie is ever read, so a page from elsewhere learns only what anyone may.
             exchange.headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
         }
+        exchange.asked = route;
         boolean keyless = route.isPublic() && !exchange.showsKey;
         if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
             noteIds(exchange, route.kind, body);
@@ -129,7 +135,7 @@ public final class Api {
     /** Another connection's cancel may name an action that has not started. */
     private void noteIds(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
         Login login = exchange.login;
-        if (kind != null && login != null) {
+        if (kind != null && login != null && login.role().trades()) {
             cores.use(core -> exchange.peer().guard(() -> {
                 try {
                     exchange.note = sessions.chains.note(kind, Fields.ofJson(body), core, login);
@@ -222,7 +228,7 @@ public final class Api {
 
     private JsonOut describeVenue(GatewayCore core, Login login) {
         Venue venue = host.venue().current();
-        JsonOut out = Reports.welcome("venue", venue, host.site(), login.firm()).array("shards");
+        JsonOut out = Reports.welcome("venue", venue, host.site(), login).array("shards");
         for (int shard = 0; shard < venue.shardCount(); shard++) {
             out.object()
                     .integer("shard", shard)
@@ -273,13 +279,34 @@ public final class Api {
     private @Nullable Login authenticate(Exchange exchange) {
         Login login = exchange.login == null ? null : cores.renew(exchange.login);
         if (login == null) {
-            exchange.headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
-            exchange.refuse(
-                    HttpResponseStatus.UNAUTHORIZED,
-                    (exchange.showsKey ? "no firm has this key; " : "")
-                            + "send the firm's key as 'Authorization: Bearer KEY'");
+            refuseKey(exchange);
+            return null;
+        }
+        String bar = Objects.requireNonNull(exchange.asked).barTo(login);
+        if (bar != null) {
+            exchange.refuse(HttpResponseStatus.FORBIDDEN, bar);
+            return null;
         }
         return login;
+    }
+
+    private void refuseKey(Exchange exchange) {
+        if (exchange.isKeyInDoubt) {
+            exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
+            return;
+        }
+        exchange.headers.set(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer");
+        exchange.refuse(
+                HttpResponseStatus.UNAUTHORIZED,
+                (exchange.showsKey ? Logins.NO_SUCH_KEY + "; " : "")
+                        + "send the firm's key as 'Authorization: Bearer KEY'");
+    }
+
+    private static @Nullable String keyOf(HttpRequest request) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+        return header.regionMatches(true, 0, BEARER, 0, BEARER.length())
+                ? header.substring(BEARER.length()).strip()
+                : null;
     }
 
     private static Fields parameters(Exchange exchange) {

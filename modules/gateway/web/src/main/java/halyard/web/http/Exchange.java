@@ -37,6 +37,13 @@ final class Exchange implements Reply {
     /** As of when it was read. */
     final @Nullable Login login;
 
+    /** It shows a key that may have been added while this gateway was out of touch. */
+ boolean isKeyInDoubt;
+
+ /** Once its path has been found. */
+    @Nullable
+    Route asked;
+
     final int keptBytes;
     final long readNs;
     final long expiresNs;

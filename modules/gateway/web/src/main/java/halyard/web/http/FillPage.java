@@ -106,7 +106,7 @@ final class FillPage extends QuietClient {
         toSkip[shard] = 0;
         // Not the event's own era, whose last positions may be in doubt.
         cursors[shard] = new FillCursor(core.era(shard), event.position - 1, samePosition ? before.fills() + 1 : 1);
-        if (!core.hasLost(firm, own.account, event.action.instrument)
+        if (firm.owns(own.account)
                 && (scope.account() == 0 || scope.account() == own.account)
                 && (scope.instrument() == 0 || scope.instrument() == event.action.instrument)) {
             add(event, own, shard);

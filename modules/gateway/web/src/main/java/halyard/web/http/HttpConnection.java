@@ -207,6 +207,7 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         var exchange = new Exchange(this, request, login, body.length);
+ exchange.isKeyInDoubt = login == null && api.isKeyInDoubt(request);
         exchanges.add(exchange);
         peer.hold(exchange.keptBytes);
         api.accept(exchange, body);

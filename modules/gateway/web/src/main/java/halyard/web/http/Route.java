@@ -1,5 +1,6 @@
 package halyard.web.http;
 
+import halyard.gateway.core.directory.Login;
 import halyard.orders.ActionKind;
 import halyard.web.json.BadRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -81,5 +82,14 @@ enum Route {
             case STREAM, INSTRUMENTS, TRADING_STATUS, DEPTH, TRADES, OPENAPI -> true;
             default -> false;
         };
+    }
+
+    /** Why the key's role doesn't allow it, or null. */
+    @Nullable
+    String barTo(Login login) {
+        if (isAction()) {
+            return login.barToTrading();
+        }
+        return isPublic() || this == VENUE ? null : login.barToReading();
     }
 }

@@ -2,6 +2,8 @@ package halyard.web.json;
 
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.directory.Login;
+import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.Era;
 import halyard.orders.MassCancelResult;
@@ -123,14 +125,24 @@ public final class Reports {
                 .end();
     }
 
-    public static JsonOut welcome(String type, Venue venue, Site site, Firm firm) {
-        return JsonOut.of(type)
+    public static JsonOut welcome(String type, Venue venue, Site site, Login login) {
+        Firm firm = login.firm();
+        JsonOut out = JsonOut.of(type)
                 .wide("venue_id", venue.id())
                 .name("site", site)
                 .integer("shard_count", venue.shardCount())
                 .text("firm", firm.name())
                 .integer("first_account", firm.firstAccount())
-                .integer("last_account", firm.lastAccount());
+                .integer("last_account", firm.lastAccount())
+                .name("role", login.role())
+                .array("accounts");
+        for (AccountRanges.Range range : firm.accounts().ranges()) {
+            out.object()
+                    .integer("first", range.first())
+                    .integer("last", range.last())
+                    .end();
+        }
+        return out.end();
     }
 
     private static JsonOut stamp(JsonOut out, EventReader event, Instrument instrument, int shard) {

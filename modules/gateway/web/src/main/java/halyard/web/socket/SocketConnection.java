@@ -2,6 +2,7 @@ package halyard.web.socket;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
@@ -235,7 +236,7 @@ final class SocketConnection implements Peer.Protocol {
             return;
         }
         Venue venue = server.host.venue().current();
-        send(Reports.welcome("logon_accepted", venue, server.host.site(), login.firm())
+        send(Reports.welcome("logon_accepted", venue, server.host.site(), login)
                 .integer("session", logon.session())
                 .wide("clock_ns", peer.clockNs())
                 .wide("time_micros", core.wallMicros()));
@@ -251,10 +252,16 @@ final class SocketConnection implements Peer.Protocol {
 
     private @Nullable Login authenticate(Logon logon) {
         Login login = server.cores.authenticate(logon.key());
-        if (login == null) {
-            close(Closing.BAD_KEY, "no firm has this key");
+        String bar = login == null ? Logins.NO_SUCH_KEY : login.barToSession(logon.session());
+        if (bar == null) {
+            return login;
         }
-        return login;
+        if (login != null || server.cores.isSurelyBad(logon.key())) {
+            close(Closing.BAD_KEY, bar);
+        } else {
+            close(Closing.UNAVAILABLE, Logins.OUT_OF_TOUCH);
+        }
+        return null;
     }
 
     private void close(Closing cause, WebSocketCloseStatus status, String reason) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FreePorts;
 import halyard.gateway.core.directory.Login;
+import halyard.orders.KeyRole;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Firm;
@@ -52,7 +53,7 @@ class PeersTest {
                         .eventLoop()
                         .execute(() -> peer.channel().pipeline().fireExceptionCaught(new IOException()));
             } else if (peer.isStranger()) {
-                peer.admit(new Login(new Firm(number, "firm", 1, 1, List.of()), "key"));
+                peer.admit(new Login(new Firm(number, "firm", 1, 1, List.of()), "key", KeyRole.TRADING));
             } else {
                 peer.hold(number << 20);
             }

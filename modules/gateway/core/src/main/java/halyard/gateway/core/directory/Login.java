@@ -1,15 +1,34 @@
 package halyard.gateway.core.directory;
 
+import halyard.orders.AccountRanges;
+import halyard.orders.KeyRole;
 import halyard.venue.Firm;
-import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A firm, and which of its keys was shown. */
-public record Login(Firm firm, String keyDigest) {
+/** A firm as the directory had it at the logon, and which of its keys was shown. */
+public record Login(Firm firm, String keyDigest, KeyRole role) {
     /** For the gateway's own reading of the public feed. It owns no account, and has no key to revoke. */
-    public static final Login PUBLIC = new Login(new Firm(0, "public", 1, 0, List.of()), "");
+    public static final Login PUBLIC =
+            new Login(new Firm(0, "public", AccountRanges.NONE, Map.of()), "", KeyRole.MARKET_DATA);
 
-    /** For a session that requests with any of the firm's keys share. The adapter checks the key of each. */
+    /** For a session that requests with any of the firm's keys share. The adapter checks the key and role of each. */
     public Login forAnyKey() {
-        return new Login(firm, "");
+        return new Login(firm, "", KeyRole.TRADING);
+    }
+
+    /** Why it may not send actions or mass cancels, or null. */
+    public @Nullable String barToTrading() {
+        return role.trades() ? null : "a " + role + " key can't send orders or cancels";
+    }
+
+    /** Why it may not read the firm's orders and fills, or null. */
+    public @Nullable String barToReading() {
+        return role.readsOrders() ? null : "a " + role + " key can't read the firm's orders or fills";
+    }
+
+    /** Why it may not log on with that number, or null. A logon ends the session's other connection. */
+    public @Nullable String barToSession(int number) {
+        return number == 0 || role.trades() ? null : "a " + role + " key can log on only as session 0";
     }
 }

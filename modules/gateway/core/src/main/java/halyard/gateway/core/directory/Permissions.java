@@ -1,11 +1,14 @@
 package halyard.gateway.core.directory;
 
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Action;
+import halyard.orders.Directory;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
-import halyard.orders.Setting;
 import halyard.venue.Firm;
+import org.jspecify.annotations.Nullable;
 
 /** Which accounts and instruments one session may name. A request that isn't admitted has been answered. */
 public final class Permissions {
@@ -15,18 +18,39 @@ public final class Permissions {
     private final GatewayCore core;
     private final Session session;
     private final Firm firm;
-    private boolean firmConfirmed;
-    private boolean idConfirmed;
+    /** Every copy of the directory that has come this far gives the firm the login's accounts. */
+    private final int loginNumber;
 
     public Permissions(GatewayCore core, Session session, Firm firm) {
         this.core = core;
         this.session = session;
         this.firm = firm;
+        loginNumber = core.logins().number();
+    }
+
+    public boolean admitAction(long request, Action action) {
+        if (!admitAccount(request, action.account) || !admitInstrument(request, action.instrument)) {
+            return false;
+        }
+        // The shard's mass cancels go by its own copy, so it must have no order on an account that it has yet to hear
+        // of.
+        Shard shard = core.shardOf(action.instrument);
+        Directory copy = shard.rules.directory();
+        if (copy.number() < loginNumber && !copy.accountsOf(firm.id()).contains(action.account)) {
+            session.reject(request, shard.replicas.absenceCause(), null);
+            return false;
+        }
+        return true;
+    }
+
+    /** For a query of the firm's orders. */
+    public boolean admitReading(long request) {
+        return admitUnless(session.login.barToReading(), request);
     }
 
     public boolean admitAccount(long request, int account) {
         if (firm.owns(account)) {
-            return admitIf(isConfirmed(account), request);
+            return true;
         }
         if (core.belongsTo(firm, account)) {
             session.reject(request, RejectCause.UNREACHABLE, null);
@@ -34,17 +58,6 @@ public final class Permissions {
             session.client.onInvalid(request, NOT_OWNED);
         }
         return false;
-    }
-
-    /** For what covers all of the firm's accounts, and goes by its ID. */
-    public boolean admitFirm(long request) {
-        return admitIf(ownsItsId(), request);
-    }
-
-    /** Whether the firm's ID may be taken for its own. Reports, guards, notes and mass cancels go by that alone. */
-    public boolean ownsItsId() {
-        idConfirmed = idConfirmed || core.seeding.names(firm);
-        return idConfirmed || core.seeding.awaitsFirstSeed();
     }
 
     public boolean admitInstrument(long request, int instrument) {
@@ -60,26 +73,15 @@ public final class Permissions {
     }
 
     public boolean admitMassCancel(long request, MassCancel cancel) {
-        return admitFirm(request)
+        return admitUnless(session.login.barToTrading(), request)
                 && (cancel.scope() != MassCancel.Scope.ACCOUNT || admitAccount(request, cancel.target()))
                 && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
     }
 
-    /** The orders of accounts that the firm has lost must rest. */
-    public MassCancel narrowed(MassCancel cancel) {
-        return core.hasAllItsAccounts(firm) ? cancel : cancel.within(firm.firstAccount(), firm.lastAccount());
-    }
-
-    /** The venue file's word on an account counts only once a journal has it. Its others may have to wait for that. */
-    private boolean isConfirmed(int account) {
-        firmConfirmed = firmConfirmed || core.confirms(firm);
-        return firmConfirmed || core.seeding.confirms(new Setting.Accounts(firm.id(), firm.name(), account, account));
-    }
-
-    private boolean admitIf(boolean confirmed, long request) {
-        if (!confirmed) {
-            session.reject(request, core.absenceCause(0), null);
+    private boolean admitUnless(@Nullable String bar, long request) {
+        if (bar != null) {
+            session.client.onInvalid(request, bar);
         }
-        return confirmed;
+        return bar == null;
     }
 }

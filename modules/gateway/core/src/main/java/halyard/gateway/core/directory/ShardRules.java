@@ -3,6 +3,7 @@ package halyard.gateway.core.directory;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Definitions;
+import halyard.orders.Directory;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -22,7 +23,7 @@ public final class ShardRules {
     private final int shard;
     private final Int2IntHashMap ratesByFirm = new Int2IntHashMap(0);
     private long position = UNKNOWN;
-    private int lastUsedInstrument;
+    private int lastRetiredInstrument;
 
     public ShardRules(Context context, int shard) {
         this.context = context;
@@ -33,9 +34,17 @@ public final class ShardRules {
         return position != UNKNOWN;
     }
 
-    /** Whether a delisted instrument may have used this ID, in which case the primary won't list it. */
-    boolean mayHaveRetired(int instrument) {
-        return instrument <= lastUsedInstrument;
+    /** Whether the shard has the directory, and its first listings. */
+    boolean isOpen() {
+        return definitions.isSeeded() && directory().isInForce();
+    }
+
+    Directory directory() {
+        return definitions.directory();
+    }
+
+    int lastRetiredInstrument() {
+        return lastRetiredInstrument;
     }
 
     /** Whether the feed shows a journaled setting. A listing that lost its ID or symbol to an earlier one had no effect. */
@@ -56,7 +65,7 @@ public final class ShardRules {
     }
 
     /** Throws {@link MalformedDataException} before it acts. A replica that lags is not believed about rates. */
-    public void onRules(long truePosition, int lastUsed, List<Setting> settings) {
+    public void onRules(long truePosition, int lastRetired, List<Setting> settings) {
         List<Instrument> listed = settings.stream()
                 .filter(setting -> setting instanceof Setting.Listing listing && definitions.admits(listing))
                 .map(setting -> instrumentOf((Setting.Listing) setting))
@@ -71,7 +80,7 @@ public final class ShardRules {
             return;
         }
         position = truePosition;
-        lastUsedInstrument = lastUsed;
+        lastRetiredInstrument = lastRetired;
         ratesByFirm.clear();
         for (Setting setting : settings) {
             if (setting instanceof Setting.Rate rate && !rate.isDefault()) {

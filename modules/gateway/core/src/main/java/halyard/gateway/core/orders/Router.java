@@ -378,9 +378,10 @@ public final class Router {
         ReplicaLink primary = Objects.requireNonNull(replicas.primary());
         long nowNs = context.loop().nanoTime();
         // A closed connection is told of no rival, so only its cancels, which undo nothing, may still go.
-        boolean wanted = attempt.action.kind == ActionKind.CANCEL
-                || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
-                        && attempt.owner().isOpen());
+        boolean wanted =
+                (attempt.action.kind == ActionKind.CANCEL && !attempt.owner().isRevoked())
+                        || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
+                                && attempt.owner().isOpen());
         backlog.remove(attempt);
         if (nameWaits.takesAside(attempt)) {
             return;

@@ -6,11 +6,10 @@ import halyard.gateway.core.directory.Permissions;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.StatusWatch;
-import halyard.orders.AccessHistory;
+import halyard.orders.AccountRanges;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts one session's queries, within its permissions and its share of the places. */
@@ -28,7 +27,8 @@ public final class SessionQueries {
     public void order(long request, int account, int instrument, ClientId id, @Nullable RequestNote note, long from) {
         if (id.isEmpty()) {
             session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
-        } else if (permissions.admitAccount(request, account)
+        } else if (permissions.admitReading(request)
+                && permissions.admitAccount(request, account)
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
             new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
@@ -37,18 +37,14 @@ public final class SessionQueries {
     }
 
     public void openOrders(long request, int account, int instrument) {
-        if (!(account == 0 ? permissions.admitFirm(request) : permissions.admitAccount(request, account))
+        if (!permissions.admitReading(request)
+                || (account != 0 && !permissions.admitAccount(request, account))
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
             return;
         }
         List<Shard> shards = core.shardsOf(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
-        Supplier<AccessHistory.Range> accounts = () -> account != 0
-                ? new AccessHistory.Range(account, account)
-                : shards.stream()
-                        .map(shard -> core.accountsOf(session.login.firm(), shard))
-                        .reduce(AccessHistory.Range::spanning)
-                        .orElseThrow();
+        AccountRanges accounts = account == 0 ? session.login.firm().accounts() : AccountRanges.of(account, account);
         if (admit(request, shards.get(0))) {
             new OpenOrdersQuery(session, request, accounts, instruments, shards).start();
         }

@@ -14,7 +14,6 @@ import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,23 +24,15 @@ import org.jspecify.annotations.Nullable;
 public final class GuardedClient implements Client {
     private final Client client;
     private final Consumer<RuntimeException> onFailure;
-    private final BooleanSupplier admitsReport;
     private boolean failed;
-    private boolean missedReport;
 
-    /** @param admitsReport has the session ended if it says no */
-    GuardedClient(Client client, Consumer<RuntimeException> onFailure, BooleanSupplier admitsReport) {
-        this.admitsReport = admitsReport;
+    GuardedClient(Client client, Consumer<RuntimeException> onFailure) {
         this.client = client;
         this.onFailure = onFailure;
     }
 
     boolean hasFailed() {
         return failed;
-    }
-
-    public boolean hasMissedReport() {
-        return missedReport;
     }
 
     @Override
@@ -83,7 +74,7 @@ public final class GuardedClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         try {
-            if (hearsReport()) {
+            if (!failed) {
                 client.onAck(event, repeat);
             }
         } catch (RuntimeException failure) {
@@ -94,7 +85,7 @@ public final class GuardedClient implements Client {
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
         try {
-            if (hearsReport()) {
+            if (!failed) {
                 client.onFill(event, own, repeat);
             }
         } catch (RuntimeException failure) {
@@ -105,7 +96,7 @@ public final class GuardedClient implements Client {
     @Override
     public void onAnswer(long request, EventReader event) {
         try {
-            if (hearsReport()) {
+            if (!failed) {
                 client.onAnswer(request, event);
             }
         } catch (RuntimeException failure) {
@@ -138,7 +129,7 @@ public final class GuardedClient implements Client {
     @Override
     public void onEarlierAck(EventReader event) {
         try {
-            if (hearsReport()) {
+            if (!failed) {
                 client.onEarlierAck(event);
             }
         } catch (RuntimeException failure) {
@@ -236,14 +227,6 @@ public final class GuardedClient implements Client {
         } catch (RuntimeException failure) {
             fail(failure);
         }
-    }
-
-    private boolean hearsReport() {
-        if (!failed && !admitsReport.getAsBoolean()) {
-            failed = true;
-            missedReport = true;
-        }
-        return !failed;
     }
 
     private void tell(Runnable call) {

@@ -31,10 +31,10 @@ public final class Notes {
 
     /** Where a firm's notes may be besides {@link #ACCOUNT}: earlier releases used its first while that one had an owner. */
     public static List<Integer> formerAccounts(Definitions journal, Firm firm) {
-        if (journal.accounts().stream().noneMatch(range -> range.last() == ACCOUNT)) {
+        if (journal.directory().accounts().stream().noneMatch(range -> range.last() == ACCOUNT)) {
             return List.of();
         }
-        Stream<Integer> journaled = journal.accounts().stream()
+        Stream<Integer> journaled = journal.directory().accounts().stream()
                 .filter(range -> range.firm() == firm.id())
                 .map(Setting.Accounts::first);
         return Stream.concat(journaled, Stream.of(firm.firstAccount()))

@@ -37,8 +37,7 @@ public final class Presence {
         }
         dueNs = context.clock().busyNs() + INTERVAL_NS;
         List<Session> present = guarded.stream()
-                .filter(session ->
-                        !session.livenessProof.hasEnded() && session.ownsItsId() && session.client.isResponsive())
+                .filter(session -> !session.livenessProof.hasEnded() && session.client.isResponsive())
                 .toList();
         for (Shard shard : shards) {
             ReplicaLink primary = shard.replicas.primary();

@@ -78,13 +78,14 @@ public final class Session {
     private @Nullable Subscription subscription;
     private @Nullable NumberClaim claim;
     private boolean open = true;
+    private boolean revoked;
 
     public Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
         this.core = core;
         this.login = login;
         this.firm = login.firm();
         this.key = key;
-        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure), this::admitReport);
+        this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         outflow = new Outflow(core, this.client, firm.id());
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
@@ -162,8 +163,7 @@ public final class Session {
             isUnderWay = true;
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
-        } else if (permissions.admitAccount(request, action.account)
-                && permissions.admitInstrument(request, action.instrument)) {
+        } else if (permissions.admitAction(request, action)) {
             action.session = key;
             action.reservation = false;
             isUnderWay =
@@ -202,7 +202,7 @@ public final class Session {
             var call = new MassCancelCall(
                     this,
                     request,
-                    permissions.narrowed(cancel).marked(mark),
+                    cancel.marked(mark),
                     shards.size(),
                     core.context.clock().busyNs() - waitedNs);
             shards.forEach(shard -> shard.massCancels.submit(call));
@@ -274,11 +274,8 @@ public final class Session {
      * can keep a note of its own as a cancel of nothing.
      */
     public void keep(Action action, Lookup listener) {
-        if (ownsItsId()) {
-            core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
-        } else {
-            listener.onFailed(core.absenceCause(0));
-        }
+
+        core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
     }
 
     /** Finds a position that none of its reports on a shard lie before or at. It is 0 if it has had any, or is a drop copy. */
@@ -388,8 +385,9 @@ public final class Session {
         return firm.id();
     }
 
-    boolean ownsItsId() {
-        return permissions.ownsItsId();
+    /** Then not even the cancels that it left waiting are sent. */
+    public boolean isRevoked() {
+        return revoked;
     }
 
     public boolean isOpen() {
@@ -462,15 +460,9 @@ public final class Session {
     }
 
     public void end(EndCause cause, String reason) {
+        revoked = cause == EndCause.REVOKED;
         close();
         client.onEnded(cause, reason);
-    }
-
-    private boolean admitReport() {
-        if (!ownsItsId()) {
-            core.onReportWithheld(this);
-        }
-        return ownsItsId();
     }
 
     private Action unreported(Action action) {

@@ -53,6 +53,7 @@ public final class ReplicaLink implements LinkHandler {
     public long position;
     public long historyOffset;
     long statusNs;
+    int directoryVersion;
     /** Of the {@link EventFilter} that its events now obey. */
     public long filterVersion;
     /** It has turned an attempt away since it last said that it leads. */
@@ -93,6 +94,7 @@ public final class ReplicaLink implements LinkHandler {
     /** How far the replica's clock is ahead of this loop's, at least. */
     private long aheadNs = UNKNOWN;
 
+    private long toldFingerprint;
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
 
@@ -139,6 +141,13 @@ public final class ReplicaLink implements LinkHandler {
         }
     }
 
+    void tellVenueFile(long fingerprint) {
+        if (requests.isOpen() && fingerprint != toldFingerprint) {
+            toldFingerprint = fingerprint;
+            requests.tellVenueFile(fingerprint);
+        }
+    }
+
     private long pingIntervalNs() {
         return Math.min(MAX_PING_INTERVAL_NS, clock.timeoutNs() / 3);
     }
@@ -160,6 +169,7 @@ public final class ReplicaLink implements LinkHandler {
         filterVersion = 0;
         phase = Phase.RECOVERING;
         aheadNs = UNKNOWN;
+        toldFingerprint = 0;
         repeatedAttempt = -1;
         dialSoon();
         listener.onReplicaChanged(this);
@@ -291,6 +301,7 @@ public final class ReplicaLink implements LinkHandler {
         if (isFirst) {
             ping(); // Ahead of any attempt, whose deadline it makes true.
         }
+        directoryVersion = status.directoryVersion();
         lacksIndex = status.lacksIndex() == Bool.YES;
         refusing = false;
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
@@ -313,7 +324,7 @@ public final class ReplicaLink implements LinkHandler {
         int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
         List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
         if (answersClients()) {
-            listener.onRules(rules.position(), rules.lastUsedInstrument(), settings);
+            listener.onRules(rules.position(), rules.lastRetiredInstrument(), settings);
         }
     }
 

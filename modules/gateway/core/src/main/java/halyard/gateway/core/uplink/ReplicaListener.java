@@ -17,6 +17,9 @@ public interface ReplicaListener {
     /** Where the live stream goes on in the history. */
     long streamOffset();
 
+    /** Of this shard's copy of the directory, as far as the gateway obeys it. */
+    int directoryVersion();
+
     /** A serving replica has named an epoch. */
     void onEpoch(int epoch);
 
@@ -41,7 +44,7 @@ public interface ReplicaListener {
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);
 
-    void onRules(long position, int lastUsedInstrument, List<Setting> settings);
+    void onRules(long position, int lastRetiredInstrument, List<Setting> settings);
 
     void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame);
 

@@ -15,6 +15,7 @@ import halyard.shardprotocol.sbe.EndQueryEncoder;
 import halyard.shardprotocol.sbe.FilterEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.GatewayLinkEncoder;
+import halyard.shardprotocol.sbe.HasVenueFileEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
@@ -229,6 +230,13 @@ public final class ReplicaRequests {
         commit(new DefineEncoder()
                 .wrapAndApplyHeader(claim(ROOM + definitions.length), 0, header)
                 .putDefinitions(definitions, 0, definitions.length)
+                .limit());
+    }
+
+    void tellVenueFile(long fingerprint) {
+        commit(new HasVenueFileEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .fingerprint(fingerprint)
                 .limit());
     }
 

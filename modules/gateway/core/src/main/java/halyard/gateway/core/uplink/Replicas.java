@@ -124,6 +124,13 @@ public final class Replicas {
         }
     }
 
+    /** For 'halyard status', which asks the replicas. Each link is told once. */
+    public void tellVenueFile(long fingerprint) {
+        for (ReplicaLink link : links) {
+            link.tellVenueFile(fingerprint);
+        }
+    }
+
     /** Why there is no primary to send to. */
     public RejectCause absenceCause() {
         boolean isolated = !links[1].isHeard() && !links[2].isHeard();
@@ -164,7 +171,11 @@ public final class Replicas {
         }
         ReplicaLink best = null;
         for (ReplicaLink link : links) {
-            if (link.phase == Phase.PRIMARY && link.epoch == latestEpoch && link.isHeard() && !link.refusing) {
+            if (link.phase == Phase.PRIMARY
+                    && link.epoch == latestEpoch
+                    && link.isHeard()
+                    && !link.refusing
+                    && hasDirectoryOf(link)) {
                 best = link;
                 hadPrimaryNs = clock.nowNs();
             }
@@ -174,6 +185,11 @@ public final class Replicas {
             rejoinedAt = best == null ? rejoinedAt : best.position;
         }
         primary = best;
+    }
+
+    /** Nothing goes to a primary that comes into reach until the keys that it revoked meanwhile have stopped here. */
+    private boolean hasDirectoryOf(ReplicaLink link) {
+        return link.equals(primary) || listener.directoryVersion() >= link.directoryVersion;
     }
 
     private void chooseSource() {

@@ -1,0 +1,179 @@
+package halyard.gateway.core.directory;
+
+import halyard.gateway.core.Context;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.orders.Definitions;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
+import halyard.orders.Setting;
+import halyard.venue.DirectoryPlan;
+import halyard.venue.Firm;
+import halyard.venue.InvalidVenueException;
+import halyard.venue.Seed;
+import halyard.venue.Venue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the shards' copies of the directory: it obeys the longest, and carries to each primary what that one lacks. */
+public final class DirectoryCopies {
+    private static final int DEFINITIONS_AN_OFFER = 4096;
+    private static final long OFFER_INTERVAL_NS = 50_000_000;
+
+    /** How long a logon waits for the listings of a shard that may yet answer. */
+    private static final long PATIENCE_NS = 500_000_000;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
+    private final Context context;
+    private final Logins logins;
+    private final Shard[] shards;
+    private Venue file;
+    private Directory longest = new Directory();
+
+    /** What shard 0 is being offered, while it is new or has been resumed. */
+    private @Nullable Directory completed;
+
+    private long firstHeardNs = NEVER;
+    private long offerNs;
+    private boolean isInTouch;
+    private boolean mayDiffer = true;
+    private boolean isFileRefused;
+
+    public DirectoryCopies(Context context, Logins logins, Shard[] shards) {
+        this.context = context;
+        this.logins = logins;
+        this.shards = shards;
+        file = context.venue();
+        logins.revoke(file.revokedKeys());
+    }
+
+    /** Once the directory is in force, a venue file counts only for the keys that it revokes. */
+    public void onFile(Venue changed) {
+        if (longest.isInForce()
+                && !(changed.firms().equals(file.firms())
+                        && changed.instruments().equals(file.instruments()))) {
+            context.loop().log("goes by the directory for firms and instruments, which 'halyard venue apply' changes");
+        }
+        file = changed;
+        completed = null;
+        isFileRefused = false;
+        mayDiffer = true;
+        logins.revoke(changed.revokedKeys());
+    }
+
+    /** A shard has told its definitions, or has been forgotten. */
+    public void onNews() {
+        firstHeardNs = Math.min(firstHeardNs, context.clock().nowNs());
+        copies().forEach(copy -> logins.revoke(copy.revocations()));
+        longest = Directory.longestOf(copies());
+        logins.follow(longest, Arrays.stream(shards).mapToLong(Shard::era).sum());
+        mayDiffer = true;
+    }
+
+    /** Whether a client that is told the instruments now would miss none but those of a shard that is away. */
+    public boolean hasListingsToTell() {
+        boolean hasWaited = firstHeardNs != NEVER && context.clock().since(firstHeardNs) > PATIENCE_NS;
+        return Arrays.stream(shards).anyMatch(shard -> shard.rules.isOpen())
+                && Arrays.stream(shards)
+                        .allMatch(shard -> shard.rules.isOpen() || (shard.replicas.primary() == null && hasWaited));
+    }
+
+    /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
+    public boolean knowsListingsOf(Shard shard) {
+        return shard.knowsRules()
+                && shard.rules.isOpen()
+                && shard.rules.definitions.listingCount() >= longest.listingCountOn(shard.index);
+    }
+
+    /** Also true if the firm may have been given it while this gateway was out of touch. */
+    public boolean mayBeOf(Firm firm, int account) {
+        if (firm.owns(account)) {
+            return true;
+        }
+        int owner = longest.firmOf(account);
+        return !isInTouch && account > 0 && (owner == 0 || owner == firm.id());
+    }
+
+    public void work() {
+        boolean hearsAny = false;
+        for (Shard shard : shards) {
+            hearsAny |= shard.knowsRules();
+        }
+        setInTouch(hearsAny);
+        if (mayDiffer && hearsAny && context.clock().nowNs() >= offerNs) {
+            offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
+            mayDiffer = carry();
+        }
+    }
+
+    public void close() {
+        setInTouch(false);
+    }
+
+    private void setInTouch(boolean now) {
+        if (now != isInTouch) {
+            isInTouch = now;
+            logins.onTouch(now);
+        }
+    }
+
+    /** Returns whether any shard may still lack something. */
+    private boolean carry() {
+        // The copy of a shard that is out of touch may hold what a resume has since lost.
+        List<Shard> inTouch = Arrays.stream(shards).filter(Shard::knowsRules).toList();
+        Directory source = Directory.longestOf(inTouch.stream().map(shard -> shard.rules.directory()));
+        boolean hearsAll = inTouch.size() == shards.length;
+        completed = hearsAll ? completed : null;
+        boolean lacking = !hearsAll;
+        for (Shard shard : inTouch) {
+            var missing = new ArrayList<Setting>(shard.rules.directory().lacking(logins.revocations()));
+            missing.addAll(new Seed(file).missingFrom(shard.rules.definitions, shard.index, source));
+            if (shard.index == 0 && hearsAll && missing.isEmpty()) {
+                missing.addAll(completion());
+            }
+            offer(shard, missing);
+            lacking |= !missing.isEmpty();
+        }
+        return lacking;
+    }
+
+    /** See {@link DirectoryPlan#completing}. Of gateways whose files differ, shard 0 takes the first. */
+    private List<DirectoryChange> completion() {
+        Directory copy = shards[0].rules.directory();
+        if (copy.isCompleteIn(shards[0].era()) || (isFileRefused && !copy.isInForce())) {
+            completed = null;
+            return List.of();
+        }
+        try {
+            if (completed == null || !completed.beginsWith(copy)) {
+                List<Definitions> journals = Arrays.stream(shards)
+                        .map(shard -> shard.rules.definitions)
+                        .toList();
+                completed = DirectoryPlan.completing(
+                                file, journals, shard -> shards[shard].rules.lastRetiredInstrument(), shards[0].era())
+                        .result();
+            }
+            return completed.changesAfter(copy.number());
+        } catch (InvalidVenueException e) {
+            isFileRefused = true;
+            context.loop().log("can't begin the directory from its venue file: " + e.getMessage());
+            return List.of();
+        }
+    }
+
+    private void offer(Shard shard, List<Setting> missing) {
+        ReplicaRequests primary = Objects.requireNonNull(shard.replicas.primary()).requests;
+        if (!missing.isEmpty() && primary.backlog() <= context.settings().replicaBacklogBytes()) {
+            primary.define(Setting.encode(missing.subList(0, Math.min(missing.size(), DEFINITIONS_AN_OFFER))));
+        }
+    }
+
+    private Stream<Directory> copies() {
+        return Arrays.stream(shards).map(shard -> shard.rules.directory());
+    }
+}
