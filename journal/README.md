@@ -22,6 +22,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [fences](fences.md) | Keeping a session's order across links, connections and resent mass cancels. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |
 | [controls](controls.md) | Mass cancels, halts and limits as journal entries. |
+| [directory](directory.md) | Firms, accounts, keys and listings as numbered changes, in place of copied files. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
 | [order-names](order-names.md) | Which order an ID of a chain names, and why the primary decides it. |

@@ -49,6 +49,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A `credentials` that failed had replaced working files](failed-credentials-replace-working-ones.md)
 - [A symbol that was added to the venue file could get a delisted instrument's orders](file-listing-inherits-delisted-book.md) †
 - [Engines checked the first seed against the file that they started with](first-seed-uses-stale-file.md)
+- [A first start on two venue files left a venue that accepted neither](first-start-splits-a-firm.md)
 - [A gateway exited when a shard contradicted a file that it had adopted](gateway-exits-on-adopted-file.md)
 - [A setting for an unlisted instrument closed every WebSocket status feed](halt-before-listing.md)
 - [The Java client used a lost listing's ID for the symbol that took it](java-keeps-lost-listing.md)
@@ -71,6 +72,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A gateway with an outdated venue file left an open order out of a firm's list](rejoining-gateway-omits-open-order.md)
 - [A firm still read the fills, and cancelled the orders, of accounts that it had lost](removed-accounts-still-reachable.md)
 - [After a restore, `journal` used the backup's venue file for ever](restored-venue-file.md)
+- [A revoked key still traded at a gateway whose venue file was missed](revoked-key-at-missed-gateway.md)
 - [A gateway with an outdated venue file hid the fills of a firm's new accounts for good](stale-file-drops-fills-for-good.md) †
 - [A gateway with an outdated venue file spared a firm's new accounts in its mass cancel](stale-file-narrows-mass-cancel.md) †
 - [A gateway that had been cut off listed a symbol a second time](symbol-listed-on-two-shards.md)

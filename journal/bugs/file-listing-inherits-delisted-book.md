@@ -27,3 +27,5 @@ An instrument that was taken out on 0.1.0, and not put back before the upgrade's
 ## Test
 
 `SeedCheckTest.aSymbolThatIsAddedToTheFileDoesNotGetTheOrdersOfADelistedInstrument`. The command's refusal has no test.
+
+**Since 0.3.0** only commands list, and a replica tells them its highest ID that has a past and no listing: `SeedCheckTest.anIdWithAPastAndNoListingCountsAsRetiredFromTheFirstSeedOn`.

@@ -24,3 +24,5 @@ None.
 ## Test
 
 `SeedingTest`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

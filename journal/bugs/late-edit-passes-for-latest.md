@@ -11,3 +11,5 @@
 **Cost.** If a gateway has a range that no other has had, and stays down, the firm's lists and mass cancels go on covering that range.
 
 **Test.** `AccessHistoryTest`: `anEditThatOnlyOneGatewayGetsAndLateTakesNothingAway` and `anUndoingThatComesLateDoesNotUndoTheNextRaise`. `aFileThatIsYetToBeJournaledCountsAsItWill` had required the bug, and now has South read the wider range first.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

@@ -26,3 +26,5 @@ One more field in the shard protocol.
 
 `RuleChangesTest.anOperatorIsToldTheLastInstrumentThatHasAnOrderEvenIfItWasNeverListed` covers the replica's answer. The command's use of it was
 checked only on real processes.
+
+**Since 0.3.0** only commands list, and a replica tells them its highest ID that has a past and no listing: `SeedCheckTest.anIdWithAPastAndNoListingCountsAsRetiredFromTheFirstSeedOn`.

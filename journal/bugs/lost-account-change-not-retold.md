@@ -11,3 +11,5 @@
 **Cost.** Two processes under one gateway's name contradict each other once more at each resume.
 
 **Test.** `SeedingTest.aChangeOfAccountsThatAResumeLostIsJournaledAgain`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

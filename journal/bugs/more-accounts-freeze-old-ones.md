@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `RivalFirmsTest.aFirmWhoseNewAccountsMustWaitKeepsItsOldOnes`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

@@ -11,3 +11,5 @@
 **Cost.** One more test of a flag for each report. Before any shard has been seeded, the file is still believed.
 
 **Test.** `RivalFirmsTest`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

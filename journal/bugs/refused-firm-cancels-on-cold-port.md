@@ -11,3 +11,5 @@
 **Cost.** A mass cancel at a port that has heard no replica gets a retryable reject at once, as a cancel does.
 
 **Test.** `RivalFirmsTest.notEvenThroughACoreThatHasYetToHearAShard`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

@@ -11,3 +11,5 @@
 **Cost.** Where files can't be ordered, a firm may be shown its own orders and fills on an account that it has lost.
 
 **Test.** `OutdatedFileTest` and `AccessHistoryTest.aFileThatIsYetToBeJournaledCountsAsItWill`. For the drop copy, FIX's `ChangedAccountsTest`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

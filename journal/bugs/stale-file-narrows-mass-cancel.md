@@ -23,3 +23,6 @@ when the outdated file had only taken accounts away. We rejected a version in th
 **Cost.** Format 5 has one more control, 0x61. It is journaled and kept once for each gateway, shard and changed firm, and never in a venue whose accounts don't change.
 
 **Test.** `KeysTest.norOnAccountsThatItWasGivenAndThatWereTakenBack`, `AccessHistoryTest` and `ShardReplicaTest.aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf`.
+
+**Since 0.3.0** both cases are gone: a mass cancel takes what the shard's copy of [the directory](../directory.md) grants. `KeysTest.aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack`
+now asks at a gateway that still has the old file.

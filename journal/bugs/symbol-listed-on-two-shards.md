@@ -11,3 +11,5 @@
 **Cost.** A listing in the venue file waits while any shard has no primary.
 
 **Test.** `LaggingSourceTest.itListsNoSymbolOfItsFileThatAShardOutOfTouchMayHave`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

@@ -11,3 +11,5 @@
 **Cost.** While shard 0 has no primary, a new firm or new accounts get retryable rejects on every shard.
 
 **Test.** `RivalFirmsTest.shardsThatComeBackOneAfterAnotherDoNotTakeOneEach`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.

@@ -11,3 +11,5 @@
 **Cost.** After a gateway's start or any takeover, its file's new instruments wait 0.4 s times their shard's number.
 
 **Test.** `LaggingSourceTest.ofTwoFilesThatWaitedWithOneSymbolOnlyOneListsIt`.
+
+**Since 0.3.0** [the directory](../directory.md) has taken the place of this fix, and `DirectoryTest` and `DirectoryPlanTest` that of its test.
