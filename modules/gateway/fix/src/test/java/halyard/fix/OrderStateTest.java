@@ -83,12 +83,31 @@ class OrderStateTest extends SharedVenue {
 
         try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
             again.send(order("b", 1, symbol, "buy", "1", "4"));
-            RawClient.pause(1000); // The replay waits for its reader.
-            for (int fills = 0; fills < MANY_FILLS; ) {
-                Received report = again.nextUnchecked();
-                assertThat(report.get(11)).as("after %d older reports", fills).isNotEqualTo("b");
-                fills += report.get(150).equals("F") ? 1 : 0;
-            }
+            requireManyFillsBefore("b", again);
+        }
+    }
+
+    @Test
+    void soIsTheRepeatOfAnotherSessionsOrder() {
+        String symbol = venue().newSymbol();
+        RawClient first = missManyFills(symbol);
+        String order = order("b", 1, symbol, "buy", "1", "4");
+        try (var other = venue().trader(NORTH)) {
+            other.ask(order).has("150=0");
+        }
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            again.send(order + "|97=Y");
+            requireManyFillsBefore("b", again);
+        }
+    }
+
+    private static void requireManyFillsBefore(String id, RawClient client) {
+        RawClient.pause(1000); // The replay waits for its reader.
+        for (int fills = 0; fills < MANY_FILLS; ) {
+            Received report = client.nextUnchecked();
+            assertThat(report.get(11)).as("after %d older reports", fills).isNotEqualTo(id);
+            fills += report.get(150).equals("F") ? 1 : 0;
         }
     }
 

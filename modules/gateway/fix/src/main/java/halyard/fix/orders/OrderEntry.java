@@ -28,7 +28,6 @@ import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -378,13 +377,10 @@ public final class OrderEntry extends QuietClient {
 
     /**
      * A client drops the second report with an ExecID. So one that came ahead of its place would be followed
-     * only by older ones, and the client would end with their state.
+     * only by older ones, and the client would end with their state. Another session's action may be about one of this one's orders too.
      */
     private boolean wouldPassOlderReports(EventReader event) {
-        return event.action.session
-                        == SessionKey.of(
-                                context.login().firm().id(), context.logon().session())
-                && !marks.of(event.action.instrument).hasPassed(event.position);
+        return !marks.of(event.action.instrument).hasPassed(event.position);
     }
 
     /** Cancels are served first, and what is marked as sent again is always looked up. */
