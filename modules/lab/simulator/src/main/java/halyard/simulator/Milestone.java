@@ -54,6 +54,7 @@ public enum Milestone {
     LISTED_TRADE("orders on an instrument listed under faults", null),
     VERIFIED_ACTION("actions verified against the reference book", null),
     FIX_REPORT("FIX reports, verified field by field", null),
+    FIX_ORDER_STATUS("FIX status reports, verified field by field", null),
     JSON_REPORT("HTTP and WebSocket reports, verified field by field", null),
     FIX_REPORT_AGAIN("FIX reports that came again, with PossResend", null),
     FIX_REQUEST_ASKED_AGAIN("FIX requests that were asked for again", null),

@@ -3,6 +3,7 @@ package halyard.simulator;
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 
+import halyard.client.GatewayAddress;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.LogLine;
@@ -48,7 +49,11 @@ final class TextSimulation {
                 textVenue.onClockJump();
             }
         });
-        clients = new TextClients(textVenue);
+        clients = new TextClients(
+                textVenue,
+                venue.gateways.stream()
+                        .map(gateway -> new GatewayAddress(gateway.node.site(), gateway.node.address()))
+                        .toList());
     }
 
     /** Throws if anything went wrong. */

@@ -184,7 +184,7 @@ public final class Refusals {
         } else {
             boolean query = type == MsgType.STATUS_REQUEST;
             out = begin(MsgType.EXECUTION_REPORT, number)
-                    .put(Tag.EXEC_ID, query ? ReportWriter.newStatusExecId() : execIdOf(echo, number))
+                    .put(Tag.EXEC_ID, query ? ReportWriter.newStatusExecId(context) : execIdOf(echo, number))
                     .putChar(Tag.EXEC_TYPE, query ? ReportWriter.STATUS : ReportWriter.REJECTED)
                     .put(Tag.ORD_REJ_REASON, problem.reason)
                     .put(Tag.SYMBOL, echo.symbol())

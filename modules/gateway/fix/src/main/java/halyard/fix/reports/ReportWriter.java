@@ -19,6 +19,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
 import java.util.UUID;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the messages that tell of something sequenced. */
@@ -68,8 +69,9 @@ public final class ReportWriter {
     }
 
     /** FIX would have 0, but a client drops every report with an ExecID that it has had. */
-    public static String newStatusExecId() {
-        return "S-" + UUID.randomUUID();
+    public static String newStatusExecId(SessionContext context) {
+        RandomGenerator random = context.server().loop.random();
+        return "S-" + new UUID(random.nextLong(), random.nextLong());
     }
 
     void ack(EventReader event, Order order, char type, @Nullable ClientId previousId) {
@@ -157,7 +159,8 @@ public final class ReportWriter {
     /** {@code seen} is the order as the reports have shown it, which give its average price if the venue doesn't. */
     public void status(Request request, Order order, @Nullable Order seen, long position) {
         delivery = Delivery.FIRST;
-        Draft out = execution(order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId())
+        Draft out = execution(
+                        order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId(context))
                 .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)

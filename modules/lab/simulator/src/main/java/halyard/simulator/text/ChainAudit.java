@@ -1,5 +1,6 @@
 package halyard.simulator.text;
 
+import halyard.fix.wire.Tag;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import halyard.simulator.text.Request.Answer;
@@ -33,6 +34,11 @@ final class ChainAudit {
                 requireItsOrder(entry, sources);
             }
         }
+        for (Request question : sent.questions()) {
+            if (question.statusReport != null) {
+                requireItsStatus(question, question.statusReport);
+            }
+        }
         for (Request request : sent.all()) {
             venue.findings.require(
                     request.answer != Answer.INVALID || request.flaw != Flaw.NONE || mayLookReused(request),
@@ -63,6 +69,22 @@ final class ChainAudit {
                     () -> source + " meant " + promised + ", but became " + entry);
             venue.tally.add(Milestone.CHAIN_WITH_FAILED_ID, history.entry(source.namedId) == null ? 1 : 0);
         }
+    }
+
+    private void requireItsStatus(Request question, FixMessage report) {
+        String told = report.text(Tag.FIRST_CL_ORD_ID);
+        long position = report.number(Tag.POSITION);
+        Set<String> meant = new TreeSet<>();
+        addMeanings(question, meant, new HashSet<>());
+        venue.findings.require(
+                history.orderAt(told, position) == null || meant.contains(told),
+                Promise.NO_OTHER_ORDER,
+                () -> question + " meant " + meant + ", but got " + report);
+        String promised = passesAReusedId(question) ? null : promisedOrder(question);
+        venue.findings.require(
+                promised == null || history.orderAt(promised, position) == null || told.equals(promised),
+                Promise.CHAINS_ARE_FOLLOWED,
+                () -> question + " meant " + promised + ", but got " + report);
     }
 
     private boolean isOrderBefore(String id, Sequenced amendment) {
@@ -124,7 +146,9 @@ final class ChainAudit {
     /** Whether any ID of the request's chain, its own included, was ever given to requests that name different things. */
     private boolean passesAReusedId(Request request) {
         Set<String> passed = new HashSet<>();
-        for (String id = request.id; !id.isEmpty(); id = sent.usesOf(id).get(0).namedId) {
+        for (String id = request.isQuestion ? request.namedId : request.id;
+                !id.isEmpty();
+                id = sent.usesOf(id).get(0).namedId) {
             if (!passed.add(id)
                     || sent.usesOf(id).stream()
                                     .map(use -> use.namedId)
@@ -139,7 +163,7 @@ final class ChainAudit {
 
     /**
      * The venue can't tell a reuse from a link that was sequenced only after the amendment that named it. Nor, if clocks
-     * disagree, from one that the amendment's gateway had yet to hear of.
+     * disagree, from one that a failed request named before its gateway had heard of it.
      */
     private boolean mayLookReused(Request request) {
         if (!request.action.hasRef()) {
@@ -147,8 +171,14 @@ final class ChainAudit {
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
         return promised == null
-                || !venue.didClocksAgreeUntil(request.answeredNs)
+                || (!venue.didClocksAgreeUntil(request.answeredNs) && namesAnUnackedRequest(request))
                 || sent.usesOf(promised).get(0).action.hasRef();
+    }
+
+    private boolean namesAnUnackedRequest(Request request) {
+        return !sent.wasAckedBefore(request.namedId, request.sentNs)
+                || sent.usesOf(request.namedId).stream()
+                        .anyMatch(use -> use.hasFailed() && use.connection.port.equals(request.connection.port));
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */

@@ -17,9 +17,7 @@ final class FillPager extends TextClient {
 
     FillPager(TextVenue venue) {
         super(venue, "fill-pager");
-        shards = IntStream.range(0, venue.shardCount)
-                .mapToObj(shard -> new HeardStream(venue, name, shard, Start.NEW_SESSION))
-                .toList();
+        shards = HeardStream.ofEachShard(venue, name, Start.NEW_SESSION);
     }
 
     @Override
@@ -36,13 +34,13 @@ final class FillPager extends TextClient {
     }
 
     @Override
-    boolean hasCaughtUp(TrueHistory history) {
+    public boolean hasCaughtUp(TrueHistory history) {
         return IntStream.range(0, shards.size())
                 .allMatch(shard -> shards.get(shard).hasTheLastOf(owed(history, shard)));
     }
 
     @Override
-    void audit(TrueHistory history) {
+    public void audit(TrueHistory history) {
         fills.forEach(new JsonReportAudit(venue, history, name)::check);
         for (int shard = 0; shard < shards.size(); shard++) {
             shards.get(shard).audit(owed(history, shard), true);

@@ -93,13 +93,13 @@ final class FixClient extends TextClient {
     }
 
     @Override
-    boolean hasCaughtUp(TrueHistory history) {
+    public boolean hasCaughtUp(TrueHistory history) {
         return IntStream.range(0, venue.shardCount)
                 .allMatch(shard -> life.shards.get(shard).hasTheLastOf(history.reportsOf(session, shard)));
     }
 
     @Override
-    void audit(TrueHistory history) {
+    public void audit(TrueHistory history) {
         var contents = new FixReportAudit(venue, history, name, session);
         for (int i = 0; i < lives.size(); i++) {
             Life each = lives.get(i);
@@ -130,10 +130,7 @@ final class FixClient extends TextClient {
     }
 
     private Life beginLife(Start start) {
-        List<HeardStream> shards = IntStream.range(0, venue.shardCount)
-                .mapToObj(shard -> new HeardStream(venue, name, shard, start))
-                .toList();
-        lives.add(new Life(shards, new ArrayList<>()));
+        lives.add(new Life(HeardStream.ofEachShard(venue, name, start), new ArrayList<>()));
         return lives.get(lives.size() - 1);
     }
 }

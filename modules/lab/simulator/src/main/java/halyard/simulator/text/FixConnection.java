@@ -54,7 +54,9 @@ final class FixConnection extends Connection {
 
     @Override
     void write(Request request) {
-        store.sentByNumber.put(store.nextOut, new FixStore.Sent(request, timeOfDay()));
+        if (!request.isQuestion) {
+            store.sentByNumber.put(store.nextOut, new FixStore.Sent(request, timeOfDay()));
+        }
         requestsByNumber.put(store.nextOut, request);
         sendNext(FixRequests.of(request));
     }
@@ -136,11 +138,24 @@ final class FixConnection extends Connection {
             onRefusal(report, Tag.REQUEST_SEQ_NUM, Answer.INVALID);
             return;
         }
+        if (report.has(Tag.ORD_STATUS_REQ_ID)) {
+            onStatus(report);
+            return;
+        }
         client.onReport(report);
         if (report.has(Tag.ACTION_KIND) && !report.has(Tag.CANCEL_CAUSE)) {
             venue.sent.onAcked(report.text(Tag.CL_ORD_ID), venue.world.nowNs());
             onReportOf(report.text(Tag.CL_ORD_ID));
         }
+    }
+
+    private void onStatus(FixMessage report) {
+        Request question = oldestUnanswered(report.text(Tag.ORD_STATUS_REQ_ID));
+        if (question == null) {
+            throw new SimulationFailure(this + " had an answer to no request: " + report);
+        }
+        question.statusReport = report;
+        onAnswer(question, Answer.ORIGINAL);
     }
 
     private void onRefusal(FixMessage refusal, int numberTag, Answer answer) {

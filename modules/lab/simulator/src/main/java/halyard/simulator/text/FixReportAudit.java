@@ -63,6 +63,24 @@ final class FixReportAudit {
         venue.tally.add(Milestone.FIX_REPORT, 1);
     }
 
+    /** It must be true at its position, which covers all that was acked before the question. */
+    void checkStatus(Request question) {
+        FixMessage heard = question.statusReport;
+        if (heard == null) {
+            return;
+        }
+        if (heard.number(Tag.POSITION) < question.heardThrough) {
+            contradict(heard, "reached " + question.heardThrough + " before the question");
+        }
+        TrueOrder order = history.orderAt(heard.text(Tag.FIRST_CL_ORD_ID), heard.number(Tag.POSITION));
+        if (order == null) {
+            expect(heard, Tag.ORDER_ID, "NONE");
+        } else {
+            checkOrder(heard, 'I', order.amended(question.namedId, order.price(), order.quantity()));
+            venue.tally.add(Milestone.FIX_ORDER_STATUS, 1);
+        }
+    }
+
     private void checkAck(FixMessage heard, TrueReport.Ack ack) {
         Sequenced cause = ack.cause();
         TrueOrder order = ack.order();
@@ -122,10 +140,15 @@ final class FixReportAudit {
         expect(heard, Tag.CL_ORD_ID, order.latestId());
         expect(heard, Tag.FIRST_CL_ORD_ID, order.origin().id());
         expect(heard, Tag.ACCOUNT, order.origin().action().account);
-        expect(heard, Tag.SIDE, FixRequests.codeOf(order.side()));
+        // The venue keeps no terms of an ended order, so its status has the Side that the request gave.
+        boolean isStatusOfEnded = execType == 'I' && order.open() == 0;
+        if (!isStatusOfEnded) {
+            expect(heard, Tag.SIDE, FixRequests.codeOf(order.side()));
+        }
         expect(heard, Tag.LEAVES_QTY, order.open());
         expect(heard, Tag.CUM_QTY, order.filled());
-        boolean mayLackTerms = heard.text(Tag.ACTION_KIND).matches("CANCEL|REDUCE")
+        boolean mayLackTerms = isStatusOfEnded
+                || heard.text(Tag.ACTION_KIND).matches("CANCEL|REDUCE")
                 || heard.text(Tag.OUTCOME).equals("CANCELLED");
         if (heard.has(Tag.ORDER_QTY) || !mayLackTerms) {
             expect(heard, Tag.ORDER_QTY, order.quantity());

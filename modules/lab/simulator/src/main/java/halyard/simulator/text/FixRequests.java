@@ -19,6 +19,14 @@ final class FixRequests {
 
     static FixMessage of(Request request) {
         Action action = request.action;
+        if (request.isQuestion) {
+            return FixMessage.of(MsgType.STATUS_REQUEST)
+                    .put(Tag.CL_ORD_ID, request.namedId)
+                    .put(Tag.ORD_STATUS_REQ_ID, request.id)
+                    .put(Tag.ACCOUNT, action.account)
+                    .put(Tag.SYMBOL, TextVenue.symbolOf(action.instrument))
+                    .put(Tag.SIDE, codeOf(action.side));
+        }
         char type = switch (action.kind) {
             case NEW -> MsgType.NEW_ORDER;
             case CANCEL, REDUCE -> MsgType.CANCEL;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The reports that a program has had from one shard, over any number of connections, since it last chose where to start. */
 final class HeardStream {
@@ -36,6 +37,12 @@ final class HeardStream {
         this.start = start;
         askedNs = venue.world.nowNs();
         heardBeforeLogon = venue.heardThrough(shard);
+    }
+
+    static List<HeardStream> ofEachShard(TextVenue venue, String client, Start start) {
+        return IntStream.range(0, venue.shardCount)
+                .mapToObj(shard -> new HeardStream(venue, client, shard, start))
+                .toList();
     }
 
     void onLogonAccepted() {

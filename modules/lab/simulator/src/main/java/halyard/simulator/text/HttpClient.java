@@ -23,12 +23,12 @@ final class HttpClient extends TextClient {
     }
 
     @Override
-    boolean hasCaughtUp(TrueHistory history) {
+    public boolean hasCaughtUp(TrueHistory history) {
         return true;
     }
 
     @Override
-    void audit(TrueHistory history) {
+    public void audit(TrueHistory history) {
         acks.forEach(new JsonReportAudit(venue, history, name)::check);
     }
 }

@@ -57,6 +57,8 @@ final class RandomRequests {
             }
             if (chosen instanceof HttpPipeline http && venue.oneIn(30)) {
                 massCancel(http);
+            } else if (chosen instanceof FixConnection && venue.oneIn(3)) {
+                askStatus(chosen);
             }
         }
         venue.world.after(random.nextLong(2 * meanGapNs), this::start);
@@ -89,6 +91,17 @@ final class RandomRequests {
         // Over HTTP, a client may say that an ID is new only if it surely is.
         boolean isResubmission = isUsed ? connection instanceof HttpPipeline || !venue.oneIn(3) : venue.oneIn(5);
         connection.submit(new Request(action, drawFlaw(action), isResubmission, connection, venue.world.nowNs()));
+    }
+
+    private void askStatus(Connection fix) {
+        var action = new Action();
+        action.set(recent(each -> true).action);
+        action.kind = ActionKind.CANCEL;
+        action.refId.set(action.clientId);
+        action.clientId.setText("q" + ++ids);
+        var question = new Request(action, Flaw.NONE, false, fix, venue.world.nowNs());
+        question.isQuestion = true;
+        fix.submit(question);
     }
 
     /** Its cancels are reports of the orders' own sessions. */

@@ -2,6 +2,7 @@ package halyard.simulator.text;
 
 import halyard.orders.Action;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt of a text client, and its answer. No two accounts or instruments share an ID, so an ID needs no scope. */
 final class Request {
@@ -33,13 +34,20 @@ final class Request {
     final boolean isResubmission;
     final Connection connection;
     final long sentNs;
+    /** How far any client had heard its shard get. */
+    final long heardThrough;
 
     /** Its place among all that the run has sent. */
     int number;
     /** A FIX message that was sent again under its old number. It must never be sequenced. */
     boolean isCopy;
+    /** A FIX OrderStatusRequest. Its action has only an ID of its own, and that which it names. */
+    boolean isQuestion;
     /** Whether its gateway has run, and its connection has been clear, ever since it was sent. */
     boolean isTimed;
+
+    @Nullable
+    FixMessage statusReport;
 
     Answer answer = Answer.NONE;
     long answeredNs = Long.MAX_VALUE;
@@ -50,6 +58,7 @@ final class Request {
         this.isResubmission = isResubmission;
         this.connection = connection;
         this.sentNs = sentNs;
+        heardThrough = connection.venue.heardThrough(connection.venue.shardOf(action.instrument));
         id = action.clientId.toString();
         namedId = action.refId.toString();
     }
@@ -80,7 +89,7 @@ final class Request {
         return String.format(
                 Locale.ROOT,
                 "[%s %s%s, sent at %.6f s by %s: %s]",
-                action.kind,
+                isQuestion ? "STATUS" : action.kind,
                 id,
                 action.hasRef() ? " of " + namedId : "",
                 sentNs / 1e9,

@@ -8,15 +8,25 @@ import java.util.Map;
 /** Every request of a run, in the order sent. */
 final class SentRequests {
     private final List<Request> all = new ArrayList<>();
+    private final List<Request> questions = new ArrayList<>();
     private final Map<String, List<Request>> usesById = new HashMap<>();
     private final Map<String, Long> ackedNsById = new HashMap<>();
 
     void add(Request request) {
         request.number = all.size();
+        if (request.isQuestion) {
+            questions.add(request);
+            return;
+        }
         all.add(request);
         usesById.computeIfAbsent(request.id, first -> new ArrayList<>()).add(request);
     }
 
+    List<Request> questions() {
+        return questions;
+    }
+
+    /** But for the questions. */
     List<Request> all() {
         return all;
     }

@@ -6,7 +6,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A program that keeps one connection, breaks it at random, and dials any gateway for the next. */
-abstract class TextClient {
+abstract class TextClient implements AuditedClient {
     private static final long TICK_NS = 10 * MS;
     private static final int TICKS_A_POLL = 30;
 
@@ -28,21 +28,16 @@ abstract class TextClient {
     /** While it is restless it may also start its reports afresh. */
     abstract Connection dial(boolean mayStartAfresh);
 
-    /** Whether it has heard its session's last report on each shard. */
-    abstract boolean hasCaughtUp(TrueHistory history);
-
-    /** Holds all that it has heard against the history. */
-    abstract void audit(TrueHistory history);
-
     /** Comes a few times a second while it is connected. */
     void poll(Connection open) {}
 
-    final void start() {
+    @Override
+    public final void start() {
         venue.world.after(venue.random.nextLong(venue.oneIn(3) ? 3000 * MS : TICK_NS), this::tick);
     }
 
-    /** From now on it breaks no connection. */
-    final void calmDown() {
+    @Override
+    public final void calmDown() {
         restless = false;
         if (connection != null) {
             connection.breakAfter(Integer.MAX_VALUE);
@@ -53,8 +48,14 @@ abstract class TextClient {
         return connection != null && connection.isReady() ? connection : null;
     }
 
-    final boolean isSettled() {
+    @Override
+    public final boolean isSettled() {
         return connection != null && connection.isReady() && !connection.awaitsAnswers();
+    }
+
+    @Override
+    public final String toString() {
+        return name;
     }
 
     private void tick() {

@@ -1,5 +1,6 @@
 package halyard.simulator.text;
 
+import halyard.client.GatewayAddress;
 import halyard.simulator.text.Findings.Promise;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,10 +8,10 @@ import java.util.List;
 /** The FIX, WebSocket and HTTP clients of one run, their trading, and the audits of what they hear. */
 public final class TextClients {
     private final TextVenue venue;
-    private final List<TextClient> clients = new ArrayList<>();
+    private final List<AuditedClient> clients = new ArrayList<>();
     private final RandomRequests requests;
 
-    public TextClients(TextVenue venue) {
+    public TextClients(TextVenue venue, List<GatewayAddress> binaryPorts) {
         this.venue = venue;
         List<TextClient> traders = List.of(
                 new FixClient(venue, "1", false),
@@ -23,23 +24,24 @@ public final class TextClients {
         clients.addAll(traders);
         clients.addAll(
                 List.of(new WebSocketClient(venue, 13), new FixClient(venue, "COPY", true), new FillPager(venue)));
+        clients.add(new LibraryReader(venue, binaryPorts, 13));
         requests = new RandomRequests(venue, traders);
     }
 
     public void start() {
-        clients.forEach(TextClient::start);
+        clients.forEach(AuditedClient::start);
         requests.start();
     }
 
     /** They send no more requests, and keep their connections. */
     public void stop() {
         requests.stop();
-        clients.forEach(TextClient::calmDown);
+        clients.forEach(AuditedClient::calmDown);
     }
 
     /** Whether each is connected, and has all its answers. */
     public boolean areSettled() {
-        return clients.stream().allMatch(TextClient::isSettled);
+        return clients.stream().allMatch(AuditedClient::isSettled);
     }
 
     public boolean haveCaughtUp(TrueHistory history) {
@@ -48,14 +50,16 @@ public final class TextClients {
 
     /** Throws if any promise was broken. */
     public void audit(TrueHistory history) {
-        for (TextClient client : clients) {
+        for (AuditedClient client : clients) {
             venue.findings.require(
-                    client.isSettled(),
-                    Promise.ONE_ANSWER_IN_TIME,
-                    () -> client.name + " still lacks a logon or an answer");
+                    client.isSettled(), Promise.ONE_ANSWER_IN_TIME, () -> client + " still lacks a logon or an answer");
             client.audit(history);
         }
         AnswerAudit.check(venue, history);
+        venue.sent
+                .questions()
+                .forEach(question ->
+                        new FixReportAudit(venue, history, question.connection.toString(), 0).checkStatus(question));
         new ChainAudit(venue, history).check();
         venue.findings.throwIfAny();
     }

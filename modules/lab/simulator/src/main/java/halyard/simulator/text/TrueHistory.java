@@ -13,8 +13,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,7 @@ public final class TrueHistory {
 
     private final Map<String, Sequenced> entriesById = new LinkedHashMap<>();
     private final Map<String, List<TrueOrder>> stepsByFirstId = new HashMap<>();
+    private final Map<String, NavigableMap<Long, TrueOrder>> statesByFirstId = new HashMap<>();
     private final Map<String, TrueReport> reportsByName = new HashMap<>();
     private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
@@ -94,6 +97,17 @@ public final class TrueHistory {
         return stepsByFirstId.computeIfAbsent(firstId, first -> new ArrayList<>());
     }
 
+    /** As that position left it, or null if it had not been made. */
+    @Nullable
+    TrueOrder orderAt(String firstId, long position) {
+        Map.Entry<Long, TrueOrder> state = statesOf(firstId).floorEntry(position);
+        return state == null ? null : state.getValue();
+    }
+
+    private NavigableMap<Long, TrueOrder> statesOf(String firstId) {
+        return statesByFirstId.computeIfAbsent(firstId, first -> new TreeMap<>());
+    }
+
     private TrueOrder order(String firstId) {
         List<TrueOrder> steps = stepsOf(firstId);
         return steps.get(steps.size() - 1);
@@ -119,7 +133,7 @@ public final class TrueHistory {
         }
         latest = entry;
         fillIndex = 0;
-        TrueOrder before = stepsOf(entry.firstId()).isEmpty() ? null : order(entry.firstId());
+        TrueOrder before = orderAt(entry.firstId(), entry.position());
         TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
         String previousId = before == null ? entry.firstId() : before.latestId();
         owe(new TrueReport.Ack(entry, after, previousId), entry.session(), entry.session());
@@ -166,6 +180,7 @@ public final class TrueHistory {
 
     private TrueOrder keep(TrueOrder order) {
         stepsOf(order.origin().id()).add(order);
+        statesOf(order.origin().id()).put(Objects.requireNonNull(latest).position(), order);
         return order;
     }
 

@@ -97,13 +97,13 @@ final class WebSocketClient extends TextClient {
     }
 
     @Override
-    boolean hasCaughtUp(TrueHistory history) {
+    public boolean hasCaughtUp(TrueHistory history) {
         return cursors.stream()
                 .allMatch(cursor -> cursor.heard.hasTheLastOf(history.numberedReportsOf(session, cursor.shard)));
     }
 
     @Override
-    void audit(TrueHistory history) {
+    public void audit(TrueHistory history) {
         reports.forEach(new JsonReportAudit(venue, history, name)::check);
         abandoned.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), false));
         cursors.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), true));
