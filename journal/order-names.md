@@ -46,4 +46,5 @@ In the simulator, the old search reached a wrong order in 8 of 400 runs.
 - A text replace or reduce takes one more place in the ring. A binary attempt pays for a few tests of a null. Neither has been timed.
 - An amendment that goes to a primary which has just gone silent is in doubt, as a binary one is. It used to wait in the gateway, and get a reject.
 - A gateway that both lags and has a slow clock may answer `Invalid` for a sound chain with a failed request in it.
-- A fast clock widens one race: a request names a failed ID and is still unanswered when another port gives that ID to another order.
+- A gateway's clock that is ahead of the primary's lets two reuses through, if they come within the difference. One is of a failed ID, at another port, while a request that names it is unanswered.
+  The other is of an ID that failed at another port, and that a failed request here named. Dating requests by the primary's clock would narrow both; that is not built.

@@ -25,6 +25,7 @@ public final class NameResolver {
 
     private Resolution decide(NameList names, IdUses uses, ClientId firstId) {
         lateFirstId.clear();
+        boolean isFirstSequenced = false;
         // When a name was sequenced matters only if another leads elsewhere.
         Resolution ifAtOdds = Resolution.AMBIGUOUS;
         for (int i = 0; i < names.size(); i++) {
@@ -41,12 +42,15 @@ public final class NameResolver {
             if (!lateFirstId.isEmpty() && !lateFirstId.equals(firstId)) {
                 return ifAtOdds;
             }
-            Resolution verdict = isLast && !isAmendment ? found : ifInTime(name, uses, found);
+            // If the very ID that the client gave leads there too, the chain was sent again.
+            boolean isSure = isLast && (!isAmendment || isFirstSequenced);
+            Resolution verdict = isSure ? found : ifInTime(name, uses, found);
             if (verdict.hasFirstId()) {
                 return verdict;
             }
             ifAtOdds = verdict == Resolution.PENDING ? verdict : ifAtOdds;
             lateFirstId.set(firstId);
+            isFirstSequenced |= i == 0;
         }
         return names.isCut && ifAtOdds != Resolution.PENDING ? Resolution.UNDECIDED : ifAtOdds;
     }

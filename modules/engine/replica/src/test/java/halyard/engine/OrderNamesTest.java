@@ -128,6 +128,14 @@ class OrderNamesTest {
     }
 
     @Test
+    void aChainThatWasSentAgainElsewhereLeadsToItsOrder() {
+        link.submit(replace("b", "a"), names("a"));
+        link.submit(replace("c", "b"), names("b"));
+
+        assertThat(openAfterCancel(namedAt(0, 0, "c", "b"))).containsExactly("z");
+    }
+
+    @Test
     void ringsAreAnswered() {
         link.submit(replace("x", "y"));
         link.submit(replace("y", "x"));

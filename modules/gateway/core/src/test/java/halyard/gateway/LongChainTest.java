@@ -237,6 +237,20 @@ class LongChainTest {
     }
 
     @Test
+    void anIdThatWasOnItsWayHereAndElsewhereNamesItsOrder() {
+        sequence(replace("unheard", "other"));
+        RequestNote twin = client.read(replace("twice", "unheard"));
+        RequestNote cancel = client.read(cancel("twice"));
+        venue.run(5);
+        sequence(replace("twice", "other"));
+        client.send(replace("twice", "unheard"), twin);
+        venue.run(100);
+        client.send(cancel("twice"), cancel);
+
+        assertThat(endedOrders()).containsExactly("other");
+    }
+
+    @Test
     void aPrimaryWhoseClockIsAheadStillFindsTheOrder() {
         Action elsewhere = replace("elsewhere", "other");
         elsewhere.session = SessionKey.of(1, 2);

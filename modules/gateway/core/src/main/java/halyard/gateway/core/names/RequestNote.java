@@ -122,7 +122,7 @@ public final class RequestNote {
         }
         if (isAcked(nowNs)) {
             names.add(own.id());
-        } else if (via == null || via.isUnanswered(nowNs)) {
+        } else if (via == null || !via.hasFailed(nowNs)) {
             names.add(named());
         } else {
             addNamed(names, cameMicros, nowNs);
