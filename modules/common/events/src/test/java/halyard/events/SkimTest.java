@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.BookChange;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.orders.Trail;
@@ -76,6 +77,10 @@ class SkimTest {
         result.openQuantity = anyNumber();
         result.filledQuantity = anyNumber();
         result.fillCount = random.nextInt(4) == 0 ? 2 : 0;
+        if (result.fillCount == 0 && random.nextBoolean()) {
+            result.change = random.nextBoolean() ? BookChange.REMOVED : BookChange.RESIZED;
+            result.orderPrice = anyNumber();
+        }
         return result;
     }
 

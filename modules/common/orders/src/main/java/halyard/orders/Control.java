@@ -11,6 +11,8 @@ public sealed interface Control
                 Control.Signature,
                 Control.CancelOrder,
                 Control.EndSweep,
+                Control.RestoreTrail,
+                Control.TrailsRestored,
                 Control.Swept {
     /** Starts a sweep for the session that asked. */
     record StartMassCancel(int session, MassCancel request) implements Control {}
@@ -36,6 +38,23 @@ public sealed interface Control
 
     /** Its event is {@link Swept}, unless the sweep has already ended. */
     record EndSweep(long sweep) implements Control {}
+
+    /**
+     * What the history shows of an order from before there were trails. The ID counts unless its {@link Trail} has one, and
+     * the value, as the words of a {@link TradedValue}, while it has filled just this much.
+     */
+    record RestoreTrail(
+            int account,
+            int instrument,
+            ClientId firstId,
+            ClientId latestId,
+            long filledQuantity,
+            long valueHigh,
+            long valueLow)
+            implements Control {}
+
+    /** No open order needs a {@link RestoreTrail} any more. */
+    record TrailsRestored() implements Control {}
 
     /** Only an event. Unless it ends a mass cancel, the request is one that the venue made up. */
     record Swept(long sweep, CancelCause cause, int session, MassCancel request, long cancelled) implements Control {}

@@ -23,6 +23,8 @@ final class ControlCodec {
     private static final int SIGNATURE = FIRST_TAG + 16;
     private static final int ACCESS = FIRST_TAG + 17;
     private static final int ASKED_STATE = FIRST_TAG + 18;
+    private static final int RESTORE_TRAIL = FIRST_TAG + 19;
+    private static final int TRAILS_RESTORED = FIRST_TAG + 20;
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final TradingState[] STATES = TradingState.values();
@@ -42,6 +44,15 @@ final class ControlCodec {
             write(out, SIGNATURE);
             writeText(signature.operator(), out);
             out.writeVarLong(signature.settings());
+        } else if (control instanceof Control.RestoreTrail past) {
+            write(out, RESTORE_TRAIL, past.account(), past.instrument());
+            past.firstId().write(out);
+            past.latestId().write(out);
+            out.writeVarLong(past.filledQuantity());
+            out.writeVarLong(past.valueHigh());
+            out.writeVarLong(past.valueLow());
+        } else if (control instanceof Control.TrailsRestored) {
+            write(out, TRAILS_RESTORED);
         } else if (control instanceof Control.EndSweep end) {
             write(out, END_SWEEP, end.sweep());
         } else if (control instanceof Control.Swept swept) {
@@ -80,6 +91,16 @@ final class ControlCodec {
                 case CANCEL_ORDER ->
                     new Control.CancelOrder(in.readVarLong(), in.readVarInt(), in.readVarInt(), readId(in));
                 case SIGNATURE -> new Control.Signature(readText(in), in.readVarInt());
+                case RESTORE_TRAIL ->
+                    new Control.RestoreTrail(
+                            in.readVarInt(),
+                            in.readVarInt(),
+                            readId(in),
+                            readId(in),
+                            in.readVarLong(),
+                            in.readVarLong(),
+                            in.readVarLong());
+                case TRAILS_RESTORED -> new Control.TrailsRestored();
                 case END_SWEEP -> new Control.EndSweep(in.readVarLong());
                 case SWEPT ->
                     new Control.Swept(

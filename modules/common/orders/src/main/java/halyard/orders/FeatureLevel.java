@@ -10,6 +10,9 @@ public final class FeatureLevel {
     /** Orders have a {@link Trail}. */
     public static final int TRAILS = 5;
 
+    /** The result of a cancel or reduce has its order's price and quantity. */
+    public static final int DESCRIBED_ORDERS = 6;
+
     /** What this release's start records name. */
     public static final int CURRENT = 6;
 

@@ -9,6 +9,10 @@ public final class Result {
     /** It comes before the flags of a result that ends with a trail. No outcome has this number. */
     private static final int HAS_TRAIL = 0xF;
 
+    // In place of a BookChange, for a result that goes on to describe its order. That saves a byte on every cancel.
+    private static final int DESCRIBED_REMOVED = 5;
+    private static final int DESCRIBED_RESIZED = 6;
+
     private static final Outcome[] OUTCOMES = Outcome.values();
     private static final BookChange[] CHANGES = BookChange.values();
 
@@ -31,6 +35,15 @@ public final class Result {
     public int fillCount;
     /** If this action made fills, what the order had filled before them. Otherwise 0. */
     public long filledBefore;
+    /**
+     * From {@link FeatureLevel#DESCRIBED_ORDERS}, the price of an order that this amendment has cancelled or reduced. Otherwise 0:
+     * any other action that changes an order names its price and quantity itself.
+     */
+    public long orderPrice;
+
+    /** If it has an {@link #orderPrice} and was cancelled, what it had open until then. Otherwise 0. */
+    public long cancelledQuantity;
+
     /** If a replace made fills, the session that sent the order's new. It is not encoded. */
     public int orderSession;
 
@@ -44,10 +57,15 @@ public final class Result {
         if (trail.exists) {
             out.writeByte(HAS_TRAIL);
         }
-        out.writeByte(outcome.ordinal() | change.ordinal() << 4 | side.ordinal() << 7);
+        int described = change == BookChange.REMOVED ? DESCRIBED_REMOVED : DESCRIBED_RESIZED;
+        int changeCode = orderPrice == 0 ? change.ordinal() : described;
+        out.writeByte(outcome.ordinal() | changeCode << 4 | side.ordinal() << 7);
         out.writeVarLong(sequence);
         out.writeVarLong(orderId == 0 ? 0 : sequence - orderId + 1);
-        out.writeVarLong(openQuantity);
+        out.writeVarLong(changeCode == DESCRIBED_REMOVED ? cancelledQuantity : openQuantity);
+        if (orderPrice != 0) {
+            out.writeVarLong(orderPrice);
+        }
         out.writeVarLong(filledQuantity << 1 | (fillCount > 0 ? 1 : 0));
         if (fillCount > 0) {
             out.writeVarLong(fillCount);
@@ -63,10 +81,11 @@ public final class Result {
 
     /** Passes over a result. If it has fills or a trail, it stops anywhere and returns false. */
     public static boolean skipIfUnfilled(ByteReader in) {
-        if (in.readByte() == HAS_TRAIL) {
+        int flags = in.readByte();
+        if (flags == HAS_TRAIL) {
             return false;
         }
-        in.skipVarLongs(3);
+        in.skipVarLongs(changeCodeIn(flags) >= DESCRIBED_REMOVED ? 4 : 3);
         boolean hasFills = (in.peekByte() & 1) != 0;
         in.skipVarLongs(1);
         return !hasFills;
@@ -77,12 +96,11 @@ public final class Result {
         boolean hasTrail = flags == HAS_TRAIL;
         flags = hasTrail ? in.readByte() : flags;
         outcome = ByteReader.constant(OUTCOMES, flags & 0xF);
-        change = ByteReader.constant(CHANGES, flags >> 4 & 7);
         side = flags < 0x80 ? Side.BUY : Side.SELL;
         sequence = in.readVarLong();
         long age = in.readVarLong();
         orderId = age == 0 ? 0 : sequence - age + 1;
-        openQuantity = in.readVarLong();
+        readChange(changeCodeIn(flags), in);
         long filled = in.readVarLong();
         filledQuantity = filled >>> 1;
         fillCount = (filled & 1) == 0 ? 0 : in.readVarInt();
@@ -99,5 +117,23 @@ public final class Result {
         } else {
             value.setUnknown();
         }
+    }
+
+    private void readChange(int code, ByteReader in) {
+        long quantity = in.readVarLong();
+        boolean removed = code == DESCRIBED_REMOVED;
+        openQuantity = removed ? 0 : quantity;
+        cancelledQuantity = removed ? quantity : 0;
+        if (removed || code == DESCRIBED_RESIZED) {
+            change = removed ? BookChange.REMOVED : BookChange.RESIZED;
+            orderPrice = in.readVarLong();
+        } else {
+            change = ByteReader.constant(CHANGES, code);
+            orderPrice = 0;
+        }
+    }
+
+    private static int changeCodeIn(int flags) {
+        return flags >> 4 & 7;
     }
 }

@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Rules;
@@ -57,6 +58,21 @@ public final class Books {
     /** From now on, orders get a {@link halyard.orders.Trail}. Journals from before format 5 must replay without. */
     public void keepTrails() {
         resting.trails().keep();
+    }
+
+    /** From now on, results have a {@link Result#orderPrice}. Journals from before format 6 must replay without. */
+    public void describeOrders() {
+        matcher.describeOrders();
+    }
+
+    /** Gives an open order what its trail lacks, as far as the entry still holds for it. */
+    public void restore(Control.RestoreTrail past) {
+        int order = find(past.account(), past.instrument(), past.firstId());
+        if (order != Slab.NONE) {
+            resting.views().beforeChange(order);
+            resting.trails().restore(resting.table().at(order), past);
+        }
+        Reference.reachabilityFence(resting);
     }
 
     /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */

@@ -26,6 +26,7 @@ final class Matcher {
     private final Trails trails;
     private final Fill fill = new Fill();
     private final TradedValue makerValue = new TradedValue();
+    private boolean describesOrders;
 
     Matcher(RestingOrders resting, Rules rules) {
         this.rules = rules;
@@ -37,6 +38,10 @@ final class Matcher {
         this.fillOrKill = new FillOrKill(resting);
     }
 
+    void describeOrders() {
+        describesOrders = true;
+    }
+
     void apply(Action action, Result result, FillListener fills) {
         long book = resting.book(action.instrument);
         result.sequence = resting.advanceSequence(action.instrument, book, 1);
@@ -45,6 +50,8 @@ final class Matcher {
         result.filledQuantity = 0;
         result.fillCount = 0;
         result.filledBefore = 0;
+        result.orderPrice = 0;
+        result.cancelledQuantity = 0;
         result.trail.clear(0);
         result.value.setZero();
         result.outcome =
@@ -125,6 +132,10 @@ final class Matcher {
         }
         long ladder = Book.ladder(book, side);
         long open = openQuantityAskedFor(action, at);
+        if (describesOrders && (open <= 0 || action.kind == ActionKind.REDUCE)) {
+            result.orderPrice = Ladder.price(ladder, resting.levelOf(at));
+            result.cancelledQuantity = open <= 0 ? Order.openQuantity(at) : 0;
+        }
         if (open <= 0) {
             resting.withdraw(ladder, order, at);
             resting.discard(book, order, at);

@@ -1,6 +1,7 @@
 package halyard.book;
 
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.TradedValue;
 import halyard.orders.Trail;
 
@@ -51,6 +52,15 @@ final class Trails {
         for (int word = 0; word < ClientId.WORDS; word++) {
             Memory.set(at, ID + word, latestId.word(word));
         }
+    }
+
+    void restore(long order, Control.RestoreTrail past) {
+        var trail = new Trail();
+        read(order, trail);
+        if (!trail.value.isKnown() && Order.filledQuantity(order) == past.filledQuantity()) {
+            trail.value.setWords(past.valueHigh(), past.valueLow());
+        }
+        write(order, trail.latestId.isEmpty() ? past.latestId() : trail.latestId, trail.value);
     }
 
     void free(long order) {

@@ -1,9 +1,11 @@
 package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.BookChange;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
@@ -11,6 +13,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import java.math.BigInteger;
+import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +64,28 @@ class TrailsTest {
 
         assertThat(lastFill.makerTrail.latestId).hasToString("c");
         assertThat(lastFill.makerTrail.value.isKnown()).isFalse();
+    }
+
+    @Test
+    void aReduceAndACancelDescribeTheirOrderFromFormat6() {
+        order(1, "a", Side.BUY, 10, 77);
+        order(2, "hit", Side.SELL, 3, 77);
+        assertThat(amend(ActionKind.REDUCE, "earlier").orderPrice).isZero();
+
+        books.describeOrders();
+        Result reduced = amend(ActionKind.REDUCE, "b");
+        Result cancelled = amend(ActionKind.CANCEL, "c");
+
+        assertThat(List.of(reduced, cancelled))
+                .extracting("change", "orderPrice", "openQuantity", "cancelledQuantity", "filledQuantity")
+                .containsExactly(
+                        tuple(BookChange.RESIZED, 77L, 5L, 0L, 3L), tuple(BookChange.REMOVED, 77L, 0L, 5L, 3L));
+    }
+
+    private Result amend(ActionKind kind, String id) {
+        Action amendment = action(kind, 1, id, Side.BUY, 1, 0);
+        amendment.refId.setText("a");
+        return apply(amendment);
     }
 
     private void reload() {

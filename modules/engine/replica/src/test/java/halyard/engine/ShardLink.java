@@ -161,7 +161,9 @@ public final class ShardLink implements LinkHandler {
                         order.postOnly,
                         order.price,
                         order.openQuantity,
-                        order.filledQuantity)
+                        order.filledQuantity,
+                        order.trail.latestId.isEmpty() ? order.clientId : order.trail.latestId,
+                        order.trail.value.isKnown() ? order.trail.value.toBigInteger() : "unknown")
                 .toString();
     }
 

@@ -86,7 +86,9 @@ class StoredFormatsTest {
         assertThat(world.logs())
                 .noneMatch(line -> line.text().matches(".*(damaged|ignores|copies|starts at position 0).*"));
 
+        world.runFor(1000 * TestShard.MS); // The primary restores the trails of formats that had none.
         var books = new Books(1);
+        books.keepTrails();
         ShardLink primary = shard.connect(shard.primary());
         for (Action action : FLOW) {
             var result = new Result();

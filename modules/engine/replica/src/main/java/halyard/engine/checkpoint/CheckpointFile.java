@@ -43,6 +43,7 @@ public final class CheckpointFile {
     private static final int OWNER = 20;
     private static final int KEEPS_TRAILS = 21;
     private static final int FEATURE_LEVEL = 22;
+    private static final int HAS_ALL_TRAILS = 29;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -51,6 +52,7 @@ public final class CheckpointFile {
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
     private long shardMark;
+    private boolean hasAllTrails;
     private int featureLevel = FeatureLevel.FIRST;
 
     private CheckpointFile(long hashSeed, BookMemory memory) {
@@ -74,6 +76,9 @@ public final class CheckpointFile {
         out.writeWord(state.shardMark, Long.BYTES);
         out.writeByte(FEATURE_LEVEL);
         out.writeVarLong(state.featureLevel());
+        if (state.hasAllTrails) {
+            out.writeByte(HAS_ALL_TRAILS);
+        }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
         Rules rules = state.books.rules();
@@ -150,6 +155,7 @@ public final class CheckpointFile {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
                 case OWNER -> shardMark = in.readWord(Long.BYTES);
                 case KEEPS_TRAILS -> featureLevel = FeatureLevel.TRAILS;
+                case HAS_ALL_TRAILS -> hasAllTrails = true;
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
@@ -179,6 +185,7 @@ public final class CheckpointFile {
         var state = new MatchedState(books.finish(), reportNumbers);
         settings.forEach(state.books.rules()::apply);
         sweeps.forEach(state.sweeps::add);
+        state.hasAllTrails = hasAllTrails;
         state.raiseFeatureLevel(featureLevel);
         if (state.books.stateHash() + state.controlsHash() != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");

@@ -53,6 +53,10 @@ final class ControlMatcher {
             if (number != 0 && rules.apply(new Setting.Guard(gone.session(), 0))) {
                 sweep(state, CancelCause.DISCONNECT, gone.session(), MassCancel.ofSession(number, 0, VENUE));
             }
+        } else if (control instanceof Control.RestoreTrail past) {
+            state.books.restore(past);
+        } else if (control instanceof Control.TrailsRestored) {
+            state.hasAllTrails = true;
         } else if (control instanceof Setting.DayEnd end) {
             if (rules.lastDayEnd().finished() && end.equals(rules.lastDayEnd().next())) {
                 rules.apply(end);

@@ -26,6 +26,9 @@ public final class MatchedState {
     /** Covers every event so far. */
     public long eventDigest;
 
+    /** Spares a primary the work of {@link TrailRestorer}. It changes no event, so replicas need not agree on it. */
+    public boolean hasAllTrails;
+
     private int featureLevel = FeatureLevel.FIRST;
 
     public MatchedState(Books books, Long2LongHashMap reportNumbers) {
@@ -46,6 +49,10 @@ public final class MatchedState {
         featureLevel = Math.max(featureLevel, level);
         if (level >= FeatureLevel.TRAILS) {
             books.keepTrails();
+            hasAllTrails |= books.openOrderCount() == 0;
+        }
+        if (level >= FeatureLevel.DESCRIBED_ORDERS) {
+            books.describeOrders();
         }
     }
 

@@ -32,6 +32,7 @@ public final class MatchingStage implements Duty {
     private final Mailbox.Receiver requests;
     private final Lookups lookups;
     private final Sweeper sweeper;
+    private final TrailRestorer trailRestorer;
     private final SeedCheck seedCheck;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
@@ -50,6 +51,7 @@ public final class MatchingStage implements Duty {
         requests = crossing.requests.receiver;
         lookups = new Lookups(parts, this::repliesOf);
         sweeper = new Sweeper(matcher, sequencer);
+        trailRestorer = new TrailRestorer(parts, sweeper);
         seedCheck = new SeedCheck(parts);
         checkpoints = new Checkpoints(parts, parts.loop().worker("checkpoints"));
         catchup = new Catchup(parts, checkpoints);
@@ -88,6 +90,7 @@ public final class MatchingStage implements Duty {
 
     public MatcherView.Start lead(int epoch) {
         sweeper.lead(epoch);
+        trailRestorer.lead(epoch);
         report();
         MatchedState state = matcher.state();
         return new MatcherView.Start(
@@ -100,6 +103,7 @@ public final class MatchingStage implements Duty {
 
     public void stopLeading() {
         sweeper.lead(0);
+        trailRestorer.lead(0);
         lookups.onEpochEnded();
     }
 
@@ -116,7 +120,7 @@ public final class MatchingStage implements Duty {
         }
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
 
-        deadline = Math.min(deadline, sweeper.work(nowNs));
+        deadline = Math.min(deadline, Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs)));
         if (!sequencer.standing().isDiskFull()) {
             deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
             deadline = Math.min(deadline, parts.history().work(nowNs));

@@ -66,6 +66,19 @@ public final class Sweeper {
         unjournaled -= inEpoch == epoch ? count : 0;
     }
 
+    /** Whether another job's entries would hold up no sweep. */
+    boolean isIdle() {
+        return unjournaled == 0;
+    }
+
+    /** Takes another job's entries to the journal, within the same allowance. */
+    void journal(List<Control> others) {
+        if (!others.isEmpty()) {
+            unjournaled += others.size();
+            sequencer.journalSweepEntries(epoch, others);
+        }
+    }
+
     /** Returns the next deadline. */
     long work(long nowNs) {
         if (epoch != 0 && seenChanges != matcher.state().sweeps.changes()) {

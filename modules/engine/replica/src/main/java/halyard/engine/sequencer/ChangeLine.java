@@ -16,9 +16,9 @@ final class ChangeLine {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
         for (Setting setting : settings) {
             if (setting instanceof Setting.AskedState) {
- continue; // The states that come of it follow.
- }
- StringJoiner alike =
+                continue; // The states that come of it follow.
+            }
+            StringJoiner alike =
                     subjects.computeIfAbsent(describe(setting), change -> new StringJoiner(",", change, ""));
             if (setting.subject() != 0) {
                 alike.add(Integer.toString(setting.subject()));

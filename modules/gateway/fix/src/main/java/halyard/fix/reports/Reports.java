@@ -61,6 +61,10 @@ public final class Reports {
         if (!action.isByVenue()) {
             order.latestId = action.clientId.copy();
         }
+        if (result.orderPrice != 0) {
+            order.price = result.orderPrice;
+            order.quantity = filled + result.openQuantity + result.cancelledQuantity;
+        }
         if (result.outcome == Outcome.CANCELLED) {
             order.end(Order.CANCELLED, result.filledQuantity);
             writer.ack(event, order, ReportWriter.CANCELLED, action.isByVenue() ? null : previousId);
