@@ -44,7 +44,7 @@ A retryable reject is a BusinessMessageReject. As ExecType Rejected, one for a r
 
 A fill has the order's first ID but not its latest, and no running value for AvgPx. Adding them would grow every resting order for the binary
 path too. The gateway follows them from the reports instead, and a mark says from where to read again to rebuild them. Without a limit, one
-old order would make each logon read days of history, hence 2 million positions.
+old order would make each logon read days of history, hence 2 million positions. Since format 6, [events describe their orders](described-orders.md) instead.
 
 A cancel's OrigClOrdID may name a replace. Looking that ID up returns the stored ack, which has the order's first ID. FIX and the web share [that search](http.md#any-id-of-a-chain).
 

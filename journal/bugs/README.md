@@ -137,7 +137,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A replayed OrderCancelReject made a finished order look live](fix-replayed-cancel-reject-revives-order.md)
 - [After another session's replace, FIX reports gave the old Price and OrderQty](fix-reports-stale-price.md)
 - [A limit: a cancel under the wrong symbol can give OrdStatus 8 for a live order](known-06-live-order-rejected.md)
-- [Reports of an order that the session doesn't follow lack its history (partly open)](known-07-reports-lack-history.md)
+- [Reports of an order that the session doesn't follow lack its history](known-07-reports-lack-history.md)
 - [After a reconnect, a live order was Rejected under a fresh ExecID](rejected-again-after-reconnect.md)
 - [An order's session never heard the fills of another session's replace](replace-fill-wrong-session.md)
 - [An invalid FIX replace that named its own used ClOrdID was refused, not repeated](self-naming-invalid-skips-repeat.md)

@@ -1,4 +1,4 @@
-# Reports of an order that the session doesn't follow lack its history (partly open)
+# Reports of an order that the session doesn't follow lack its history
 
 ## Found by
 
@@ -22,7 +22,7 @@ while the session's later fills wait, and the owner isn't told of a replace that
 So a resting order that has been amended or has traded keeps a *trail*: its latest ID and the value of its fills (`book/Trails`). Its events and its status carry that.
 Replicas load their checkpoints at different positions, so they must all begin at one place in the journal: the first start record of format 5. Earlier entries replay to the same bytes as before.
 
-**Open** for what an order did before the upgrade, which no checkpoint holds. The session's own reports supply it as before, up to 2 million positions back. It ends when the last such order does.
+That left what an order did before the upgrade to 0.2.0, which no checkpoint holds. The session's own reports supplied it, up to 2 million positions back.
 
 The values are in the history, so looking them up was built and tried. A report whose order's value was unknown was held, with the shard's later ones behind it. The gateway found the order's new by its ID,
 read the firm's reports from there, and gave the event the trail that they added up to. It changed no format.
@@ -41,7 +41,7 @@ The answers were right, but **it was not kept**, since the wait is a worse bug:
 - A limit of a second would reach back 3 million positions, and the session's own reports already reach 2 million.
 - It finds the ClOrdID only of an order that has traded. A replace in place leaves no sign in the books, so every order from before the upgrade would have to wait.
 
-These were weighed, and not built:
+These were weighed:
 
 | answer | why not |
 | --- | --- |
@@ -49,9 +49,9 @@ These were weighed, and not built:
 | Another message type | Only an ExecutionReport tells of a fill, a replace or a status. |
 | Leave ClOrdID out | FIX allows it, but a program finds its order by it. With no trail, the gateway can't tell whether an order was ever replaced, so right IDs would go too. The one that is given is always the order's own. |
 | Rebuild the trails at the upgrade | Replicas must have equal trails at one position, so each would have to read the whole history before it matches on, and one that lacks a part could not. |
-| Have the primary read the history once, and journal the trails | Nothing would wait, so it is the best that is left. It needs a new kind of entry, and reports stay as they are until the read has ended, and in every replay of that time. |
+| Have the primary read the history once, and journal the trails | **[Built](../described-orders.md#orders-from-before-trails)**, since nothing waits. Reports stay as they are until the read has ended, and in every replay of that time. |
 
-So AvgPx 0 with a CumQty above 0 means that it is not known: no price is 0. Each fill's LastPx and LastQty are right.
+In those, AvgPx is 0, which no price is, and Text says that it is unknown. Each fill's LastPx and LastQty are right.
 
 ## Cost
 
@@ -60,4 +60,4 @@ One more round trip for such a replace or refusal, and for the shard's reports b
 
 ## Test
 
-`OrderStateTest.anotherSessionsOrderHasItsTermsComparedAndItsEndLookedUp` and `theRepeatOfAReplaceHasItsFirstAveragePrice`. `anotherSessionsReplaceLeavesTheAveragePriceAndTheClOrdIdRight` and `TrailsTest` cover the trails. `EarlierOrderTest` is expected to fail.
+`OrderStateTest.anotherSessionsOrderHasItsTermsComparedAndItsEndLookedUp` and `theRepeatOfAReplaceHasItsFirstAveragePrice`. `anotherSessionsReplaceLeavesTheAveragePriceAndTheClOrdIdRight` and `TrailsTest` cover the trails. `EarlierOrderTest` and `StoredFormatsTest` cover earlier orders.
