@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="3" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="4" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -169,9 +169,6 @@
   <sbe:message name="Reject" id="23" description="The attempt was not sequenced and never will be.">
     <field name="attempt" id="1" type="int64"/>
     <field name="cause" id="2" type="uint8"/>
-  </sbe:message>
-  <sbe:message name="Appended" id="83" description="The primary has put these attempts into its journal, where they may yet be lost with its epoch. An event doesn't say whose attempt it came from.">
-    <data name="attempts" id="1" type="Bytes" description="Their numbers, as int64s"/>
   </sbe:message>
   <sbe:message name="Repeat" id="24" description="The ID was already sequenced. A long group of events comes in several parts, one straight after another.">
     <field name="attempt" id="1" type="int64"/>

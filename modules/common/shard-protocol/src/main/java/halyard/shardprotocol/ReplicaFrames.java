@@ -1,6 +1,5 @@
 package halyard.shardprotocol;
 
-import halyard.shardprotocol.sbe.AppendedDecoder;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
@@ -56,7 +55,6 @@ public final class ReplicaFrames {
             case ReplicaStatusDecoder.TEMPLATE_ID ->
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
-            case AppendedDecoder.TEMPLATE_ID -> holds(frame, header, AppendedDecoder.BLOCK_LENGTH, BYTES);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
             case FencedDecoder.TEMPLATE_ID -> holds(frame, header, FencedDecoder.BLOCK_LENGTH, NO_DATA);

@@ -18,7 +18,6 @@ import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
-import halyard.shardprotocol.sbe.AppendedEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
@@ -46,7 +45,6 @@ import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
 import halyard.shardprotocol.sbe.ViewStatusesEncoder;
-import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -63,14 +61,11 @@ public final class Replies {
     private final Link link;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final RejectEncoder reject = new RejectEncoder();
-    private final AppendedEncoder appended = new AppendedEncoder();
     private final CreditEncoder credit = new CreditEncoder();
     private final RepeatEncoder repeat = new RepeatEncoder();
     private final EventsEncoder events = new EventsEncoder();
     private final ReplicaStatusEncoder status = new ReplicaStatusEncoder();
     private final EventReader parts = new EventReader();
-    private final ExpandableArrayBuffer untold = new ExpandableArrayBuffer();
-    private int untoldLength;
     private @Nullable LinkFilter linkFilter;
 
     public Replies(Link link) {
@@ -84,21 +79,6 @@ public final class Replies {
     public void reject(long attempt, RejectCause cause) {
         reject.wrapAndApplyHeader(claim(0), 0, header).attempt(attempt).cause((short) cause.ordinal());
         link.commit(reject.limit());
-    }
-
-    /** It leaves with the rest of this turn's, at {@link #tellAppended}. */
-    public void noteAppended(long attempt) {
-        untold.putLong(untoldLength, attempt, ByteOrder.LITTLE_ENDIAN);
-        untoldLength += Long.BYTES;
-    }
-
-    public void tellAppended() {
-        if (untoldLength > 0) {
-            link.commit(appended.wrapAndApplyHeader(claim(untoldLength), 0, header)
-                    .putAttempts(untold, 0, untoldLength)
-                    .limit());
-            untoldLength = 0;
-        }
     }
 
     public void fence(Fences.Fence fence, long ageNs) {

@@ -140,9 +140,6 @@ public final class InboundLink implements LinkHandler {
 
     void work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
-        if (relayed != null) {
-            relayed.direct.tellAppended();
-        }
         if (nowNs - heardNs > maxSilenceNs || link.backlog() > MAX_BACKLOG) {
             link.close();
         }

@@ -172,7 +172,6 @@ public final class Sequencer {
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);
-        attempt.from.direct.noteAppended(attempt.number);
         attemptsInBatch++;
     }
 
