@@ -41,6 +41,12 @@
       <validValue name="DAY" sinceVersion="3">4</validValue>
       <validValue name="DAY_POST" sinceVersion="3">5</validValue>
     </enum>
+    <enum name="RoleCode" encodingType="uint8">
+      <validValue name="TRADING">0</validValue>
+      <validValue name="READ_ONLY">1</validValue>
+      <validValue name="MARKET_DATA">2</validValue>
+      <validValue name="CLEARING">3</validValue>
+    </enum>
     <enum name="SiteCode" encodingType="uint8">
       <validValue name="NORTH">0</validValue>
       <validValue name="SOUTH">1</validValue>
@@ -201,6 +207,13 @@
     <field name="site" id="5" type="SiteCode"/>
     <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
     <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports. A block of 27 bytes leaves it out."/>
+  </sbe:message>
+  <sbe:message name="Entitlements" id="45" sinceVersion="4" description="Comes just before LogonAccepted, which has only the lowest range.">
+    <field name="role" id="1" type="RoleCode"/>
+    <group name="accounts" id="2">
+      <field name="first" id="3" type="int32"/>
+      <field name="last" id="4" type="int32"/>
+    </group>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>

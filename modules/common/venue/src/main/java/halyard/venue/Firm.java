@@ -55,10 +55,6 @@ public record Firm(int id, String name, AccountRanges accounts, Map<KeyRole, Lis
         return keys.getOrDefault(role, List.of());
     }
 
-    public Setting.Accounts toAccounts() {
-        return toAccounts(accounts.ranges().get(0));
-    }
-
     Setting.Accounts toAccounts(AccountRanges.Range range) {
         return new Setting.Accounts(id, name, range.first(), range.last());
     }

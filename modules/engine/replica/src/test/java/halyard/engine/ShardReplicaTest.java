@@ -127,7 +127,7 @@ class ShardReplicaTest {
         assertThat(disks.get(0).paths()).isEqualTo(paths);
     }
 
-    /** The asking gateway's file ends at the first number, and the file that changed last at the second. */
+    /** As 0.2.0 journaled it: the asking gateway's file ends at the first number, and the file that changed last at the second. */
     @ParameterizedTest
     @CsvSource({"10, 20, 2", "8, 8, 1", "10, 10, 1", "8, 20, 2", "20, 8, 2"})
     void aMassCancelSparesLostAccountsButNotThoseThatItsGatewayHasYetToLearnOf(
@@ -139,8 +139,8 @@ class ShardReplicaTest {
         List<Action> orders = List.of(order(5, "a", Side.BUY, 1, 1), order(15, "b", Side.BUY, 1, 1));
         orders.forEach(each -> each.session = session);
         shard.trade(orders);
-        link.define(
-                List.of(new Setting.Access(1, "north", 1, 1, 20), new Setting.Access(1, "north", 2, 1, lastAtPresent)));
+        link.define(List.of(new Setting.Access(1, "north", 1, 1, 20)));
+        link.define(List.of(new Setting.Access(1, "north", 2, 1, lastAtPresent)));
 
         MassCancel ofFirm = MassCancel.ofFirm(0, ClientId.of("m")).within(1, lastAccount);
 

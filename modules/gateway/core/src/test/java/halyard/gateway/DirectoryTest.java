@@ -121,6 +121,25 @@ class DirectoryTest {
     }
 
     @Test
+    void aKeyThatDoesNotTradeIsToldSoAndCanNotTakeATradersSession() {
+        AccountRanges accounts = AccountRanges.of(1, 100).with(new AccountRanges.Range(501, 600));
+        venue.apply(venue.withFirms(new Firm(
+                1,
+                "first",
+                accounts,
+                Map.of(
+                        KeyRole.TRADING,
+                        List.of(Firm.digestOf(KEY)),
+                        KeyRole.CLEARING,
+                        List.of(Firm.digestOf("clears"))))));
+        RawClient trader = venue.logOn(1);
+
+        assertThat(venue.logOn("clears", 0).entitlements).isEqualTo("CLEARING 1-100 501-600");
+        assertThat(venue.logOn("clears", 1).answers).containsExactly("close BAD_KEY");
+        assertThat(trader.closed).isFalse();
+    }
+
+    @Test
     void aFirstStartOnTwoFilesGivesEveryShardTheSameOne() {
         become(Phase.RECOVERING, first, second);
         first.replicas.forEach(replica -> replica.ignoresDefinitions = true);

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
+import halyard.clientprotocol.sbe.EntitlementsDecoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
@@ -98,6 +99,7 @@ final class RawClient implements LinkHandler {
 
     boolean closed;
     String closeReason = "";
+    String entitlements = "";
 
     private final MessageHeaderEncoder out = new MessageHeaderEncoder();
     private final MessageHeaderDecoder in = new MessageHeaderDecoder();
@@ -291,6 +293,11 @@ final class RawClient implements LinkHandler {
             case UnknownDecoder.TEMPLATE_ID ->
                 answers.add("unknown "
                         + new UnknownDecoder().wrapAndApplyHeader(frame, 0, in).request());
+            case EntitlementsDecoder.TEMPLATE_ID -> {
+                var told = new EntitlementsDecoder().wrapAndApplyHeader(frame, 0, in);
+                entitlements = told.role().name();
+                told.accounts().forEach(range -> entitlements += " " + range.first() + "-" + range.last());
+            }
             case CloseDecoder.TEMPLATE_ID -> {
                 var close = new CloseDecoder().wrapAndApplyHeader(frame, 0, in);
                 answers.add("close " + close.cause());

@@ -8,6 +8,7 @@ import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.StringWriter;
@@ -55,7 +56,7 @@ class ControlsTest {
         List<Setting> halts = IntStream.rangeClosed(1, 2400)
                 .<Setting>mapToObj(id -> new Setting.Trading(id, TradingState.HALTED))
                 .toList();
-        Setting.Accounts firm = TradingShard.VENUE.firms().get(0).toAccounts();
+        Setting.Accounts firm = DirectoryPlan.of(TradingShard.VENUE).accounts().get(0);
         Replica replica = new TradingShard(root)
                 .define(firm, TradingShard.GOLD.toListing(), new Setting.Seeded(1))
                 .changeBeside(halts, new Setting.Access(firm.firm(), "gateway", 1, firm.first(), firm.first()))
@@ -72,7 +73,7 @@ class ControlsTest {
         Replica replica = new TradingShard(root)
                 .define(new Setting.Listing(3, "ZINC", "0.5", "0.1"))
                 .define(
-                        TradingShard.VENUE.firms().get(0).toAccounts(),
+                        DirectoryPlan.of(TradingShard.VENUE).accounts().get(0),
                         TradingShard.GOLD.toListing(),
                         new Setting.Seeded(1))
                 .change(new Setting.Trading(9, TradingState.HALTED))

@@ -20,6 +20,10 @@ record ClientVersion(int number) {
         return number > BEFORE_SHARDS;
     }
 
+    boolean knowsEntitlements() {
+        return knowsShards();
+    }
+
     /** Ends a message's block. Programs count on its length, so version 3 gets only the bytes that it has. */
     void endBlock(MessageEncoderFlyweight message, int lengthInVersion3) {
         if (!knowsShards()) {

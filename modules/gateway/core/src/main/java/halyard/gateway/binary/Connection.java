@@ -383,7 +383,7 @@ final class Connection implements LinkHandler, Client {
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             if (moved == null) {
-                server.sessions.accept(link, version, login.firm());
+                server.sessions.accept(link, version, login);
             } else {
                 onListed(server.core.instruments().all());
             }

@@ -2,13 +2,17 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
+import halyard.clientprotocol.sbe.EntitlementsEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.RoleCode;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Instruments;
+import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Session;
+import halyard.orders.AccountRanges;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Link;
@@ -46,13 +50,17 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, ClientVersion version, Firm firm) {
+    void accept(Link link, ClientVersion version, Login login) {
+        Firm firm = login.firm();
         if (listedVersion != instruments.version()) {
             listedVersion = instruments.version();
             listings.clear();
         }
         listings.computeIfAbsent(version.knowsShards(), unused -> inParts(instruments.all(), version))
                 .forEach(listing -> Frames.copy(link, listing, listing.capacity()));
+        if (version.knowsEntitlements()) {
+            entitlements(link, login);
+        }
         link.commit(new LogonAcceptedEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .venueId(venue.id())
@@ -63,6 +71,17 @@ final class SessionWriter {
                 .clockNs(loop.nanoTime())
                 .timeMicros(loop.wallMicros())
                 .limit());
+    }
+
+    private void entitlements(Link link, Login login) {
+        List<AccountRanges.Range> ranges = login.firm().accounts().ranges();
+        int length = Frames.ROOM + ranges.size() * EntitlementsEncoder.AccountsEncoder.sbeBlockLength();
+        EntitlementsEncoder message = new EntitlementsEncoder()
+                .wrapAndApplyHeader(link.claim(length), 0, header)
+                .role(RoleCode.valueOf(login.role().name()));
+        EntitlementsEncoder.AccountsEncoder accounts = message.accountsCount(ranges.size());
+        ranges.forEach(range -> accounts.next().first(range.first()).last(range.last()));
+        link.commit(message.limit());
     }
 
     void listed(Link link, ClientVersion version, List<Instrument> listed) {

@@ -297,10 +297,6 @@ public final class GatewayCore implements Duty {
         return directory.mayBeOf(firm, account);
     }
 
-    public boolean hasLost(Firm firm, int account, int instrument) {
-        return !firm.owns(account);
-    }
-
     public Shard shardOf(int instrument) {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }

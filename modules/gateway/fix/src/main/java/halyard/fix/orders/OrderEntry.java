@@ -201,7 +201,7 @@ public final class OrderEntry extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (!prepare(event, repeat) || !isToldOf(event.action.account, event)) {
+        if (!prepare(event, repeat) || !isToldOf(event.action.account)) {
             return;
         }
         if (heldReports.takes(event, null, writer.delivery)) {
@@ -214,7 +214,7 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (!prepare(event, repeat) || !isToldOf(own.account, event)) {
+        if (!prepare(event, repeat) || !isToldOf(own.account)) {
             return;
         }
         if (heldReports.takes(event, own, writer.delivery)) {
@@ -297,9 +297,8 @@ public final class OrderEntry extends QuietClient {
     }
 
     /** A drop copy leaves out accounts that the firm has lost. A session always hears of the orders that it sent. */
-    private boolean isToldOf(int account, EventReader event) {
-        return !context.logon().dropCopy()
-                || !context.core().hasLost(context.login().firm(), account, event.action.instrument);
+    private boolean isToldOf(int account) {
+        return !context.logon().dropCopy() || context.login().firm().owns(account);
     }
 
     private void add(Request request, long expiresNs) {

@@ -13,14 +13,12 @@ final class Rejects {
     private final Context context;
     private final Replicas replicas;
     private final Dispatch dispatch;
-    private final AttemptTable table;
     private long lackedPrimaryNs = Long.MIN_VALUE;
 
     Rejects(Context context, Replicas replicas, Dispatch dispatch) {
         this.context = context;
         this.replicas = replicas;
         this.dispatch = dispatch;
-        table = dispatch.table;
     }
 
     /** A resubmission is looked up all the same, so that it gets its first outcome if it has one. */
