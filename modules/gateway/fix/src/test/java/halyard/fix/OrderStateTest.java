@@ -112,6 +112,32 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
+    void aCancelFromAnotherSessionHasTheOrdersPriceAndQuantity() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "2", "5"));
+
+            other.ask(cancel("c", "a", symbol)).has("150=4|38=2.0|40=2|44=5.00");
+        }
+    }
+
+    @Test
+    void aNewConnectionKnowsTheSessionsOpenOrdersByTheirFirstAndLatestIds() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "2", "5"));
+        first.ask(replace("b", "a", symbol, "6")).has("150=5");
+        first.logOut();
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), TestVenue.ACME_KEY, first.session)) {
+            again.ask(cancel("c", "a", symbol).replace("|1=1|", "|1=2|")).has("35=9|39=0");
+            again.ask(cancel("d", "b", symbol).replace("|1=1|", "|1=2|")).has("35=9|39=0");
+            again.ask(cancel("e", "b", symbol)).has("150=4|41=b|44=6.00");
+        }
+    }
+
+    @Test
     void underTheWrongSymbolAnyIdOfTheSessionsOpenOrderGetsItsStatus() {
         String symbol = venue().newSymbol();
         try (var client = venue().trader(NORTH)) {

@@ -112,6 +112,11 @@ public final class Order {
         return seenQuantity == filled;
     }
 
+    /** Of its first {@code total} lots. */
+    boolean knowsValueOf(long total) {
+        return total == 0 || total == seenQuantity;
+    }
+
     private void takeValue(TradedValue value, long total) {
         if (value.isKnown() && total != seenQuantity) {
             seenQuantity = total;

@@ -34,6 +34,8 @@ public final class ReportWriter {
 
     public static final String NO_ORDER = "NONE";
 
+    private static final String NO_AVERAGE = "AvgPx is unknown";
+
     // Values of OrdRejReason and CxlRejReason.
     private static final int EXCHANGE_CLOSED = 2;
     private static final int EXCEEDS_LIMIT = 3;
@@ -112,8 +114,7 @@ public final class ReportWriter {
     /** It is no report of the venue's own, whose ack has said so already, and so has no number. */
     void restCancelled(EventReader event, Order order) {
         if (delivery != Delivery.NONE) {
-            Draft out = execution(order, CANCELLED, execId(event).append("-C"))
-                    .put(Tag.TEXT, explain(event.result.outcome))
+            Draft out = execution(order, order, CANCELLED, execId(event).append("-C"), explain(event.result.outcome))
                     .put(Tag.OUTCOME, event.result.outcome.name());
             send(out, event, event.action.session, 0);
         }
@@ -160,7 +161,7 @@ public final class ReportWriter {
     public void status(Request request, Order order, @Nullable Order seen, long position) {
         delivery = Delivery.FIRST;
         Draft out = execution(
-                        order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId(context))
+                        order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId(context), "")
                 .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
@@ -190,10 +191,10 @@ public final class ReportWriter {
     }
 
     private Draft execution(Order order, char type, CharSequence execId) {
-        return execution(order, order, type, execId);
+        return execution(order, order, type, execId, "");
     }
 
-    private Draft execution(Order order, Order priced, char type, CharSequence execId) {
+    private Draft execution(Order order, Order priced, char type, CharSequence execId, String text) {
         Instrument instrument = context.instrument(order.name.instrument);
         Draft out = begin(MsgType.EXECUTION_REPORT)
                 .put(Tag.EXEC_ID, execId)
@@ -211,6 +212,12 @@ public final class ReportWriter {
             out.putChar(Tag.ORD_TYPE, RequestReader.MARKET);
         } else if (order.price != Order.UNKNOWN) {
             out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT).put(Tag.PRICE, instrument.tick(), order.price);
+        }
+        if (!priced.knowsValueOf(order.filled)) {
+            // FIX 4.4 requires the field, and an engine that validates would drop the report without it.
+            out.put(Tag.TEXT, text.isEmpty() ? NO_AVERAGE : text + "; " + NO_AVERAGE);
+        } else if (!text.isEmpty()) {
+            out.put(Tag.TEXT, text);
         }
         return out.put(Tag.LEAVES_QTY, instrument.lot(), order.open)
                 .put(Tag.CUM_QTY, instrument.lot(), order.filled)
