@@ -83,6 +83,11 @@ public final class InstrumentCommand {
                     .toList();
         }
 
+        /** What a shard with these instruments must journal before the settings of those that are named. */
+        List<Setting> beforeNaming(List<Instrument> instruments, Rules rules) {
+            return List.of();
+        }
+
         /** Names the instruments that a change of all has left as they were. */
         void showExceptions(PrintWriter out) {}
 
@@ -119,7 +124,7 @@ public final class InstrumentCommand {
                             + ". They will be listed open.");
                 }
             } else {
-                for (Setting setting : operator.changeEach(named, this::settingsFor)) {
+                for (Setting setting : operator.changeEach(named, this::beforeNaming, this::settingsFor)) {
                     if (setting instanceof Setting.Listing listing) {
                         out.println(listing.symbol() + " was only in the venue file, and is now listed.");
                     }
@@ -158,6 +163,11 @@ public final class InstrumentCommand {
                 stricter.compute(each.symbol(), (symbol, earlier) -> result == state ? null : result);
             }
             return settings;
+        }
+
+        @Override
+        List<Setting> beforeNaming(List<Instrument> instruments, Rules rules) {
+            return VenueState.beforeNaming(instruments, rules);
         }
 
         @Override

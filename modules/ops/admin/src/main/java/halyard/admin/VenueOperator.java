@@ -218,12 +218,15 @@ public final class VenueOperator {
      * Gives instruments their settings, and first lists any that only the file has. Returns all that was journaled. If
      * one can't be listed, it throws once the others obey.
      */
-    List<Setting> changeEach(List<Instrument> instruments, BiFunction<Instrument, Rules, List<Setting>> settingsFor) {
+    List<Setting> changeEach(
+            List<Instrument> instruments,
+            BiFunction<List<Instrument>, Rules, List<Setting>> firstOnShard,
+            BiFunction<Instrument, Rules, List<Setting>> settingsFor) {
         Map<Integer, List<Instrument>> byShard =
                 instruments.stream().distinct().collect(Collectors.groupingBy(each -> shardOf(each.id())));
         var unlistable = new ConcurrentSkipListMap<String, String>();
         List<Setting> journaled = change(byShard.keySet(), (shard, rules) -> {
-            var settings = new ArrayList<Setting>();
+            var settings = new ArrayList<>(firstOnShard.apply(listedOn(shard, rules), rules));
             for (Instrument each : byShard.getOrDefault(shard, List.of())) {
                 try {
                     if (isUnlisted(each, rules)) {

@@ -30,18 +30,25 @@ final class VenueState {
         boolean mayBeLeftClosed = instruments.stream().anyMatch(each -> rules.askedStateOf(each.id()) == null)
                 && leftOnAll(instruments, rules) != TradingState.OPEN;
         TradingState left = mayBeLeftClosed ? leftOnVenue.get() : TradingState.OPEN;
-        var settings = new ArrayList<Setting>();
-        var inForce = new ArrayList<Setting>();
-        for (Instrument each : instruments) {
-            TradingState own = rules.askedStateOf(each.id());
-            if (own == null && !hasRecord(rules) && rules.stateOf(each.id()).isStricterThan(left)) {
-                own = rules.stateOf(each.id());
-                settings.add(new AskedState(each.id(), own));
-            }
-            inForce.add(new Setting.Trading(each.id(), own != null && own.isStricterThan(asked) ? own : asked));
-        }
+        List<Setting> settings = recordOwn(left, instruments, rules);
+        var recorded = new Rules();
+        settings.forEach(recorded::apply);
         settings.add(new AskedState(AskedState.VENUE, asked));
-        settings.addAll(inForce);
+        for (Instrument each : instruments) {
+            TradingState earlier = rules.askedStateOf(each.id());
+            TradingState own = earlier != null ? earlier : recorded.askedStateOf(each.id());
+            settings.add(new Setting.Trading(each.id(), own != null && own.isStricterThan(asked) ? own : asked));
+        }
+        return settings;
+    }
+
+    /** Records what one shard alone shows of an earlier release's states, before a command by name overwrites the evidence. */
+    static List<Setting> beforeNaming(List<Instrument> instruments, Rules rules) {
+        TradingState left = leftOnAll(instruments, rules);
+        List<Setting> settings = recordOwn(left, instruments, rules);
+        if (left == TradingState.OPEN && !hasRecord(rules)) {
+            settings.add(new AskedState(AskedState.VENUE, left));
+        }
         return settings;
     }
 
@@ -53,7 +60,18 @@ final class VenueState {
                         .filter(each -> rules.askedStateOf(each.id()) == null)
                         .map(each -> rules.stateOf(each.id()))
                         .min(Comparator.naturalOrder())
-                        .orElse(TradingState.HALTED);
+                        .orElse(instruments.isEmpty() ? TradingState.HALTED : TradingState.OPEN);
+    }
+
+    private static List<Setting> recordOwn(TradingState leftOnVenue, List<Instrument> instruments, Rules rules) {
+        var records = new ArrayList<Setting>();
+        for (Instrument each : instruments) {
+            TradingState state = rules.stateOf(each.id());
+            if (!hasRecord(rules) && rules.askedStateOf(each.id()) == null && state.isStricterThan(leftOnVenue)) {
+                records.add(new AskedState(each.id(), state));
+            }
+        }
+        return records;
     }
 
     private static boolean hasRecord(Rules rules) {

@@ -65,11 +65,30 @@ class VenueStateTest {
         assertThat(states()).containsOnly(HALTED);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"OPEN", "CANCEL_ONLY"})
+    void anEarlierReleasesHaltOutlastsTheNamingOfAllTheOthers(TradingState others) {
+        leftByEarlierRelease(others, HALTED, others);
+        byName(1, OPEN);
+        byName(3, OPEN);
+
+        assertThat(forAll(OPEN)).containsExactly(OPEN, HALTED, OPEN);
+    }
+
+    @Test
+    void namingTheOnlyOpenInstrumentDoesNotMakeTheVenueLookClosed() {
+        leftByEarlierRelease(OPEN, HALTED, CANCEL_ONLY);
+        byName(1, HALTED);
+
+        assertThat(forAll(OPEN)).containsExactly(HALTED, HALTED, CANCEL_ONLY);
+    }
+
     private void leftByEarlierRelease(TradingState... states) {
         ALL.forEach(each -> rules.apply(new Setting.Trading(each.id(), states[each.id() - 1])));
     }
 
     private void byName(int instrument, TradingState state) {
+        VenueState.beforeNaming(ALL, rules).forEach(rules::apply);
         rules.apply(new Setting.AskedState(instrument, state));
         rules.apply(new Setting.Trading(instrument, state));
     }
