@@ -80,12 +80,12 @@ public final class Api {
     Login loginOf(HttpRequest request) {
         String key = keyOf(request);
         return key == null ? null : cores.authenticate(key);
- }
+    }
 
- boolean isKeyInDoubt(HttpRequest request) {
- String key = keyOf(request);
- return key != null && !cores.isSurelyBad(key);
- }
+    boolean isKeyInDoubt(HttpRequest request) {
+        String key = keyOf(request);
+        return key != null && !cores.isSurelyBad(key);
+    }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
     void accept(Exchange exchange, byte[] body) {

@@ -38,9 +38,9 @@ final class Exchange implements Reply {
     final @Nullable Login login;
 
     /** It shows a key that may have been added while this gateway was out of touch. */
- boolean isKeyInDoubt;
+    boolean isKeyInDoubt;
 
- /** Once its path has been found. */
+    /** Once its path has been found. */
     @Nullable
     Route asked;
 

@@ -202,12 +202,16 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         Login login = api.loginOf(request);
-        if (peer.isStranger() && login == null && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY) {
+        boolean isKeyInDoubt = login == null && api.isKeyInDoubt(request);
+        boolean isOneTooMany = peer.isStranger() && login == null && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY;
+        if (isOneTooMany && !isKeyInDoubt) {
             refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "pipeline at most 16 requests without a key");
             return;
         }
         var exchange = new Exchange(this, request, login, body.length);
- exchange.isKeyInDoubt = login == null && api.isKeyInDoubt(request);
+        exchange.isKeyInDoubt = isKeyInDoubt;
+        exchange.endsConnection |= isOneTooMany; // Its key may be good, so it is not called invalid.
+
         exchanges.add(exchange);
         peer.hold(exchange.keptBytes);
         api.accept(exchange, body);

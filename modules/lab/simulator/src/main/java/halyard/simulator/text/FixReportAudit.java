@@ -147,13 +147,11 @@ final class FixReportAudit {
         }
         expect(heard, Tag.LEAVES_QTY, order.open());
         expect(heard, Tag.CUM_QTY, order.filled());
-        boolean mayLackTerms = isStatusOfEnded
-                || heard.text(Tag.ACTION_KIND).matches("CANCEL|REDUCE")
-                || heard.text(Tag.OUTCOME).equals("CANCELLED");
-        if (heard.has(Tag.ORDER_QTY) || !mayLackTerms) {
+
+        if (heard.has(Tag.ORDER_QTY) || !isStatusOfEnded) {
             expect(heard, Tag.ORDER_QTY, order.quantity());
         }
-        if (heard.has(Tag.PRICE) || !mayLackTerms) {
+        if (heard.has(Tag.PRICE) || !isStatusOfEnded) {
             expect(heard, Tag.PRICE, order.price() == Action.MARKET_PRICE ? "" : order.price());
         }
         double average = order.filled() == 0 ? 0 : (double) order.value() / order.filled();

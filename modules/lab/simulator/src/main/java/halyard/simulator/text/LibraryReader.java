@@ -19,7 +19,6 @@ import halyard.simulator.text.HeardStream.Start;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads an HTTP session's reports with the Java library. Its process is restarted, with its saved cursors or with none. */
 final class LibraryReader implements AuditedClient, ClientListener {
@@ -29,7 +28,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
     private final long meanLifeNs;
     private final List<List<HeardStream>> abandoned = new ArrayList<>();
     private List<HeardStream> shards = List.of();
-    private @Nullable ClientCore core;
+    private boolean isConnected;
     private boolean restless = true;
 
     LibraryReader(TextVenue venue, List<GatewayAddress> gateways, int session) {
@@ -53,7 +52,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
 
     @Override
     public boolean isSettled() {
-        return core != null && core.isReady();
+        return isConnected;
     }
 
     @Override
@@ -71,6 +70,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
     @Override
     public void onConnected(GatewayAddress gateway, Listing listing) {
         venue.log(toString(), "is connected to " + gateway);
+        isConnected = true;
         shards.forEach(HeardStream::onLogonAccepted);
     }
 
@@ -88,6 +88,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
     @Override
     public void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {
         venue.log(toString(), "leaves " + gateway + ": " + disconnect);
+        isConnected = false;
         if (disconnect.cause() == Disconnect.Cause.FAULTY) {
             throw new SimulationFailure("gateway " + gateway + " broke the protocol: " + disconnect.reason());
         }
@@ -110,7 +111,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
         var started = new ClientCore(
                 loop, ClientSettings.of(gateways, home, venue.key, session).withCursors(saved), this);
         loop.start(self -> started);
-        core = started;
+        isConnected = false;
         disturbLater(loop, started);
     }
 

@@ -9,7 +9,7 @@ import halyard.venue.Service;
 import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
-final class HttpDeadlineTest extends PlainScenario {
+final class HttpPipeliningTest extends PlainScenario {
     private static final String BOOK = "'account': 1, 'instrument': 'I1', ";
 
     @Test
@@ -28,6 +28,23 @@ final class HttpDeadlineTest extends PlainScenario {
         run(800);
 
         assertThat(pipeliner.heard.toString().split("HTTP/1.1 ")).hasSize(1 + 3);
+    }
+
+    @Test
+    void aGatewayThatKnowsNoKeyYetCallsNoPipelinedRequestInvalid() {
+        network.isolate(WEST);
+        venue.losePower(Site.WEST);
+        venue.gateway(Site.WEST).startIfDown();
+        venue.gateway(Site.WEST).serveText();
+        var pipeliner = new Caller();
+        run(10);
+
+        for (int i = 0; i < 20; i++) {
+            pipeliner.post("/cancel", BOOK + "'client_id': 'c" + i + "', 'ref_id': 'a'");
+        }
+        run(2000);
+
+        assertThat(pipeliner.heard).contains("HTTP/1.1 503").doesNotContain("invalid");
     }
 
     private final class Caller implements LinkHandler {
