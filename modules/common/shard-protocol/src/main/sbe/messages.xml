@@ -137,9 +137,18 @@
   <sbe:message name="QueryFresh" id="50" description="Answered by Fresh, or within a second by QueryFailed. Other queries are answered from whatever the replica has matched.">
     <field name="request" id="1" type="int64"/>
   </sbe:message>
-  <sbe:message name="QueryReports" id="51" description="Answered by NoReports.">
+  <sbe:message name="QuerySessions" id="53" description="Answered by Sessions.">
     <field name="request" id="1" type="int64"/>
-    <field name="session" id="2" type="int32"/>
+    <data name="sessions" id="2" type="Bytes" description="Up to 2,048 keys, as varints"/>
+  </sbe:message>
+  <sbe:message name="ChangeSessions" id="54" description="Answered by Sessions once the values are matched. Those that the disks have no room for are left out.">
+    <field name="request" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
+    <data name="values" id="3" type="Bytes" description="SessionValue.write, up to 2,048 times"/>
+  </sbe:message>
+  <sbe:message name="QueryPastPositions" id="56" description="Answered by PastPositions.">
+    <field name="request" id="1" type="int64"/>
+    <data name="moments" id="2" type="Bytes" description="Up to 2,048 times on the replica's own clock, as int64s"/>
   </sbe:message>
 
   <!-- From a replica. -->
@@ -160,6 +169,7 @@
     <field name="clockNs" id="24" type="int64" sinceVersion="3" description="The replica's own clock, for the next Ping."/>
     <field name="lacksIndex" id="25" type="Bool" sinceVersion="3" description="It is loading or rebuilding its ID index, so its lookups may wait."/>
     <field name="directoryVersion" id="140" type="int32" description="Directory.version, of its copy."/>
+    <field name="timeMicros" id="40" type="int64" description="The replica's time of day."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
@@ -244,9 +254,13 @@
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64" description="Matched here. It covers all that was acked anywhere before the QueryFresh came."/>
   </sbe:message>
-  <sbe:message name="NoReports" id="52">
+  <sbe:message name="Sessions" id="55">
     <field name="request" id="1" type="int64"/>
-    <field name="position" id="2" type="int64" description="The session has no reports up to here. It is 0 if the session has had any."/>
+    <data name="records" id="2" type="Bytes" description="SessionRecord.write, for each key or value of the request"/>
+  </sbe:message>
+  <sbe:message name="PastPositions" id="57">
+    <field name="request" id="1" type="int64"/>
+    <data name="positions" id="2" type="Bytes" description="For each moment, an int64: how far the replica had matched by then, or -1 if it wasn't serving or has forgotten"/>
   </sbe:message>
   <sbe:message name="Fence" id="81" description="From the primary to every gateway: a connection has begun to act for a session. Other links' attempts for it are refused until they have seen this.">
     <field name="epoch" id="1" type="int32"/>

@@ -1,5 +1,9 @@
 package halyard.orders;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+
 /**
  * A journal entry that is not an action, or the event of one: a {@link Setting}, or a step of a sweep. A sweep cancels
  * all that a mass cancel, a disconnect, a block or the end of a day covers, and is named by the position at which it started.
@@ -9,6 +13,7 @@ public sealed interface Control
                 Control.StartMassCancel,
                 Control.Disconnect,
                 Control.Signature,
+                Control.SetSessionValues,
                 Control.CancelOrder,
                 Control.EndSweep,
                 Control.RestoreTrail,
@@ -30,6 +35,22 @@ public sealed interface Control
             if (!operator.matches("[!-~]{0,64}")) {
                 throw new IllegalArgumentException("an operator's name is up to 64 printable ASCII characters");
             }
+        }
+    }
+
+    /** Sets each value that is its slot's next. Its event has none of them, since every gateway is sent every control. */
+    record SetSessionValues(List<SessionValue> values) implements Control {
+        public static final int MAX_ENCODED_LENGTH = 384;
+
+        /** Takes as many as fit one entry. */
+        public static SetSessionValues takeFrom(Queue<SessionValue> waiting) {
+            var taken = new ArrayList<SessionValue>();
+            int room = MAX_ENCODED_LENGTH - 2;
+            while (!waiting.isEmpty() && waiting.element().maxEncodedLength() <= room) {
+                room -= waiting.element().maxEncodedLength();
+                taken.add(waiting.remove());
+            }
+            return new SetSessionValues(taken);
         }
     }
 
@@ -70,7 +91,7 @@ public sealed interface Control
         return ControlCodec.read(in);
     }
 
-    /** It needs no more room than an action. */
+    /** It needs no more room than an action, unless it states a length of its own. */
     default void write(ByteWriter out) {
         ControlCodec.write(this, out);
     }

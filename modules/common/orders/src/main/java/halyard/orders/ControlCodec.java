@@ -22,6 +22,7 @@ final class ControlCodec {
     private static final int DAY_END = FIRST_TAG + 15;
     private static final int SIGNATURE = FIRST_TAG + 16;
     private static final int ACCESS = FIRST_TAG + 17;
+    private static final int SESSION_VALUES = FIRST_TAG + 21;
     private static final int ASKED_STATE = FIRST_TAG + 18;
     private static final int RESTORE_TRAIL = FIRST_TAG + 19;
     private static final int TRAILS_RESTORED = FIRST_TAG + 20;
@@ -53,6 +54,9 @@ final class ControlCodec {
             out.writeVarLong(past.valueLow());
         } else if (control instanceof Control.TrailsRestored) {
             write(out, TRAILS_RESTORED);
+        } else if (control instanceof Control.SetSessionValues set) {
+            write(out, SESSION_VALUES);
+            EncodedLists.writeCounted(set.values(), SessionValue::write, out);
         } else if (control instanceof Control.EndSweep end) {
             write(out, END_SWEEP, end.sweep());
         } else if (control instanceof Control.Swept swept) {
@@ -101,6 +105,7 @@ final class ControlCodec {
                             in.readVarLong(),
                             in.readVarLong());
                 case TRAILS_RESTORED -> new Control.TrailsRestored();
+                case SESSION_VALUES -> new Control.SetSessionValues(EncodedLists.readCounted(in, SessionValue::read));
                 case END_SWEEP -> new Control.EndSweep(in.readVarLong());
                 case SWEPT ->
                     new Control.Swept(
@@ -190,12 +195,12 @@ final class ControlCodec {
         }
     }
 
-    private static void writeText(String ascii, ByteWriter out) {
+    static void writeText(String ascii, ByteWriter out) {
         out.writeByte(ascii.length());
         ascii.chars().forEach(out::writeByte);
     }
 
-    private static String readText(ByteReader in) {
+    static String readText(ByteReader in) {
         var text = new StringBuilder();
         for (int left = in.readByte(); left > 0; left--) {
             text.append((char) in.readByte());

@@ -11,14 +11,15 @@ import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
-import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.PastPositionsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
@@ -68,7 +69,9 @@ public final class ReplicaFrames {
             case ViewStatusesDecoder.TEMPLATE_ID -> holds(frame, header, ViewStatusesDecoder.BLOCK_LENGTH, BYTES);
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
             case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
-            case NoReportsDecoder.TEMPLATE_ID -> holds(frame, header, NoReportsDecoder.BLOCK_LENGTH, NO_DATA);
+            case SessionsDecoder.TEMPLATE_ID -> holds(frame, header, SessionsDecoder.BLOCK_LENGTH, BYTES);
+            case PastPositionsDecoder.TEMPLATE_ID -> holds(frame, header, PastPositionsDecoder.BLOCK_LENGTH, BYTES);
+
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);
             case CheckpointPartDecoder.TEMPLATE_ID -> holds(frame, header, CheckpointPartDecoder.BLOCK_LENGTH, BYTES);

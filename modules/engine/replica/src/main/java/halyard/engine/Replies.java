@@ -32,15 +32,16 @@ import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
-import halyard.shardprotocol.sbe.NoReportsEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
+import halyard.shardprotocol.sbe.PastPositionsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.RefusalEncoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
@@ -184,6 +185,7 @@ public final class Replies {
             long openOrders,
             long heardNs,
             long nowNs,
+            long wallMicros,
             String note) {
         status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
                 .phase(phase)
@@ -198,6 +200,7 @@ public final class Replies {
                 .silenceNs(nowNs - heardNs)
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
+                .timeMicros(wallMicros)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .note(note);
         link.commit(status.limit());
@@ -279,11 +282,19 @@ public final class Replies {
                 .limit());
     }
 
-    public void noReports(long request, long position) {
-        link.commit(new NoReportsEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
+    public void sessions(long request, byte[] records) {
+        link.commit(new SessionsEncoder()
+                .wrapAndApplyHeader(claim(records.length), 0, header)
                 .request(request)
-                .position(position)
+                .putRecords(records, 0, records.length)
+                .limit());
+    }
+
+    public void pastPositions(long request, byte[] positions) {
+        link.commit(new PastPositionsEncoder()
+                .wrapAndApplyHeader(claim(positions.length), 0, header)
+                .request(request)
+                .putPositions(positions, 0, positions.length)
                 .limit());
     }
 

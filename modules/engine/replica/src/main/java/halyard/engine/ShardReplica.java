@@ -17,9 +17,11 @@ import halyard.engine.sequencer.InboundLinks;
 import halyard.engine.sequencer.KnownIds;
 import halyard.engine.sequencer.MatcherFeed;
 import halyard.engine.sequencer.MatcherView;
+import halyard.engine.sequencer.PositionTimeline;
 import halyard.engine.sequencer.Room;
 import halyard.engine.sequencer.SequencedIds;
 import halyard.engine.sequencer.Sequencer;
+import halyard.engine.sequencer.SessionWrites;
 import halyard.engine.sequencer.SyncWatch;
 import halyard.engine.sequencer.VenueFiles;
 import halyard.history.History;
@@ -64,6 +66,8 @@ public final class ShardReplica implements Duty {
     private final Room room;
     private final Admission admission;
     private final Controls controls;
+    private final SessionWrites sessionWrites;
+    private final PositionTimeline timeline = new PositionTimeline();
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
     private final VenueFiles files;
@@ -140,12 +144,24 @@ public final class ShardReplica implements Duty {
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
         admission = new Admission(replication, sequencer, matcher, room, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
+        sessionWrites = new SessionWrites(matcher, sequencer, admission, room);
         var arrivals = new Arrivals(admission, shard, venue.shardCount());
         var credits = new Credits(settings.creditStep());
         syncs = new SyncWatch(journal);
         files = new VenueFiles(venue, shard, site);
         inboundLinks = new InboundLinks(
-                new InboundLink.Desk(venue, shard, loop, replication, matcher, arrivals, credits, controls, files),
+                new InboundLink.Desk(
+                        venue,
+                        shard,
+                        loop,
+                        replication,
+                        matcher,
+                        arrivals,
+                        credits,
+                        controls,
+                        files,
+                        sessionWrites,
+                        timeline),
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();
@@ -170,10 +186,12 @@ public final class ShardReplica implements Duty {
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
         boolean more = matcher.read(admission, nowNs);
+        keepTimeline();
         sequencer.seal();
         sequencer.work();
         room.refresh();
         deadline = Math.min(deadline, Math.min(admission.work(nowNs), controls.work(nowNs)));
+        deadline = Math.min(deadline, sessionWrites.work(nowNs));
         sequencer.seal();
         if (journal.end() != endBefore) {
             deadline = Math.min(deadline, replication.act(nowNs));
@@ -243,6 +261,14 @@ public final class ShardReplica implements Duty {
     /** How often a question about an ID has gone to disk. */
     public long diskLookups() {
         return matcherParts.history().diskLookups();
+    }
+
+    private void keepTimeline() {
+        if (matcher.isServing(replication)) {
+            timeline.note(matcher.progress.position, loop.nanoTime());
+        } else {
+            timeline.forget();
+        }
     }
 
     private void feedMatcher(long nowNs) {

@@ -13,9 +13,13 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Result;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,8 +112,11 @@ class CheckpointTest {
     private static void trade(MatchedState state, int count) {
         for (int i = 0; i < count; i++) {
             Action action = FixedFlow.action((int) ++state.position);
-            state.books.apply(action, new Result(), fill -> state.nextReportNumber(fill.makerSession));
-            state.nextReportNumber(action.session);
+            state.books.apply(
+                    action, new Result(), fill -> state.sessions.nextReportNumber(fill.makerSession, state.position));
+            long number = state.sessions.nextReportNumber(action.session, state.position);
+            var mark = new SessionValue(action.session, SessionValue.Slot.FIX_MARK, number, "at " + state.position);
+            state.sessions.set(new SessionRecord.Stored(mark, state.position, 3, number));
             state.journalOffset += 20;
             state.journalChecksum = -action.clientId.hashCode();
             state.journalEpoch = 3;
@@ -125,6 +132,12 @@ class CheckpointTest {
         assertThat(actual.position).isEqualTo(expected.position);
         assertThat(actual.historyOffset).isEqualTo(expected.historyOffset);
         assertThat(actual.digest()).isEqualTo(expected.digest());
-        assertThat(actual.reportNumbers).isEqualTo(expected.reportNumbers);
+        assertThat(recordsIn(actual)).isEqualTo(recordsIn(expected));
+    }
+
+    private static Map<Integer, SessionRecord> recordsIn(MatchedState state) {
+        var records = new HashMap<Integer, SessionRecord>();
+        state.sessions.forEach(state.position, records::put);
+        return records;
     }
 }

@@ -12,6 +12,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
+import halyard.orders.SessionValue;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
@@ -20,6 +21,7 @@ import halyard.venue.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A shard whose memory or disks run short. */
@@ -215,24 +217,23 @@ class RoomTest {
     }
 
     @Test
-    void gatewaysNotesHaveARationOfTheirOwnOutOfWhatCancelsMayNotUse() {
+    void sessionsValuesHaveARationOfTheirOwnOutOfWhatCancelsMayNotUse() {
         var shard = new TestShard(world, disks, TINY);
         ShardLink link = shard.connect(shard.primary());
         leaveFree(RESERVE / 5);
 
-        assertThat(taken(link, 10_000, i -> note(HOG, "n" + i))).isBetween(10, 20);
-        assertThat(taken(link, 10, i -> note(OTHER, "n" + i))).isEqualTo(10);
-        assertThat(link.causes).containsOnly(RejectCause.DISK_FULL);
+        assertThat(marksTaken(link, HOG, 1000)).isBetween(10, 20);
+        assertThat(marksTaken(link, OTHER, 10)).isEqualTo(10);
     }
 
     @Test
-    void aFirmThatHasSpentItsRationOfCancelsCanStillKeepNotes() {
+    void aFirmThatHasSpentItsRationOfCancelsCanStillKeepMarks() {
         var shard = new TestShard(world, disks, TINY);
         ShardLink link = shard.connect(shard.primary());
         leaveFree(RESERVE - 1);
         assertThat(taken(link, 1000, i -> cancel(HOG, "u" + i, "never" + i))).isLessThan(1000);
 
-        assertThat(taken(link, 10, i -> note(HOG, "n" + i))).isEqualTo(10);
+        assertThat(marksTaken(link, HOG, 10)).isEqualTo(10);
     }
 
     @Test
@@ -323,10 +324,14 @@ class RoomTest {
         return change(ActionKind.CANCEL, firm, id, target);
     }
 
-    private static Action note(int firm, String id) {
-        Action note = cancel(firm, id, "text");
-        note.session = SessionKey.of(firm, 0);
-        return note;
+    private static int marksTaken(ShardLink link, int firm, int count) {
+        List<SessionValue> marks = IntStream.rangeClosed(1, count)
+                .mapToObj(
+                        number -> new SessionValue(SessionKey.of(firm, number), SessionValue.Slot.FIX_MARK, 1, "text"))
+                .toList();
+        return link.set(marks).stream()
+                .mapToInt(record -> record.values().size())
+                .sum();
     }
 
     private static Action change(ActionKind kind, int firm, String id, String target) {

@@ -13,10 +13,13 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
@@ -27,6 +30,7 @@ import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
+import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
@@ -38,17 +42,20 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.PastPositionsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
+import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
@@ -122,6 +129,8 @@ public final class ShardLink implements LinkHandler {
     private final List<String> makerIds = new ArrayList<>();
     private final List<String> orders = new ArrayList<>();
     private List<Setting> rules = List.of();
+    private List<SessionRecord> records = List.of();
+    private long pastPosition;
     private boolean takesPages = true;
     private boolean answered;
     private boolean heardRules;
@@ -254,6 +263,38 @@ public final class ShardLink implements LinkHandler {
                 .putDefinitions(bytes, 0, bytes.length)
                 .limit());
         shard.world.runFor(100 * TestShard.MS);
+    }
+
+    /** Returns each value's record, once they are matched. */
+    List<SessionRecord> set(List<SessionValue> values) {
+        answered = false;
+        byte[] bytes = EncodedLists.encode(values, SessionValue::write);
+        send(frame -> new ChangeSessionsEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .epoch(replica.epoch())
+                .putValues(bytes, 0, bytes.length)
+                .limit());
+        shard.await(() -> answered);
+        return records;
+    }
+
+    long replicaClockNs() {
+        shard.await(() -> aheadNs != PingEncoder.aheadNsNullValue());
+        return loop.nanoTime() + aheadNs;
+    }
+
+    long positionAt(long replicaClockNs) {
+        answered = false;
+        byte[] bytes =
+                EncodedLists.<Long>encode(List.of(replicaClockNs), (moment, to) -> to.writeWord(moment, Long.BYTES));
+        send(frame -> new QueryPastPositionsEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .putMoments(bytes, 0, bytes.length)
+                .limit());
+        shard.await(() -> answered);
+        return pastPosition;
     }
 
     List<Setting> rules() {
@@ -393,6 +434,19 @@ public final class ShardLink implements LinkHandler {
                 read(bytes);
             }
             case AmbiguousDecoder.TEMPLATE_ID -> ambiguous++;
+            case SessionsDecoder.TEMPLATE_ID -> {
+                new SessionsDecoder().wrapAndApplyHeader(frame, 0, in).wrapRecords(bytes);
+                records = EncodedLists.readAll(
+                        new ByteReader().wrap(bytes, 0, bytes.capacity()),
+                        SessionRecord.MAX_IN_A_MESSAGE,
+                        SessionRecord::read);
+                answered = true;
+            }
+            case PastPositionsDecoder.TEMPLATE_ID -> {
+                new PastPositionsDecoder().wrapAndApplyHeader(frame, 0, in).wrapPositions(bytes);
+                pastPosition = bytes.getLong(0);
+                answered = true;
+            }
             case OrderStateDecoder.TEMPLATE_ID -> orderStates++;
             case QueryFailedDecoder.TEMPLATE_ID -> failedQueries++;
             case ViewPageDecoder.TEMPLATE_ID -> {
@@ -445,6 +499,6 @@ public final class ShardLink implements LinkHandler {
     }
 
     private void send(ToIntFunction<MutableDirectBuffer> encoder) {
-        link.commit(encoder.applyAsInt(link.claim(256)));
+        link.commit(encoder.applyAsInt(link.claim(16 << 10)));
     }
 }

@@ -74,6 +74,7 @@ class FailuresTest {
     void aReplayOfSuchEventsEndsNobodysSession() {
         venue.shard.replicas.forEach(replica -> replica.holdingEvents = true);
         venue.shard.appendNonsense();
+        venue.restElsewhere(1, "missed", 1);
         venue.run(50);
         venue.restartGateway();
         RawClient bystander = venue.logOn(TestVenue.OTHER_KEY, 1);

@@ -2,7 +2,6 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
@@ -16,6 +15,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session with no cursor gets every report from its logon on, though they can't start at once. */
 class FromNowTest {
@@ -23,7 +23,7 @@ class FromNowTest {
 
     @ParameterizedTest
     @CsvSource({"0, 3", "1, 1", "5000, 0", "5000, 3", "3, 5000", "5000, 700"})
-    void onAShardThatTheGatewayHasYetToHear(int before, int after) {
+    void onAShardWhoseReplicasHaveAllRestartedSince(int before, int after) {
         venue.restElsewhere(1, "before", before);
         venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
         venue.restartGateway();
@@ -33,7 +33,7 @@ class FromNowTest {
         venue.shard.timeMicros = venue.gateway.wallMicros();
         venue.restElsewhere(1, "after", after);
         venue.run(1000);
-        venue.shard.lead(Site.NORTH);
+        restartReplicas();
         venue.run(1000);
         venue.restElsewhere(1, "afterwards", 1);
         venue.run(100);
@@ -56,7 +56,7 @@ class FromNowTest {
             venue.restElsewhere(session, "after-" + session + "-", 1);
         }
 
-        venue.shard.lead(Site.NORTH);
+        restartReplicas();
         venue.run(1000);
 
         assertThat(crowd)
@@ -66,7 +66,6 @@ class FromNowTest {
     }
 
     @Test
-    @KnownBug("shared-start-gives-early-cursor")
     void noneOfACrowdIsGivenACursorFromBeforeItsLogon() {
         venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
         GatewayCore core = venue.startCore();
@@ -77,11 +76,27 @@ class FromNowTest {
         venue.run(1000);
         Session later = open(core, 2);
 
-        venue.shard.lead(Site.NORTH);
+        restartReplicas();
         assertThat(venue.world.runUntil(() -> later.reportPosition(0) != Session.NO_POSITION, 1000 * TestVenue.MS))
                 .isTrue();
 
         assertThat(later.reportPosition(0)).isGreaterThanOrEqualTo(atLogon);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5_000_000, -5_000_000})
+    void atAGatewayThatIsCutOffWithItsReplicaWhateverItsClockSays(long aheadMicros) {
+        venue.gateway.jumpWallClock(aheadMicros);
+        cutNorthOff();
+        venue.restElsewhere(1, "before", 3);
+        venue.run(100);
+
+        RawClient client = venue.logOn(1);
+        venue.restElsewhere(1, "after", 2);
+        venue.run(1000);
+        heal();
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
     }
 
     @Test
@@ -98,6 +113,25 @@ class FromNowTest {
         venue.run(3000);
 
         assertThat(client.answers).hasSize(3).allMatch(answer -> answer.contains("after"));
+    }
+
+    private void cutNorthOff() {
+        venue.shard.in(Site.NORTH).stalled = true;
+        venue.shard.replicas.forEach(
+                replica -> replica.become(replica.stalled ? Phase.SEEKING : Phase.RECOVERING, venue.shard.epoch));
+        venue.run(100);
+    }
+
+    private void heal() {
+        venue.shard.in(Site.NORTH).stalled = false;
+        venue.shard.lead(Site.SOUTH);
+        venue.run(1000);
+    }
+
+    private void restartReplicas() {
+        venue.run(1);
+        venue.shard.replicas.forEach(replica -> replica.timeline.clear());
+        venue.shard.lead(Site.NORTH);
     }
 
     private static Session open(GatewayCore core, int number) {

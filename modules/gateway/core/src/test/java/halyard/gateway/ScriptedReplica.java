@@ -7,9 +7,12 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -21,6 +24,7 @@ import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
@@ -35,6 +39,7 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
+import halyard.shardprotocol.sbe.PastPositionsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
@@ -42,10 +47,13 @@ import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryPastPositionsDecoder;
+import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
@@ -60,7 +68,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -104,6 +114,10 @@ final class ScriptedReplica implements Duty {
     int pagesRead;
     int pings;
     int presences;
+    int armingPresences;
+    int sessionQueries;
+    /** How far it had matched, by its own clock. A restart would empty it. */
+    final TreeMap<Long, Long> timeline = new TreeMap<>();
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -167,6 +181,7 @@ final class ScriptedReplica implements Duty {
         if (!stalled) {
             matchedLength = shard.length;
             matchedPosition = shard.position;
+            timeline.put(nowNs, matchedPosition);
         }
         if (nowNs >= statusDueNs) {
             statusDueNs = nowNs + 40_000_000;
@@ -250,7 +265,29 @@ final class ScriptedReplica implements Duty {
                     }
                 }
                 case PingDecoder.TEMPLATE_ID -> pings++;
-                case PresenceDecoder.TEMPLATE_ID -> presences++;
+                case PresenceDecoder.TEMPLATE_ID -> {
+                    presences++;
+                    armingPresences += new PresenceDecoder()
+                            .wrapAndApplyHeader(frame, 0, in)
+                            .armsRaw();
+                }
+                case QuerySessionsDecoder.TEMPLATE_ID -> {
+                    sessionQueries++;
+                    var query = new QuerySessionsDecoder().wrapAndApplyHeader(frame, 0, in);
+                    sendRecords(
+                            query.request(), bytesAt(frame, query.limit()), keys -> shard.recordOf(keys.readVarInt()));
+                }
+                case ChangeSessionsDecoder.TEMPLATE_ID -> {
+                    var change = new ChangeSessionsDecoder().wrapAndApplyHeader(frame, 0, in);
+                    if (!swallowing) {
+                        sendRecords(
+                                change.request(),
+                                bytesAt(frame, change.limit()),
+                                values -> shard.claim(SessionValue.read(values)));
+                    }
+                }
+                case QueryPastPositionsDecoder.TEMPLATE_ID ->
+                    recall(new QueryPastPositionsDecoder().wrapAndApplyHeader(frame, 0, in));
                 default -> {}
             }
         }
@@ -277,6 +314,7 @@ final class ScriptedReplica implements Duty {
                     .clockNs(loop.nanoTime())
                     .directoryVersion(
                             shard.books.rules().definitions().directory().version())
+                    .timeMicros(loop.wallMicros())
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());
@@ -380,6 +418,30 @@ final class ScriptedReplica implements Duty {
                     .request(read.request())
                     .historyOffset(first)
                     .putBlocks(shard.history, first, end - first)
+                    .limit());
+        }
+
+        private void sendRecords(long request, ByteReader asked, Function<ByteReader, SessionRecord> answer) {
+            byte[] records = EncodedLists.encode(
+                    EncodedLists.readAll(asked, SessionRecord.MAX_IN_A_MESSAGE, answer), SessionRecord::write);
+            send(frame -> new SessionsEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(request)
+                    .putRecords(records, 0, records.length)
+                    .limit());
+        }
+
+        private void recall(QueryPastPositionsDecoder query) {
+            byte[] positions = encode(to -> {
+                for (ByteReader moments = bytesAt(query.buffer(), query.limit()); moments.hasMore(); ) {
+                    Map.Entry<Long, Long> then = timeline.floorEntry(moments.readWord(Long.BYTES));
+                    to.writeWord(then == null ? -1 : then.getValue(), Long.BYTES);
+                }
+            });
+            send(frame -> new PastPositionsEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(query.request())
+                    .putPositions(positions, 0, positions.length)
                     .limit());
         }
 

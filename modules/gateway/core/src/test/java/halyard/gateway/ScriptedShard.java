@@ -10,6 +10,9 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.IdUses;
@@ -22,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -49,6 +53,8 @@ final class ScriptedShard {
     private final Map<Key, Group> groups = new HashMap<>();
     private final Map<Key, Amendment> amendments = new HashMap<>();
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
+    private final Map<Integer, Long> lastReportPositions = new HashMap<>();
+    private final Map<Integer, SessionRecord.Stored> owners = new HashMap<>();
 
     ScriptedReplica in(Site site) {
         return replicas.get(site.ordinal());
@@ -190,7 +196,23 @@ final class ScriptedShard {
         return reportNumbers.getOrDefault(session, 0L);
     }
 
+    SessionRecord recordOf(int session) {
+        return new SessionRecord(
+                position,
+                reportCount(session),
+                lastReportPositions.getOrDefault(session, 0L),
+                false,
+                Stream.ofNullable(owners.get(session)).toList());
+    }
+
+    SessionRecord claim(SessionValue owner) {
+        owners.putIfAbsent(owner.session(), new SessionRecord.Stored(owner, position, epoch, timeMicros));
+        return recordOf(owner.session());
+    }
+
     private long nextReport(int session) {
+        lastReportPositions.put(session, position);
+        lastReportPositions.put(SessionKey.of(SessionKey.firm(session), 0), position);
         return reportNumbers.merge(session, 1L, Long::sum);
     }
 

@@ -10,7 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.NameClaim;
-import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.FormerNotes;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -153,7 +153,7 @@ class LogonTest extends SharedVenue {
     @CsvSource({"OLD-ORDERS, ~fix.1.%d.1", "OLD-COPY, ~fix.1.c%d.1"})
     void aNameIsNotGivenANumberThatTheFirstReleaseUsed(String name, String markId) {
         venue().trader(NORTH).close(); // The venue is up.
-        venue().keepNote(Notes.ACCOUNT, 1, markId.formatted(homeOf(name)), "~1.1.0.1");
+        venue().keepNote(FormerNotes.ACCOUNT, 1, markId.formatted(homeOf(name)), "~1.1.0.1");
 
         try (var client = named(name, SOUTH);
                 var old = new RawClient(venue().address(SOUTH), homeOf(name))) {

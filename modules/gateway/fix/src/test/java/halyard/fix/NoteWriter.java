@@ -6,26 +6,37 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.Submission;
 import halyard.orders.Action;
 import halyard.orders.RejectCause;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** Sends a note of the first firm at each tick, until the journal has it. */
+/** Sends a note of the first firm at each tick, as releases before 0.3.0 did, until the journal has it. */
 final class NoteWriter extends QuietClient implements Lookup {
     private final Action note;
     private final CompletableFuture<String> kept;
     private final Session session;
+    private final GatewayCore core;
 
     NoteWriter(GatewayCore core, Action note, CompletableFuture<String> kept) {
         this.note = note;
         this.kept = kept;
+        this.core = core;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), 0, List.of(), this);
     }
 
     void start() {
-        session.keep(note, this);
+        session.lookUp(note, this);
+        ReplicaLink primary = core.shardOf(note.instrument).replicas.primary();
+        if (primary != null) {
+            var attempt = new Submission();
+            attempt.action.set(note);
+            attempt.epoch = primary.epoch;
+            primary.requests.submit(attempt, core.context.loop().nanoTime());
+        }
     }
 
     @Override

@@ -7,11 +7,10 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fix.resume.Mark;
-import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.FormerNotes;
 import halyard.venue.Step;
 import java.nio.file.Path;
-import java.util.Objects;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -48,10 +47,10 @@ class NotesTest {
         try (var venue = TestVenue.withAnEmptyFirstShard(folder);
                 var seller = venue.rival(SOUTH)) {
             int first = LogonTest.homeOf("DESK");
-            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.n" + first, "~n.DESK");
+            venue.keepNote(FormerNotes.ACCOUNT, 2, "~fix.1.n" + first, "~n.DESK");
             int instrument = list(venue, seller);
-            venue.keepNote(Notes.ACCOUNT, instrument, "~fix.1.n" + first, "~n." + first);
-            venue.keepNote(Notes.ACCOUNT, instrument, "~fix.1.n" + (first + 1), "~n.DESK");
+            venue.keepNote(FormerNotes.ACCOUNT, instrument, "~fix.1.n" + first, "~n." + first);
+            venue.keepNote(FormerNotes.ACCOUNT, instrument, "~fix.1.n" + (first + 1), "~n.DESK");
 
             assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 1));
         }
@@ -62,12 +61,12 @@ class NotesTest {
         try (var venue = TestVenue.withEveryAccountOwned(folder)) {
             venue.rival(NORTH).close();
             int first = LogonTest.homeOf("DESK");
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.n" + first, "~n.OTHER");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.n" + first, "~n.OTHER");
             venue.keepNote(1, 1, "~fix.1.n" + (first + 1), "~n.THIRD");
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.5");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.5");
             venue.keepNote(1, 1, "~fix.1.71.1", "~1.0.0.7");
             venue.keepNote(1, 1, "~fix.1.72.1", "~1.0.0.5");
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.72.1", "~1.0.0.7");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.72.1", "~1.0.0.7");
 
             assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 2));
             for (String session : new String[] {"71", "72"}) {
@@ -85,11 +84,11 @@ class NotesTest {
                 var owner = venue.rival(NORTH);
                 var other = venue.trader(NORTH)) {
             String mark = "~fix.1." + other.session + ".";
-            String cancel = "35=F|55=S1|1=" + Notes.ACCOUNT;
+            String cancel = "35=F|55=S1|1=" + FormerNotes.ACCOUNT;
 
             owner.ask(cancel + "|41=x|11=" + mark + 2).has("35=j|380=0").says("the venue's");
             owner.ask(cancel + "|11=x|41=" + mark + 1).has("35=j|380=0").says("the venue's");
-            owner.ask(order("a", Notes.ACCOUNT, "S1", "buy", "1", "5")).has("150=0");
+            owner.ask(order("a", FormerNotes.ACCOUNT, "S1", "buy", "1", "5")).has("150=0");
         }
     }
 
@@ -97,8 +96,8 @@ class NotesTest {
     void afterAResetAShardThatWasAwayDoesNotHideUnansweredRequests(@TempDir Path folder) {
         try (var venue = new TestVenue(folder)) {
             venue.rival(NORTH).close();
-            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.8");
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.3");
+            venue.keepNote(FormerNotes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.8");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.3");
 
             try (var client = client(venue, "71", "HALYARD")) {
                 client.number = 9;
@@ -112,7 +111,7 @@ class NotesTest {
         try (var venue = new TestVenue(folder);
                 var trader = venue.trader(NORTH);
                 var copy = client(venue, "99", "HALYARD-COPY")) {
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.c99.1", "~1.0.0.1");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.c99.1", "~1.0.0.1");
             trader.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
 
             copy.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
@@ -125,16 +124,14 @@ class NotesTest {
         try (var venue = new TestVenue(folder);
                 var trader = venue.trader(NORTH);
                 var client = client(venue, "71", "HALYARD")) {
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.1");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.1");
             long earlier = Long.parseLong(
                     trader.ask(order("a", 1, "S2", "buy", "1", "5")).get(20003));
-            RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 72).close(); // South has then matched that order.
 
             client.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
-            client.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0|20004=1");
 
-            Mark first = Objects.requireNonNull(Mark.parse(venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "unused")));
-            assertThat(first.rebuildFrom()).isGreaterThanOrEqualTo(earlier);
+            assertThat(venue.markOf(71, 1).position()).isGreaterThanOrEqualTo(earlier);
+            client.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0|20004=1");
         }
     }
 
@@ -143,11 +140,59 @@ class NotesTest {
         try (var venue = new TestVenue(folder);
                 var client = client(venue, "71", "HALYARD")) {
             venue.rival(NORTH).close();
-            venue.keepNote(Notes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.1");
+            venue.keepNote(FormerNotes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.1");
             assertThat(venue.sendOrderOutsideFix(71)).isEqualTo("acked");
 
             client.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
             client.next().has("150=0|55=S1|20004=1");
+        }
+    }
+
+    @Test
+    void aMarkTakesNoInstrumentsSequenceNumber(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var trader = venue.trader(NORTH)) {
+            numberOf(venue, "DESK");
+
+            trader.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0|20002=1");
+        }
+    }
+
+    @Test
+    void aShardThatWasAwayForAReplayAllIsReplayedAtTheNextLogon(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            RawClient first = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71);
+            first.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            first.logOut();
+            venue.restartEnginesWith(List.of(0));
+            venue.trader(SOUTH).close();
+            try (var replaying = client(venue, "71", "HALYARD")) {
+                replaying.logOn(ACME_KEY, "141=Y|20030=Y").has("35=A");
+            }
+            venue.restartEnginesWith(List.of(0, 1));
+            try (var other = venue.trader(SOUTH)) {
+                other.ask(order("b", 1, "S1", "buy", "1", "5")).has("150=0");
+                other.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0");
+            }
+
+            try (var again = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71)) {
+                again.ask(order("c", 1, "S2", "buy", "1", "5")).has("150=0|11=a|97=Y");
+            }
+        }
+    }
+
+    @Test
+    void aNameLogsOnAgainWhileTheFirstShardIsAway(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            try (var other = venue.trader(SOUTH)) {
+                other.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
+                other.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            }
+            String number = numberOf(venue, "DESK");
+            venue.restartEnginesWith(List.of(1));
+            venue.trader(SOUTH).close();
+
+            assertThat(numberOf(venue, "DESK")).isEqualTo(number);
         }
     }
 
@@ -198,7 +243,7 @@ class NotesTest {
         try (var venue = new TestVenue(folder)) {
             venue.rival(NORTH).close();
             int first = LogonTest.homeOf("DESK");
-            venue.keepNote(Notes.ACCOUNT, 1, "~fix.1.n" + first, "~n.DESK");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.n" + first, "~n.DESK");
             try (var beside = venue.trader(SOUTH)) {
                 beside.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
                 venue.stopEngine(NORTH);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.fix.resume.Mark;
+import halyard.orders.SessionValue;
 import halyard.orders.Site;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -326,12 +327,32 @@ class ResumeTest extends SharedVenue {
     }
 
     @Test
-    void theLargestMarkFitsAClientIdAndReadsBack() {
-        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true);
+    void theLargestMarkFitsARecordAndReadsBack() {
+        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true, 1L << 40);
 
-        assertThat(mark.text()).hasSizeLessThanOrEqualTo(36);
-        assertThat(Mark.parse(mark.text())).isEqualTo(mark);
-        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0));
+        var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
+        assertThat(Mark.parse(value.text())).isEqualTo(mark);
+        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0, false, 0));
+    }
+
+    @Test
+    void aReplayAllGoesOnOverTheNextConnection() {
+        String symbol = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+        first.logOut();
+        try (var broken = new RawClient(venue().address(NORTH), first.session)) {
+            broken.logOn(ACME_KEY, "141=Y|20030=Y").has("35=A");
+        }
+
+        var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session);
+        again.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0|11=a|97=Y");
+        again.next().has("150=0|11=b");
+        again.logOut();
+
+        try (var last = RawClient.loggedOn(venue().address(NORTH), ACME_KEY, first.session)) {
+            last.ask(order("c", 1, symbol, "buy", "1", "5")).has("150=0|11=c");
+        }
     }
 
     private void missFills(RawClient buyer, int count) {

@@ -9,10 +9,12 @@ import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
+import halyard.fix.resume.Mark;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.FormerNotes;
 import halyard.orders.Action;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
@@ -232,9 +234,10 @@ public final class TestVenue implements AutoCloseable {
         }
     }
 
-    /** Journals a note of the first firm, as a gateway does a mark. Returns the text that its ID was first given. */
+    /** Journals a note of the first firm, as releases before 0.3.0 did a mark. Returns the text that its ID was first given. */
     String keepNote(int account, int instrument, String id, String text) {
-        Action note = Notes.of(account, instrument, id, text);
+        Action note = FormerNotes.probe(account, instrument, id);
+        note.refId.setText(text);
         var kept = new CompletableFuture<String>();
         try (var loop = new NettyLoop("notes", 0, failures::add)) {
             loop.start(started -> {
@@ -243,6 +246,28 @@ public final class TestVenue implements AutoCloseable {
                 return core;
             });
             return kept.orTimeout(20, TimeUnit.SECONDS).join();
+        }
+    }
+
+    /** Of a session of the first firm. */
+    Mark markOf(int session, int shard) {
+        var found = new CompletableFuture<String>();
+        try (var loop = new NettyLoop("marks", 0, failures::add)) {
+            loop.start(started -> {
+                var core = new GatewayCore(venue, Site.NORTH, started, GatewaySettings.DEFAULT);
+                return nowNs -> {
+                    core.shards[shard].records.read(SessionKey.of(1, session), record -> {
+                        if (record != null) {
+                            record.values()
+                                    .forEach(stored ->
+                                            found.complete(stored.value().text()));
+                        }
+                    });
+                    return core.work(nowNs);
+                };
+            });
+            return Objects.requireNonNull(
+                    Mark.parse(found.orTimeout(20, TimeUnit.SECONDS).join()));
         }
     }
 

@@ -36,7 +36,7 @@ class CheckpointFuzzTest {
         for (action.price = 1; action.price <= 3; action.price++) {
             action.clientId.setText("order-" + action.price);
             state.books.apply(action, new Result(), fill -> {});
-            state.nextReportNumber(action.session);
+            state.sessions.nextReportNumber(action.session, state.position);
         }
         var records = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(records, 0);

@@ -26,6 +26,7 @@ import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.EndCause;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
@@ -168,7 +169,7 @@ class DialledLinkFuzzTest {
             @Override
             public void onEnded(EndCause cause, String reason) {}
         };
-        core.openClaimed(login, 9, client).findStartOfReports(0, position -> {});
+        core.shards[0].records.read(SessionKey.of(1, 1), record -> {});
         venue.world.runFor(150 * MS);
 
         assertThat(gateway.isAlive()).isTrue();

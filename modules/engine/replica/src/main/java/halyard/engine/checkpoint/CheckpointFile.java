@@ -3,6 +3,7 @@ package halyard.engine.checkpoint;
 import halyard.book.BookMemory;
 import halyard.book.BooksLoader;
 import halyard.engine.matcher.MatchedState;
+import halyard.engine.matcher.SessionRecords;
 import halyard.engine.matcher.Sweep;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -10,6 +11,7 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
+import halyard.orders.SessionRecord;
 import halyard.orders.Setting;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
@@ -35,18 +37,22 @@ public final class CheckpointFile {
 
     private static final int HEADER = 1;
     private static final int SEQUENCE = 2;
+    /** Before format 6. */
     private static final int REPORTS = 3;
+
     private static final int ORDER = 4;
     private static final int END = 5;
     private static final int SETTING = 6;
     private static final int SWEEP = 7;
     private static final int OWNER = 20;
     private static final int KEEPS_TRAILS = 21;
+    private static final int SESSION = 24;
     private static final int FEATURE_LEVEL = 22;
     private static final int HAS_ALL_TRAILS = 29;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
+    private final SessionRecords sessions = new SessionRecords();
     private final List<Setting> settings = new ArrayList<>();
     private final List<Sweep> sweeps = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
@@ -80,7 +86,11 @@ public final class CheckpointFile {
             out.writeByte(HAS_ALL_TRAILS);
         }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
-        state.reportNumbers.forEachLong((session, number) -> writePair(out, REPORTS, session, number));
+        state.sessions.forEach(state.position, (session, record) -> {
+            out.writeByte(SESSION);
+            out.writeVarLong(session);
+            record.write(out);
+        });
         Rules rules = state.books.rules();
         Stream.concat(rules.forOperators().stream(), rules.guards().stream()).forEach(setting -> {
             out.writeByte(SETTING);
@@ -159,6 +169,7 @@ public final class CheckpointFile {
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
+                case SESSION -> sessions.restore(in.readVarInt(), SessionRecord.read(in));
                 case ORDER -> {
                     order.read(in);
                     books.order(order);
@@ -182,7 +193,10 @@ public final class CheckpointFile {
     }
 
     private MatchedState finish(long booksHash) {
-        var state = new MatchedState(books.finish(), reportNumbers);
+        long position = header[3];
+        reportNumbers.forEachLong((session, number) ->
+                sessions.restore((int) session, new SessionRecord(position, number, position, false, List.of())));
+        var state = new MatchedState(books.finish(), sessions);
         settings.forEach(state.books.rules()::apply);
         sweeps.forEach(state.sweeps::add);
         state.hasAllTrails = hasAllTrails;
@@ -194,7 +208,7 @@ public final class CheckpointFile {
         state.journalOffset = header[0];
         state.journalChecksum = (int) header[1];
         state.journalEpoch = (int) header[2];
-        state.position = header[3];
+        state.position = position;
         state.historyOffset = header[4];
         state.eventDigest = header[5];
         return state;

@@ -72,7 +72,8 @@ public final class BatchMatcher {
         while (entries.hasMore()) {
             if (Control.isNext(entries)) {
                 state.position++;
-                controls.apply(Control.read(entries), state);
+                controls.apply(
+                        Control.read(entries), state, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
             } else {
                 matchGroup(state);
             }
@@ -101,25 +102,25 @@ public final class BatchMatcher {
     private void matchAction(MatchedState state, int index, long position) {
         Action action = group[index];
         state.books.apply(action, result, holdFill);
-        long report = state.nextReportNumber(action.session);
+        long report = state.sessions.nextReportNumber(action.session, position);
         int start = events.action(entries, bounds[index], bounds[index + 1], result, report);
         sink.note(action, result, start);
         if (position % ACTIONS_A_POSITION_NOTE == 0) {
             sink.notePosition(start, position);
         }
         if (result.fillCount > 0) {
-            writeHeldFills(state, action);
+            writeHeldFills(state, action, position);
         }
     }
 
-    private void writeHeldFills(MatchedState state, Action action) {
+    private void writeHeldFills(MatchedState state, Action action, long position) {
         fillsIn.wrap(heldFills, 0, fillsOut.offset());
         int owner = otherOwner(action, result);
         while (fillsIn.hasMore()) {
             fill.read(fillsIn);
-            long takerReport = state.nextReportNumber(action.session);
-            long ownerReport = owner == EventReader.NO_OWNER ? 0 : state.nextReportNumber(owner);
-            long makerReport = state.nextReportNumber(fill.makerSession);
+            long takerReport = state.sessions.nextReportNumber(action.session, position);
+            long ownerReport = owner == EventReader.NO_OWNER ? 0 : state.sessions.nextReportNumber(owner, position);
+            long makerReport = state.sessions.nextReportNumber(fill.makerSession, position);
             sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
         fillsOut.wrap(heldFills, 0);

@@ -11,7 +11,9 @@ import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
 import halyard.orders.Setting;
+import java.util.List;
 
 /** Carries out final controls, alike on all three replicas. Each makes exactly one event. */
 final class ControlMatcher {
@@ -32,11 +34,16 @@ final class ControlMatcher {
     }
 
     /** The state's position must already be the control's. */
-    void apply(Control control, MatchedState state) {
+    void apply(Control control, MatchedState state, int epoch, long timeMicros) {
         if (control instanceof Control.CancelOrder step) {
             cancel(step, state);
         } else if (control instanceof Control.EndSweep end) {
             end(end, state);
+        } else if (control instanceof Control.SetSessionValues set) {
+            set.values()
+                    .forEach(value ->
+                            state.sessions.set(new SessionRecord.Stored(value, state.position, epoch, timeMicros)));
+            events.control(new Control.SetSessionValues(List.of()));
         } else {
             start(control, state);
             events.control(control);
@@ -87,7 +94,10 @@ final class ControlMatcher {
         state.books.apply(cancel, result, fill -> {});
         sweep.cancelled++;
         sink.note(
-                cancel, result, events.venueCancel(sweep.cause, cancel, result, state.nextReportNumber(order.session)));
+                cancel,
+                result,
+                events.venueCancel(
+                        sweep.cause, cancel, result, state.sessions.nextReportNumber(order.session, state.position)));
     }
 
     /** A new primary may end a sweep that the last one had ended already. */

@@ -15,8 +15,8 @@ import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
-import halyard.shardprotocol.sbe.QueryReportsDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
+import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import org.agrona.DirectBuffer;
@@ -92,7 +92,9 @@ final class Follower {
             }
             case FilterDecoder.TEMPLATE_ID -> replies.filter(eventFanOut, request.as(new FilterDecoder()));
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
-            case QueryReportsDecoder.TEMPLATE_ID -> queries.queryReports(request.as(new QueryReportsDecoder()));
+
+            case QuerySessionsDecoder.TEMPLATE_ID ->
+                queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(request.as(new QueryOrdersDecoder()));
             case NextPageDecoder.TEMPLATE_ID ->

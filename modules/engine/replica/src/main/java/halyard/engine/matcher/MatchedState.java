@@ -4,14 +4,15 @@ import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.journal.Anchor;
 import halyard.journal.ReplicaIdentity;
+import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
-import org.agrona.collections.Long2LongHashMap;
+import halyard.orders.SessionRecord;
+import java.util.List;
 
 /** All that follows from the journal up to one batch. It is the same on every replica, and is what a checkpoint holds. */
 public final class MatchedState {
     public final Books books;
-    /** Each session's last report number. */
-    public final Long2LongHashMap reportNumbers;
+    public final SessionRecords sessions;
 
     public final Sweeps sweeps = new Sweeps();
 
@@ -31,13 +32,13 @@ public final class MatchedState {
 
     private int featureLevel = FeatureLevel.FIRST;
 
-    public MatchedState(Books books, Long2LongHashMap reportNumbers) {
+    public MatchedState(Books books, SessionRecords sessions) {
         this.books = books;
-        this.reportNumbers = reportNumbers;
+        this.sessions = sessions;
     }
 
     public static MatchedState empty(long hashSeed, BookMemory memory) {
-        return new MatchedState(new Books(hashSeed, memory), new Long2LongHashMap(0));
+        return new MatchedState(new Books(hashSeed, memory), new SessionRecords());
     }
 
     public int featureLevel() {
@@ -64,14 +65,13 @@ public final class MatchedState {
         return eventDigest ^ (books.stateHash() + controlsHash());
     }
 
-    /** Covers the rules and the sweeps. It is 0 when there are none, as in a release that had neither. */
+    /** Covers the rules, the sweeps and the sessions' values. It is 0 when there are none, as in the first releases. */
     public long controlsHash() {
-        return books.rules().hash() + sweeps.hash();
+        return books.rules().hash() + sweeps.hash() + sessions.hash();
     }
 
-    public long nextReportNumber(int session) {
-        long number = reportNumbers.get(session) + 1;
-        reportNumbers.put(session, number);
-        return number;
+    public byte[] recordsOf(List<Integer> keys) {
+        return EncodedLists.encode(
+                keys.stream().map(key -> sessions.of(key, position)).toList(), SessionRecord::write);
     }
 }

@@ -6,14 +6,16 @@ import halyard.history.PageCallback;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.Definitions;
+import halyard.orders.EncodedLists;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
+import halyard.orders.SessionRecord;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
-import halyard.shardprotocol.sbe.QueryReportsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.agrona.collections.MutableInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -96,12 +98,12 @@ final class Queries {
         }
     }
 
-    void queryReports(QueryReportsDecoder message) {
-        MatchedState state = parts.matcher().state();
+    void querySessions(long request, ByteReader keys) {
+        List<Integer> sessions = EncodedLists.readAll(keys, SessionRecord.MAX_IN_A_MESSAGE, ByteReader::readVarInt);
         if (parts.isServing()) {
-            replies.noReports(message.request(), state.reportNumbers.get(message.session()) == 0 ? state.position : 0);
+            replies.sessions(request, parts.matcher().state().recordsOf(sessions));
         } else {
-            replies.queryFailed(message.request());
+            replies.queryFailed(request);
         }
     }
 

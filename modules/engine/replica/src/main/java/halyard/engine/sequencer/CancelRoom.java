@@ -16,8 +16,7 @@ final class CancelRoom {
         KNOWN_ORDER,
         UNKNOWN_ORDER,
         MASS_CANCEL,
-        /** A gateway's note that the ration for unknown orders had no room for. */
-        NOTE
+        SESSION_VALUE
     }
 
     private static final class Spending {

@@ -3,7 +3,10 @@ package halyard.engine.sequencer;
 import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
+import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -14,6 +17,7 @@ import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
+import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
@@ -28,10 +32,12 @@ import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
+import halyard.shardprotocol.sbe.QueryPastPositionsDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.venue.Venue;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -53,7 +59,9 @@ public final class InboundLink implements LinkHandler {
             Arrivals arrivals,
             Credits credits,
             Controls controls,
-            VenueFiles files) {}
+            VenueFiles files,
+            SessionWrites sessionWrites,
+            PositionTimeline timeline) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
     /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
@@ -133,7 +141,15 @@ public final class InboundLink implements LinkHandler {
         }
         if (relayed != null) {
             Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
-            replies.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, note);
+            replies.status(
+                    shown,
+                    desk.replication,
+                    desk.matcher.progress,
+                    openOrders,
+                    heardNs,
+                    nowNs,
+                    desk.loop.wallMicros(),
+                    note);
             statusDue = false;
         }
     }
@@ -261,6 +277,16 @@ public final class InboundLink implements LinkHandler {
             }
             case QueryFreshDecoder.TEMPLATE_ID ->
                 fresh.ask(request.as(new QueryFreshDecoder()).request(), heardNs);
+            case QueryPastPositionsDecoder.TEMPLATE_ID ->
+                replies.pastPositions(
+                        request.as(new QueryPastPositionsDecoder()).request(), desk.timeline.answer(request.rest()));
+            case ChangeSessionsDecoder.TEMPLATE_ID -> {
+                requireGateway();
+                ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
+                List<SessionValue> values =
+                        EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
+                desk.sessionWrites.onMessage(change.request(), change.epoch(), values, replies);
+            }
             case PresenceDecoder.TEMPLATE_ID -> {
                 requireGateway();
                 onPresence(request.as(new PresenceDecoder()));

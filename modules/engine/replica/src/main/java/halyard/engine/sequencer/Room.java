@@ -67,7 +67,7 @@ public final class Room {
         if (disksAreLow) {
             boolean fits =
                     action.kind.isUrgent() && cancels.admits(firm, kindOf(action, targetIsKnown), cancelRoomBytes);
-            return fits || fitsAsNote(firm, action) ? null : RejectCause.DISK_FULL;
+            return fits ? null : RejectCause.DISK_FULL;
         }
         return !mayRest(action) || books.admits(firm) ? null : RejectCause.BOOK_FULL;
     }
@@ -88,12 +88,10 @@ public final class Room {
         return "";
     }
 
-    /** A FIX logon must write a note, and without it the firm could neither cancel nor hear its reports. */
-    private boolean fitsAsNote(int firm, Action action) {
-        return action.kind == ActionKind.CANCEL
-                && SessionKey.number(action.session) == 0
-                && !MassCancel.isStandIn(action)
-                && cancels.admits(firm, CancelRoom.Kind.NOTE, cancelRoomBytes + bytesBeyondCancels);
+    /** A FIX logon must write one, and without it the firm could neither cancel nor hear its reports. */
+    public boolean admitsSessionValue(int firm) {
+        return !disksAreLow
+                || cancels.admits(firm, CancelRoom.Kind.SESSION_VALUE, cancelRoomBytes + bytesBeyondCancels);
     }
 
     private static boolean mayRest(Action action) {

@@ -151,7 +151,11 @@ public final class Sequencer {
 
     /** The last eighth of the room is kept for cancels and reduces. */
     boolean hasRoom(boolean urgent) {
-        long batchEnd = journal.end() + out.offset() + Action.MAX_ENCODED_LENGTH + Batch.HEADER_LENGTH;
+        return hasRoom(urgent, Action.MAX_ENCODED_LENGTH);
+    }
+
+    boolean hasRoom(boolean urgent, int entryLength) {
+        long batchEnd = journal.end() + out.offset() + entryLength + Batch.HEADER_LENGTH;
         return batchEnd <= journal.appendLimit()
                 && batchEnd - matcher.offset() <= maxInFlightBytes - (urgent ? 0 : maxInFlightBytes / 8)
                 && ids.hasRoom(urgent);
@@ -168,7 +172,7 @@ public final class Sequencer {
         if (decidesGuard(attempt) && !guards.hear(action.session, attempt.graceMs)) {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }
-        makeRoomInBatch();
+        makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);
@@ -177,7 +181,11 @@ public final class Sequencer {
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
     long append(Control control) {
-        makeRoomInBatch();
+        return append(control, Action.MAX_ENCODED_LENGTH);
+    }
+
+    long append(Control control, int maxLength) {
+        makeRoomInBatch(maxLength);
         control.write(out);
         note(control, journal.end());
         return journal.end();
@@ -204,8 +212,8 @@ public final class Sequencer {
         attemptsInBatch = 0;
     }
 
-    private void makeRoomInBatch() {
-        if (out.offset() + Action.MAX_ENCODED_LENGTH > batch.capacity()) {
+    private void makeRoomInBatch(int entryLength) {
+        if (out.offset() + entryLength > batch.capacity()) {
             seal();
         }
     }

@@ -10,7 +10,6 @@ import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.FairPlaces;
-import halyard.gateway.core.session.Notes;
 import halyard.gateway.core.session.NumberClaim;
 import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
@@ -185,7 +184,7 @@ public final class GatewayCore implements Duty {
         return session;
     }
 
-    /** The same, for an adapter that has made any {@linkplain Notes#claim claim} that the number needs. */
+    /** The same, for an adapter that has made any {@linkplain NumberOwner claim} that the number needs. */
     public Session openClaimed(Login login, int number, Client client) {
         Session session = add(login, number, List.of(), client);
         session.startReports(List.of());
@@ -216,6 +215,19 @@ public final class GatewayCore implements Duty {
     /** The time of day, as in reports. */
     public long wallMicros() {
         return context.loop().wallMicros();
+    }
+
+    /**
+     * The earliest time of day that any engine's clock shows, as far as they have been heard. No later report is stamped
+     * before it, however wrong this gateway's own clock is.
+     */
+    public long venueMicros() {
+        long nowNs = context.loop().nanoTime();
+        long earliest = Arrays.stream(shards)
+                .mapToLong(shard -> shard.replicas.earliestMicrosAt(nowNs))
+                .min()
+                .orElseThrow();
+        return earliest == Long.MAX_VALUE ? context.loop().wallMicros() : earliest;
     }
 
     /** Whether this gateway can send to the shard's primary. */

@@ -14,6 +14,7 @@ import halyard.gateway.core.orders.Router;
 import halyard.gateway.core.orders.SessionOrderQueue;
 import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
+import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.CursorCheck;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -41,6 +42,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final Queries queries;
     public final NameChecks names;
     public final FreshRounds fresh;
+    public final SessionRecords records;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
     public final Router router;
@@ -78,6 +80,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         queries = new Queries(context, index, replicas);
         names = new NameChecks(context.loop(), queries);
         fresh = new FreshRounds(queries);
+        records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
@@ -87,7 +90,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, eventFilter, update, rules, this, acks::onLateAck);
+        streams = new Streams(context, queries, records, eventFilter, update, rules, this, acks::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 
@@ -125,6 +128,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         queries.work();
         sequences.work(streams.position());
         long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
+        records.work();
         replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }

@@ -4,19 +4,21 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How far a session has got on one shard. It is stored in the journal, as text that fits a client ID.
+ * How far a session has got on one shard. It is stored in the session's record, as text.
  *
  * @param position the client has confirmed every report up to here
  * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
+ * @param replays counts the logons with ReplayAll, so that a shard which was away at one can tell
  */
-public record Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold) {
+public record Mark(
+        long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold, long replays) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
-    /** More would not fit, and a lower number only makes the client send more again. */
+    /** A lower number only makes the client send more again. */
     private static final long MAX_NUMBER = 1L << 40;
 
     private static final int CEILING_STEP = 1024;
@@ -26,13 +28,13 @@ public record Mark(long position, long rebuildFrom, long firstUnanswered, long c
         ceiling = Math.min(MAX_CEILING, (ceiling + CEILING_STEP - 1) / CEILING_STEP * CEILING_STEP);
     }
 
-    public Mark(long position, long rebuildFrom, long firstUnanswered, long ceiling) {
-        this(position, rebuildFrom, firstUnanswered, ceiling, false);
+    public static Mark first(long position) {
+        return new Mark(position, position, 1, 0, false, 0);
     }
 
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String text) {
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,4}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,5}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -41,11 +43,16 @@ public record Mark(long position, long rebuildFrom, long firstUnanswered, long c
                 .toArray();
         long ceiling = numbers.length > 3 ? Math.min(numbers[3], MAX_CEILING) * CEILING_STEP : 0;
         return new Mark(
-                numbers[0], Math.max(0, numbers[0] - numbers[1]), numbers[2], ceiling, text.startsWith(CHANGE_UNTOLD));
+                numbers[0],
+                Math.max(0, numbers[0] - numbers[1]),
+                numbers[2],
+                ceiling,
+                text.startsWith(CHANGE_UNTOLD),
+                numbers.length > 4 ? numbers[4] : 0);
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold);
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays);
     }
 
     public String text() {
@@ -55,6 +62,7 @@ public record Mark(long position, long rebuildFrom, long firstUnanswered, long c
                 Long.toString(position, RADIX),
                 Long.toString(position - rebuildFrom, RADIX),
                 Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
-                Long.toString(ceiling / CEILING_STEP, RADIX));
+                Long.toString(ceiling / CEILING_STEP, RADIX),
+                Long.toString(replays, RADIX));
     }
 }

@@ -1,142 +1,93 @@
 package halyard.fix.resume;
 
-import halyard.events.EventReader;
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.orders.Lookup;
-import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.core.session.RecordSlot;
 import halyard.gateway.core.session.Session;
-import halyard.orders.Action;
+import halyard.orders.Definitions;
 import halyard.orders.Era;
-import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * One session's marks on one shard and account. Each is a cancel of nothing, whose own ID counts the marks from 1 with no gap, and
- * whose other ID is the mark's text. So the latest is found by a search over IDs, and no engine knows of marks.
- */
+/** One session's mark on one shard. It is in the session's record or, until one is written there, among the {@link FormerMarks}. */
 final class MarkStore {
     /** A mark, with its own entry's position, era and time. */
-    record Stored(Mark mark, long at, int era, long timeMicros) {}
-
-    private static final int PROBES = 16;
-    private static final long UNBOUNDED = Long.MAX_VALUE;
-    private static final long RETRY_NS = 20_000_000;
-    private static final Mark FROM_THE_START = new Mark(0, 0, 1, 0);
+    record Stored(Mark mark, long at, int era, long timeMicros) {
+        static Stored of(String text, long at, int epoch, long timeMicros) {
+            return new Stored(
+                    Objects.requireNonNullElse(Mark.parse(text), Mark.first(0)), at, Era.of(epoch), timeMicros);
+        }
+    }
 
     private final SessionContext context;
     private final Session session;
-    private final int account;
-    private final int instrument;
-    private final String stem;
-    private long latestNumber;
-    private long firstMissing = UNBOUNDED;
-    private @Nullable Stored latest;
-    private long writtenAt = Session.NO_POSITION;
-    private int asked;
-    private long retryNs;
-    private boolean metFullDisk;
+    private final int shard;
+    private final RecordSlot slot;
+    private List<FormerMarks> former = List.of();
 
-    MarkStore(SessionContext context, Session session, int account, int instrument) {
+    MarkStore(SessionContext context, Session session, int shard) {
         this.context = context;
         this.session = session;
-        this.account = account;
-        this.instrument = instrument;
-        stem = Notes.stemOfMarks(
-                context.login().firm(),
-                context.logon().dropCopy(),
-                context.logon().session());
+        this.shard = shard;
+        int key = SessionKey.of(session.firmId(), context.logon().session());
+        var kind = context.logon().dropCopy() ? SessionValue.Slot.DROP_COPY_MARK : SessionValue.Slot.FIX_MARK;
+        slot = RecordSlot.fresh(context.core(), session, shard, key, kind, context.stir());
     }
 
-    /** Searches on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
+    /** Reads on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
     boolean isReady() {
-        if (asked > 0 || context.core().awakeNs() < retryNs) {
-            return false;
-        }
-        if (firstMissing == latestNumber + 1) {
-            return true;
-        }
-        long from = latestNumber;
-        long to = firstMissing;
-        long stride = Math.max(1, (to - from) / PROBES);
-        for (int i = 1; i <= PROBES; i++) {
-            long number = from + (to == UNBOUNDED ? 1L << (2 * (i - 1)) : i * stride);
-            if (number < to) {
-                session.lookUp(named(number, FROM_THE_START), new Answer(number, null));
-            }
-        }
-        return false;
+        return slot.isReady()
+                && context.core().definitionsOf(shard).isSeeded()
+                && (slot.stored() != null || !record().firmHasFormerNotes() || findFormer());
+    }
+
+    SessionRecord record() {
+        return slot.record();
     }
 
     @Nullable
     Stored latest() {
-        return latest;
+        SessionRecord.Stored stored = slot.stored();
+        if (stored != null) {
+            return Stored.of(stored.value().text(), stored.position(), stored.epoch(), stored.timeMicros());
+        }
+        return former.stream()
+                .map(FormerMarks::latest)
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingLong(Stored::at))
+                .orElse(null);
     }
 
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
     long writtenAt() {
-        return writtenAt;
+        return slot.writtenAt();
     }
 
     boolean hasMetFullDisk() {
-        return metFullDisk;
+        return slot.hasMetFullDisk();
     }
 
-    /** If another connection has written meanwhile, this comes to nothing, and the search goes on from there. */
+    /** If another connection has written meanwhile, this comes to nothing, and that one's mark is the latest. */
     void write(Mark mark) {
-        session.keep(named(latestNumber + 1, mark), new Answer(latestNumber + 1, mark));
+        slot.write(mark.text());
     }
 
-    private Action named(long number, Mark mark) {
-        return Notes.of(account, instrument, stem + number, mark.text());
-    }
-
-    private final class Answer implements Lookup {
-        private final long number;
-        private final @Nullable Mark written;
-
-        Answer(long number, @Nullable Mark written) {
-            this.number = number;
-            this.written = written;
-            asked++;
+    private boolean findFormer() {
+        if (former.isEmpty()) {
+            Definitions journal = context.core().definitionsOf(shard);
+            former = FormerNotes.accounts(journal, session.firmId()).stream()
+                    .map(account -> new FormerMarks(context, session, account, journal.firstInstrument()))
+                    .toList();
         }
-
-        @Override
-        public void onFound(EventReader event) {
-            String text = event.action.refId.toString();
-            boolean ours = written != null && written.text().equals(text);
-            if (number > latestNumber) {
-                latestNumber = number;
-                Mark mark = Objects.requireNonNullElse(Mark.parse(text), FROM_THE_START);
-                latest = new Stored(mark, event.position, Era.of(event.epoch), event.timeMicros);
-            }
-            if (ours) {
-                writtenAt = event.position;
-                firstMissing = number + 1;
-            } else if (firstMissing <= number) {
-                firstMissing = UNBOUNDED;
-            }
-            done();
+        boolean found = true;
+        for (FormerMarks marks : former) {
+            found &= marks.find();
         }
-
-        @Override
-        public void onMissing() {
-            if (number > latestNumber) {
-                firstMissing = Math.min(firstMissing, number);
-            }
-            done();
-        }
-
-        @Override
-        public void onFailed(RejectCause cause) {
-            metFullDisk |= cause == RejectCause.DISK_FULL;
-            retryNs = context.core().awakeNs() + RETRY_NS;
-            done();
-        }
-
-        private void done() {
-            asked--;
-            context.stir().run();
-        }
+        return found;
     }
 }

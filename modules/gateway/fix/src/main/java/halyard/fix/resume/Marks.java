@@ -93,12 +93,17 @@ public final class Marks {
 
     /** Whether every shard's last mark is known or, when it is late, any one's. */
     public boolean areFound(boolean late) {
-        return shards.stream().allMatch(shard -> shard.isUnused() || shard.atLogon() != null)
+        return shards.stream().allMatch(shard -> shard.atLogon() != null)
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
 
     public boolean haveMetFullDisk() {
         return shards.stream().anyMatch(ShardCursor::hasMetFullDisk);
+    }
+
+    /** Whether some shard's reports have started past a ReplayAll that it was away for. */
+    public boolean haveMissedAReplay() {
+        return shards.stream().anyMatch(ShardCursor::knowsOfMissedReplay);
     }
 
     /** Whether a resume may have lost reports, as far as the shards have answered. */
@@ -198,7 +203,7 @@ public final class Marks {
     }
 
     private boolean areAllSearched() {
-        return shards.stream().allMatch(shard -> shard.isUnused() || shard.isSearched());
+        return shards.stream().allMatch(ShardCursor::isSearched);
     }
 
     private void begin() {
@@ -217,7 +222,14 @@ public final class Marks {
                 && IntStream.range(0, shards.size())
                         .anyMatch(shard -> context.core().era(shard) > 0);
         isNew = latest.isEmpty() && areAllSearched() && !mayHaveLostAll;
-        shards.forEach(shard -> shard.begin(isNew, firstUnanswered));
+        long earlierReplays = shards.stream()
+                .map(ShardCursor::last)
+                .filter(Objects::nonNull)
+                .mapToLong(last -> last.mark().replays())
+                .max()
+                .orElse(0);
+        long replays = earlierReplays + (context.logon().replaysAll() ? 1 : 0);
+        shards.forEach(shard -> shard.begin(isNew, firstUnanswered, replays));
     }
 
     /** It names the logon too, so that an answer which was meant for an earlier one confirms nothing. */

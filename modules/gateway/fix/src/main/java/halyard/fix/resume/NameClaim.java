@@ -8,9 +8,10 @@ import halyard.fix.session.Logon;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Notes;
+import halyard.gateway.core.session.FormerNote;
+import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.core.session.NumberOwner;
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.VenueNote;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds the session's number for a SenderCompID that is a name. The name is journalled under the first free number from
- * its hash on, as a mark is. An ID keeps its first use, so every gateway finds the same number, and no two names share one.
+ * its hash on. A number keeps its first owner, so every gateway finds the same number, and no two names share one.
  * A SenderCompID that is one of those numbers claims it likewise, since two that shared marks would lose reports.
  */
 public final class NameClaim extends QuietClient {
@@ -32,16 +33,16 @@ public final class NameClaim extends QuietClient {
     private final FixServer server;
     private final Connection connection;
     private final GatewayCore core;
-    private final Login login;
+
     private final Logon logon;
     private final String owner;
     private final IntConsumer onNumber;
     private final Session session;
     private final long startedNs;
     /** The claims of the number in hand, and of the next few. */
-    private final ArrayDeque<VenueNote> claims = new ArrayDeque<>();
+    private final ArrayDeque<NumberOwner> claims = new ArrayDeque<>();
     /** Of the number in hand, once it seems free. Its sessions for orders and for a drop copy each have their own. */
-    private List<VenueNote> firstMarks = List.of();
+    private List<FormerNote> firstMarks = List.of();
 
     private int taken;
     private boolean stirred;
@@ -52,7 +53,7 @@ public final class NameClaim extends QuietClient {
         this.server = server;
         this.connection = connection;
         this.core = core;
-        this.login = login;
+
         this.logon = logon;
         this.onNumber = onNumber;
         owner = logon.session() == 0 ? logon.senderCompId() : Integer.toString(logon.session());
@@ -92,11 +93,11 @@ public final class NameClaim extends QuietClient {
     private void advance() {
         stirred = false;
         while (!ended && isDecided()) {
-            if (Notes.textOfClaim(owner).equals(claims.remove().text())) {
+            if (owner.equals(claims.remove().owner())) {
                 close();
                 onNumber.accept(numberAt(taken));
             } else if (logon.session() != 0) {
-                connection.logOut(Notes.refusalOf(logon.session()));
+                connection.logOut(NumberOwner.refusalOf(logon.session()));
             } else if (++taken == NUMBERS) {
                 connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
             } else if (!firstMarks.isEmpty()) {
@@ -115,34 +116,29 @@ public final class NameClaim extends QuietClient {
         if (claims.isEmpty()) {
             int end = Math.min(NUMBERS, taken + Math.min(MAX_AT_ONCE, 3 * taken + 1));
             for (int step = taken; step < end; step++) {
-                claims.add(note(Notes.idOfClaim(login.firm(), numberAt(step))));
+                claims.add(new NumberOwner(core, session, numberAt(step), this::stir));
             }
         }
-        claims.forEach(VenueNote::find);
-        VenueNote claim = claims.element();
-        return claim.find() && (claim.text() != null || write(claim, numberAt(taken)));
+        claims.forEach(NumberOwner::find);
+        return claims.element().find() && claim(claims.element(), numberAt(taken));
     }
 
     /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
-    private boolean write(VenueNote claim, int number) {
-        if (logon.session() == 0 && firstMarks.isEmpty()) {
+    private boolean claim(NumberOwner claim, int number) {
+        if (logon.session() == 0 && firstMarks.isEmpty() && claim.owner() == null && claim.mayHaveFormerNotes()) {
             firstMarks = Stream.of(false, true)
-                    .map(dropCopy -> note(Notes.stemOfMarks(login.firm(), dropCopy, number) + 1))
+                    .map(dropCopy -> new FormerNote(
+                            core, session, FormerNotes.stemOfMarks(session.firmId(), dropCopy, number) + 1, this::stir))
                     .toList();
         }
-        firstMarks.forEach(VenueNote::find);
+        firstMarks.forEach(FormerNote::find);
         boolean used = firstMarks.stream().anyMatch(mark -> mark.text() != null);
-        return firstMarks.stream().allMatch(VenueNote::find)
-                && claim.keep(Notes.textOfClaim(used ? Integer.toString(number) : owner));
+        return firstMarks.stream().allMatch(FormerNote::find) && claim.claim(used ? Integer.toString(number) : owner);
     }
 
     private int numberAt(int step) {
         return logon.session() != 0
                 ? logon.session()
                 : FIRST_NUMBER + Math.floorMod((long) logon.senderCompId().hashCode() + step, NUMBERS);
-    }
-
-    private VenueNote note(String id) {
-        return new VenueNote(core, session, id, this::stir);
     }
 }

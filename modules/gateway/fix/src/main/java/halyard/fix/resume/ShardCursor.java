@@ -1,15 +1,11 @@
 package halyard.fix.resume;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.session.Notes;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
-import halyard.orders.Definitions;
-import java.util.Comparator;
-import java.util.List;
+import halyard.orders.SessionRecord;
 import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardCursor {
     /** What only all the shards' marks together can tell. */
-    private record Origin(boolean isNew, long firstUnanswered) {}
+    private record Origin(boolean isNew, long firstUnanswered, long replays) {}
 
     /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
@@ -28,17 +24,12 @@ public final class ShardCursor {
     private final SessionContext context;
     private final Session session;
     private final int shard;
-    private @Nullable MarkStore store;
-    /** Where earlier releases may have kept the marks. */
-    private List<MarkStore> formerStores = List.of();
+    private final MarkStore store;
 
     private boolean searched;
     private MarkStore.@Nullable Stored last;
     private @Nullable Origin origin;
-    /** Where the reports start without a mark. */
-    private long firstPosition = Session.NO_POSITION;
 
-    private boolean askedForFirstPosition;
     private @Nullable Mark atLogon;
     private boolean started;
     /** Reports up to here only rebuild the orders. */
@@ -64,22 +55,17 @@ public final class ShardCursor {
         this.context = context;
         this.session = session;
         this.shard = shard;
-        findHome();
-    }
-
-    /** With no instrument, the shard has nowhere to keep a mark, and nothing to report. */
-    boolean isUnused() {
-        return store == null && context.core().definitionsOf(shard).isSeeded();
+        store = new MarkStore(context, session, shard);
     }
 
     /** Null until it is known to be the last. */
     @Nullable
     Mark atLogon() {
-        return store == null || store.writtenAt() == Session.NO_POSITION ? null : atLogon;
+        return store.writtenAt() == Session.NO_POSITION ? null : atLogon;
     }
 
     boolean hasMetFullDisk() {
-        return store != null && store.hasMetFullDisk();
+        return store.hasMetFullDisk();
     }
 
     boolean isSearched() {
@@ -92,11 +78,13 @@ public final class ShardCursor {
     }
 
     /** Lets it write its mark again. Only a session that is known to be new starts from now where it has no mark. */
-    void begin(boolean isNew, long firstUnanswered) {
-        origin = new Origin(isNew, firstUnanswered);
-        if (isNew) {
-            firstPosition = searched ? Math.max(0, session.reportPosition(shard)) : 0;
-        }
+    void begin(boolean isNew, long firstUnanswered, long replays) {
+        origin = new Origin(isNew, firstUnanswered, replays);
+    }
+
+    /** Whether it has turned out to know of a ReplayAll that the shards which answered sooner had missed. */
+    boolean knowsOfMissedReplay() {
+        return origin != null && atLogon != null && atLogon.replays() > origin.replays;
     }
 
     boolean hasChanged() {
@@ -126,23 +114,24 @@ public final class ShardCursor {
     }
 
     void advance(boolean loggedOn) {
-        MarkStore marks = store == null ? findHome() : store;
-        if (marks == null || !search(marks)) {
+        if (!store.isReady()) {
             return;
         }
         Mark found = atLogon();
         if (found == null) {
-            last = latestOf(Stream.concat(Stream.of(marks), formerStores.stream()));
+            last = store.latest();
             searched = true;
-            if (origin != null && (last != null || knowsFirstPosition())) {
-                writeAgain(marks, origin);
+            if (origin != null) {
+                writeAgain(origin);
             }
         } else if (!started && loggedOn) {
-            start(found, marks.writtenAt());
+            start(found, store.writtenAt());
         } else if (unwritten && earned != null) {
-            unwritten = !earned.equals(Objects.requireNonNull(marks.latest()).mark());
+            Mark stored = Objects.requireNonNull(store.latest()).mark();
+            // A connection that has been left must not cut short the ReplayAll of its successor.
+            unwritten = !earned.equals(stored) && stored.replays() <= earned.replays();
             if (unwritten) {
-                marks.write(earned);
+                store.write(earned);
             }
         }
     }
@@ -204,7 +193,13 @@ public final class ShardCursor {
             return false;
         }
         long rebuildFrom = Math.max(position - REBUILD_POSITIONS, Math.min(position, oldestOpenOrder - 1));
-        asked = new Mark(position, rebuildFrom, firstUnanswered, 0);
+        asked = new Mark(
+                position,
+                rebuildFrom,
+                firstUnanswered,
+                0,
+                false,
+                Objects.requireNonNull(atLogon).replays());
         askedUpTo = position;
         answered = false;
         return true;
@@ -237,64 +232,38 @@ public final class ShardCursor {
                         || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
     }
 
-    private @Nullable MarkStore findHome() {
-        Definitions journal = context.core().definitionsOf(shard);
-        int instrument = journal.firstInstrument();
-        if (instrument != 0) {
-            store = new MarkStore(context, session, Notes.ACCOUNT, instrument);
-            formerStores = Notes.formerAccounts(journal, context.login().firm()).stream()
-                    .map(account -> new MarkStore(context, session, account, instrument))
-                    .toList();
-        }
-        return store;
-    }
-
-    private boolean search(MarkStore marks) {
-        boolean ready = marks.isReady();
-        for (MarkStore former : formerStores) {
-            ready &= former.isReady();
-        }
-        return ready;
-    }
-
-    private static MarkStore.@Nullable Stored latestOf(Stream<MarkStore> stores) {
-        return stores.map(MarkStore::latest)
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(MarkStore.Stored::at))
-                .orElse(null);
-    }
-
     /** A session that may have been here is owed all its reports, but need not read a history that has none. */
-    private boolean knowsFirstPosition() {
-        if (firstPosition == Session.NO_POSITION && !askedForFirstPosition) {
-            askedForFirstPosition = true;
-            session.findStartOfReports(shard, position -> {
-                firstPosition = Math.max(0, position);
-                context.stir().run();
-            });
-        }
-        return firstPosition != Session.NO_POSITION;
+    private long firstPosition(Origin from) {
+        SessionRecord record = store.record();
+        return from.isNew || (!context.logon().dropCopy() && record.reportNumber() == 0) ? record.position() : 0;
     }
 
-    private void writeAgain(MarkStore marks, Origin from) {
+    /** A ReplayAll moves the mark itself to the start, so the replay goes on over any later connection. */
+    private void writeAgain(Origin from) {
         int era = context.core().era(shard);
-        Mark mark = last == null ? new Mark(firstPosition, firstPosition, 1, 0) : last.mark();
+        Mark mark = last == null ? Mark.first(firstPosition(from)) : last.mark();
         // A resume may have lost all the marks of a session that has been here.
         boolean changed = last == null ? !from.isNew && era > 0 : mark.changeUntold() || last.era() < era;
         firstNumber = context.logon().firstNumberOfAnswers(mark.ceiling());
+        boolean replaysAll = context.logon().replaysAll() || mark.replays() < from.replays;
+        Mark start = replaysAll ? Mark.first(0) : mark;
         atLogon = new Mark(
-                mark.position(), mark.rebuildFrom(), from.firstUnanswered, firstNumber + Marks.MIN_HEADROOM, changed);
-        marks.write(atLogon);
+                start.position(),
+                start.rebuildFrom(),
+                from.firstUnanswered,
+                firstNumber + Marks.MIN_HEADROOM,
+                changed,
+                replaysAll ? from.replays : mark.replays());
+        store.write(atLogon);
     }
 
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */
     private void start(Mark mark, long writtenAt) {
-        boolean all = context.logon().replaysAll();
-        long from = all ? 0 : mark.rebuildFrom();
+        long from = mark.rebuildFrom();
         started = true;
         earned = mark;
         startedNs = context.core().awakeNs();
-        confirmedAtLogon = all ? 0 : mark.position();
+        confirmedAtLogon = mark.position();
         askedUpTo = mark.position();
         caughtUpAt = writtenAt;
         maybeSentUpTo = Math.max(writtenAt, session.reportPosition(shard));

@@ -171,6 +171,10 @@ public final class FixSession implements Sequencing.Listener {
             connection.logOut(OrderEntry.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
             return;
         }
+        if (orderEntry.marks.haveMissedAReplay()) {
+            connection.logOut("a shard has missed an earlier ReplayAll; log on again, and its reports are replayed");
+            return;
+        }
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
         if (state == State.LOGGING_ON && orderEntry.marks.areFound(late)) {
             acceptLogon();

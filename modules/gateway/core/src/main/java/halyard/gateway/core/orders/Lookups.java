@@ -13,7 +13,7 @@ import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a shard's actions by their client IDs, and writes ones that belong to no session's reports. To a replica these
+ * Reads a shard's actions by their client IDs. To a replica these
  * are resubmissions. Their numbers are negative, which tells their answers from those for the {@link Router}.
  * Cancels may wait for them, so a firm may have only as many as places are still free.
  */
@@ -39,16 +39,7 @@ public final class Lookups {
 
     /** Any replica may answer a hit, and the nearest is quickest. Only the primary's miss counts. */
     public void find(Action action, Lookup listener) {
-        ask(attemptAt(action, Attempt.LOOKUP), listener, replicas.index());
-    }
-
-    /** The first sending sequences it, and the second is answered as a repeat once that is final. */
-    public void sequence(Action action, Lookup listener) {
-        ReplicaLink primary = replicas.primary();
-        Attempt attempt = attemptAt(action, primary == null ? Attempt.LOOKUP : primary.epoch);
-        if (ask(attempt, listener, primary) && primary != null) {
-            primary.requests.submit(attempt, context.loop().nanoTime());
-        }
+        ask(attemptAt(action), listener, replicas.index());
     }
 
     public void onRepeat(long number, RepeatedGroup group) {
@@ -64,7 +55,7 @@ public final class Lookups {
         if (answered == null) {
             return;
         }
-        if (answered.attempt.epoch != Attempt.LOOKUP || cause != RejectCause.NO_PRIMARY) {
+        if (cause != RejectCause.NO_PRIMARY) {
             answered.listener.onFailed(cause);
         } else if (answered.link.equals(replicas.primary())) {
             answered.listener.onMissing();
@@ -101,10 +92,10 @@ public final class Lookups {
         return lost || late;
     }
 
-    private Attempt attemptAt(Action action, int epoch) {
+    private Attempt attemptAt(Action action) {
         var attempt = new Attempt(0);
         attempt.action.set(action);
-        attempt.epoch = epoch;
+        attempt.epoch = Attempt.LOOKUP;
         attempt.resubmission = true;
         attempt.arrivedNs = context.clock().busyNs();
         return attempt;

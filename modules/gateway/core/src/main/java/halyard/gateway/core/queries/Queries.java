@@ -8,16 +8,19 @@ import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.FirstIdDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
-import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
+import halyard.shardprotocol.sbe.PastPositionsDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.shardprotocol.sbe.ViewStatusesDecoder;
@@ -97,8 +100,9 @@ public final class Queries {
     public void onAnswer(MessageHeaderDecoder header, DirectBuffer frame) {
         switch (header.templateId()) {
             case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
-            case NoReportsDecoder.TEMPLATE_ID ->
-                onNoReports(new NoReportsDecoder().wrapAndApplyHeader(frame, 0, header));
+            case SessionsDecoder.TEMPLATE_ID -> onSessions(new SessionsDecoder().wrapAndApplyHeader(frame, 0, header));
+            case PastPositionsDecoder.TEMPLATE_ID ->
+                onPastPositions(new PastPositionsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case FirstIdDecoder.TEMPLATE_ID -> onFirstId(new FirstIdDecoder().wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
@@ -168,7 +172,7 @@ public final class Queries {
 
     /** Returns false if the query is still queued. */
     private boolean tryToAsk(Query query) {
-        ReplicaLink source = query.needsIndex() ? replicas.index() : replicas.source();
+        ReplicaLink source = query.addressee(replicas);
         if (source == null && !query.isPatient()) {
             query.onFailed(RejectCause.UNREACHABLE);
             return true;
@@ -233,10 +237,23 @@ public final class Queries {
         }
     }
 
-    private void onNoReports(NoReportsDecoder answer) {
+    private void onSessions(SessionsDecoder answer) {
         Query query = waiting(answer.request());
+        in.wrap(answer.buffer(), answer.limit() + SessionsDecoder.recordsHeaderLength(), answer.recordsLength());
         if (query != null) {
-            query.onNoReports(answer.position());
+            query.onSessions(EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, SessionRecord::read));
+        }
+    }
+
+    private void onPastPositions(PastPositionsDecoder answer) {
+        Query query = waiting(answer.request());
+        in.wrap(
+                answer.buffer(),
+                answer.limit() + PastPositionsDecoder.positionsHeaderLength(),
+                answer.positionsLength());
+        if (query != null) {
+            query.onPastPositions(
+                    EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, each -> each.readWord(Long.BYTES)));
         }
     }
 

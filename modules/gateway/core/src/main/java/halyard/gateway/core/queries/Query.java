@@ -2,10 +2,12 @@ package halyard.gateway.core.queries;
 
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
@@ -60,6 +62,11 @@ public abstract class Query {
         return false;
     }
 
+    /** Null if the replica that it needs is not in reach. */
+    public @Nullable ReplicaLink addressee(Replicas replicas) {
+        return needsIndex() ? replicas.index() : replicas.source();
+    }
+
     /** Whether it holds a view open on the replica. */
     boolean isView() {
         return false;
@@ -76,7 +83,9 @@ public abstract class Query {
 
     public void onFresh(long position) {}
 
-    public void onNoReports(long position) {}
+    public void onSessions(List<SessionRecord> records) {}
+
+    public void onPastPositions(List<Long> positions) {}
 
     public void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
 

@@ -58,6 +58,11 @@ public interface Client {
         return false;
     }
 
+    /** Whether the shards that it has no cursor for wait for {@link Session#startFrom}, and don't start from now. */
+    default boolean defersStart() {
+        return false;
+    }
+
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);
 

@@ -61,6 +61,11 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public boolean defersStart() {
+        return client.defersStart();
+    }
+
+    @Override
     public void onTick() {
         try {
             if (!failed) {

@@ -23,7 +23,7 @@ public final class NumberClaim {
     private final int number;
     private final Runnable onGranted;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
-    private final VenueNote claim;
+    private final NumberOwner owner;
     private final String ownText;
 
     NumberClaim(GatewayCore core, Session session, Runnable onGranted) {
@@ -31,8 +31,8 @@ public final class NumberClaim {
         this.session = session;
         this.onGranted = onGranted;
         number = SessionKey.number(session.key);
-        claim = new VenueNote(core, session, Notes.idOfClaim(session.login.firm(), number), core.context.loop()::wake);
-        ownText = Notes.textOfClaim(Integer.toString(number));
+        owner = new NumberOwner(core, session, number, core.context.loop()::wake);
+        ownText = Integer.toString(number);
     }
 
     void hold(long request, Runnable send) {
@@ -45,12 +45,12 @@ public final class NumberClaim {
 
     /** Returns whether it is over. */
     public boolean work() {
-        if (claim.keep(ownText)) {
-            if (ownText.equals(claim.text())) {
+        if (owner.claim(ownText)) {
+            if (ownText.equals(owner.owner())) {
                 onGranted.run();
                 waiting.forEach(each -> each.send.run());
             } else {
-                refuse(Notes.refusalOf(number));
+                refuse(NumberOwner.refusalOf(number));
             }
             return true;
         }

@@ -49,11 +49,15 @@ public final class Presence {
         }
     }
 
-    /** A connection that its session may have left must not bring back an option that the next one has dropped. */
+    /**
+     * A connection that its session may have left must not bring back an option that the next one has dropped, and one that
+     * may have a name's number must not give it one. Both still keep an option from running out.
+     */
     private static void tell(ReplicaLink primary, ConnectionFence connectionFence, List<Session> present) {
         present.stream()
                 .collect(Collectors.partitioningBy(
-                        session -> connectionFence.judge(session, primary) == ConnectionFence.Verdict.GO,
+                        session -> session.hasItsNumber()
+                                && connectionFence.judge(session, primary) == ConnectionFence.Verdict.GO,
                         Collectors.mapping(
                                 session -> new Setting.Guard(session.key, session.graceMs), Collectors.toList())))
                 .forEach((arms, guards) -> {

@@ -16,8 +16,8 @@ import halyard.gateway.core.queries.Freshness;
 import halyard.gateway.core.queries.SessionQueries;
 import halyard.gateway.core.queries.StatusListener;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Moment;
 import halyard.gateway.core.streams.Reader;
-import halyard.gateway.core.streams.ReportsQuery;
 import halyard.gateway.core.streams.StatusWatch;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.streams.Subscription;
@@ -35,7 +35,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One logged-on client, as a protocol adapter sees it. Every request is answered through its {@link Client}. */
@@ -101,7 +100,7 @@ public final class Session {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
             reports[shard] = Reader.ofReports(this, shard, cursor);
             if (isNamed() && cursor == null && this.client.keepsCursors()) {
-                core.shards[shard].cursors.markNow(reports[shard], core.wallMicros());
+                core.shards[shard].cursors.markStart(reports[shard], client.defersStart());
             }
         }
     }
@@ -112,15 +111,26 @@ public final class Session {
         }
     }
 
+    /** Starts the reports that its client {@linkplain Client#defersStart has deferred}. It does nothing a second time. */
+    public void startFrom(Moment moment) {
+        for (int shard = 0; shard < reports.length; shard++) {
+            if (open && core.shards[shard].cursors.endDeferral(reports[shard], moment) && hasItsNumber()) {
+                core.shards[shard].cursors.admit(reports[shard], null);
+            }
+        }
+    }
+
+    /** False while its number may yet turn out to be a FIX name's. */
+    boolean hasItsNumber() {
+        return claim == null;
+    }
+
     /** In place of {@link #startReports}, for a number that may be a FIX name's. The caller gives it turns. */
     public NumberClaim claimNumber(List<Cursor> cursors) {
         claim = new NumberClaim(core, this, () -> {
             claim = null;
             if (open) {
                 startReports(cursors);
-                if (graceMs != 0) {
-                    core.presence.add(this);
-                }
             }
         });
         return claim;
@@ -154,8 +164,8 @@ public final class Session {
         String problem = isNamed() ? action.problem() : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
-        } else if (Notes.areTouchedBy(action)) {
-            client.onInvalid(request, Notes.KEPT_IDS);
+        } else if (FormerNotes.areTouchedBy(action)) {
+            client.onInvalid(request, FormerNotes.KEPT_IDS);
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
@@ -219,9 +229,7 @@ public final class Session {
         String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && open) {
             this.graceMs = (int) graceMs;
-            if (claim == null) {
-                core.presence.add(this);
-            }
+            core.presence.add(this);
         }
         return problem;
     }
@@ -267,24 +275,6 @@ public final class Session {
      */
     public void lookUp(Action action, Lookup listener) {
         core.shardOf(action.instrument).lookups.find(unreported(action), listener);
-    }
-
-    /**
-     * Like {@link #lookUp}, but sequences the action if its ID is new. It is in no session's reports, so an adapter
-     * can keep a note of its own as a cancel of nothing.
-     */
-    public void keep(Action action, Lookup listener) {
-
-        core.shardOf(action.instrument).lookups.sequence(unreported(action), listener);
-    }
-
-    /** Finds a position that none of its reports on a shard lie before or at. It is 0 if it has had any, or is a drop copy. */
-    public void findStartOfReports(int shard, LongConsumer listener) {
-        if (isNamed()) {
-            core.shards[shard].queries.start(new ReportsQuery(this, listener));
-        } else {
-            listener.accept(0);
-        }
     }
 
     /** Starts a shard's reports anew. Session 0 gets those of all its firm's sessions: a drop copy. */

@@ -5,6 +5,7 @@ import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.session.EndCause;
+import halyard.runtime.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,8 @@ public final class CursorCheck {
     private final AwakeClock clock;
     private final Shard shard;
     private final EraSurvey survey;
-    private final StartSearch startSearch;
+    private final Loop loop;
+    private final LateStarts lateStarts;
     /** Those that need another look. */
     private final Set<Claim> claims = new LinkedHashSet<>();
 
@@ -58,17 +60,30 @@ public final class CursorCheck {
         this.clock = context.clock();
         this.shard = shard;
         survey = new EraSurvey(clock, queries);
-        startSearch = new StartSearch(clock, queries, this::start);
+        loop = context.loop();
+        lateStarts = new LateStarts(clock, shard, this::start);
     }
 
     /** Has a reader with no cursor start from this moment, however much later it is admitted or the shard is heard. */
-    public void markNow(Reader reader, long wallMicros) {
+    public void markStart(Reader reader, boolean isDeferred) {
         shard.streams.expect(reader);
-        if (shard.streams.isStarted()) {
+        if (isDeferred) {
+            reader.isDeferred = true;
+        } else if (shard.replicas.isCurrent() && !shard.replicas.isStreamBehind()) {
             reader.place = shard.streams.now();
         } else {
-            reader.sinceMicros = wallMicros;
+            reader.startsAt = Moment.ofClock(loop.nanoTime());
         }
+    }
+
+    /** Gives a deferred reader its start, after which it must be admitted again. Returns false for any other. */
+    public boolean endDeferral(Reader reader, Moment start) {
+        if (!reader.isDeferred) {
+            return false;
+        }
+        reader.isDeferred = false;
+        reader.startsAt = start.notAfter(loop.nanoTime());
+        return true;
     }
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
@@ -76,10 +91,10 @@ public final class CursorCheck {
         shard.streams.expect(reader);
         reader.doubted = true;
         if (cursor == null) {
-            if (reader.sinceMicros == 0) {
+            if (reader.startsAt != null) {
+                lateStarts.add(reader);
+            } else if (!reader.isDeferred) {
                 start(reader);
-            } else {
-                startSearch.add(reader);
             }
             return;
         }
@@ -98,7 +113,7 @@ public final class CursorCheck {
 
     /** Returns how long it can wait for its next turn. */
     public long work() {
-        startSearch.work(shard.streams.position());
+        lateStarts.work();
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
             claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));

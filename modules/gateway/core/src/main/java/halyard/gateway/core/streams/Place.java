@@ -28,6 +28,10 @@ public record Place(long position, long offset, GroupReader.@Nullable Progress g
         return position < other.position || (position == other.position && offset < other.offset);
     }
 
+    Place orLater(Place other) {
+        return isBefore(other) ? other : this;
+    }
+
     /** This place, after a scan up to {@code end}. */
     Place advancedTo(Place end) {
         if (offset >= end.offset) {

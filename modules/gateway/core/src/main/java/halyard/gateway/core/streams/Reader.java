@@ -4,6 +4,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.EventFilter;
+import halyard.orders.SessionRecord;
 import halyard.orders.StatusChange;
 import halyard.shardprotocol.Topic;
 import java.util.Arrays;
@@ -28,10 +29,15 @@ public final class Reader {
     @Nullable
     Place place;
 
-    /** With no place, the time of day that it must start from, or 0 if any "now" will do. */
-    long sinceMicros;
-    /** Up to this position, its place may lie before that time. */
-    long skipsUpTo;
+    /** With no place, when it must start from, unless any "now" will do. */
+    @Nullable
+    Moment startsAt;
+    /** Its client has yet to say when. */
+    boolean isDeferred;
+    /** Its session's record has been asked for, which may show that it has nothing to replay. */
+    boolean hasAskedForRecord;
+
+    boolean awaitsRecord;
 
     public long reportNumber;
     /** Its cursor's report number, until a report has been sent. */
@@ -118,8 +124,10 @@ public final class Reader {
         return position > place().position() && blockOffset >= place().offset();
     }
 
-    boolean isFromBeforeItsLogon(EventReader event) {
-        return event.position <= skipsUpTo && event.timeMicros < sinceMicros && reportNumber == 0;
+    /** Whether it has all the reports that the record knows of. A report's cursor names the position before it. */
+    boolean hasAllIn(SessionRecord record) {
+        boolean hasLast = !isCopy && reportNumber == record.reportNumber();
+        return record.lastReportPosition() - (hasLast ? 1 : 0) <= place().position();
     }
 
     /** Whether the history that it lacks next has failed to come. */

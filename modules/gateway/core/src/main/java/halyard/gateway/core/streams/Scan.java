@@ -190,7 +190,7 @@ public final class Scan {
     }
 
     private boolean takes(Reader reader, long reportNumber) {
-        if (!reader.lacks(event.position, offset) || reader.isFromBeforeItsLogon(event)) {
+        if (!reader.lacks(event.position, offset)) {
             return false;
         }
         if (reportNumber <= reader.reportNumber) {

@@ -4,32 +4,54 @@ import halyard.events.EventBlock;
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.Query;
-import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.agrona.DirectBuffer;
 
-/**
- * Finds where a shard's history stood at the logons that came before the gateway had heard of the shard. One search, for
- * the earliest, serves all that wait, and each reader then skips what is from before its own.
- */
+/** Places readers before the first block that was stamped at or after their times of day. Each page serves all of them. */
 final class StartSearch {
+    private static final class Sought {
+        final Reader reader;
+        /** By the clock of each site, since that of a block's primary stamps it. */
+        final ToLongFunction<Site> micros;
+        // Its place lies between these positions.
+        long low;
+        long high;
+
+        Sought(Reader reader, ToLongFunction<Site> micros, long low, long high) {
+            this.reader = reader;
+            this.micros = micros;
+            this.low = low;
+            this.high = high;
+        }
+
+        void narrow(DirectBuffer buffer, int first, int end) {
+            for (int block = first; block < end && low < high; block += EventBlock.length(buffer, block)) {
+                long start = EventBlock.position(buffer, block);
+                if (EventBlock.timeMicros(buffer, block)
+                        >= micros.applyAsLong(Site.owning(EventBlock.epoch(buffer, block)))) {
+                    high = Math.max(low, Math.min(high, start - 1));
+                    return;
+                }
+                low = Math.max(low, Math.max(start, EventBlock.lastCompletePosition(buffer, block)));
+            }
+        }
+    }
+
+    /** Each walks every page, in one turn. */
+    private static final int MAX_AT_ONCE = 256;
+
     private final AwakeClock clock;
     private final Queries queries;
     private final Consumer<Reader> onPlaced;
-    private final List<Reader> waiting = new ArrayList<>();
-    private final List<Reader> served = new ArrayList<>();
-
-    private long sinceMicros;
-    /** The place lies between this position and {@link #high}. */
-    private long low;
-
-    private long high;
-    /** How far back from {@link #high} it looks. The place is likely near, and older history may be archived. */
-    private long step;
+    private final ArrayDeque<Sought> waiting = new ArrayDeque<>();
+    private final List<Sought> served = new ArrayList<>();
 
     StartSearch(AwakeClock clock, Queries queries, Consumer<Reader> onPlaced) {
         this.clock = clock;
@@ -37,46 +59,47 @@ final class StartSearch {
         this.onPlaced = onPlaced;
     }
 
-    void add(Reader reader) {
-        waiting.add(reader);
+    void add(Reader reader, ToLongFunction<Site> micros, long low, long high) {
+        waiting.add(new Sought(reader, micros, low, high));
     }
 
-    /** {@code end} is the live stream's position, or {@link Session#NO_POSITION}. */
-    void work(long end) {
-        if (waiting.isEmpty()) {
-            return;
-        }
-        waiting.removeIf(reader -> reader.ended);
-        if (end != Session.NO_POSITION && served.isEmpty() && !waiting.isEmpty()) {
-            served.addAll(waiting);
-            waiting.clear();
-            served.forEach(reader -> reader.skipsUpTo = end);
-            sinceMicros = served.stream()
-                    .mapToLong(reader -> reader.sinceMicros)
-                    .min()
-                    .orElseThrow();
-            low = 0;
-            high = end;
-            step = 1;
-            goOn();
+    void work() {
+        if (served.isEmpty() && !waiting.isEmpty()) {
+            while (!waiting.isEmpty() && served.size() < MAX_AT_ONCE) {
+                served.add(waiting.remove());
+            }
+            goOn(1);
         }
     }
 
-    private void goOn() {
-        served.removeIf(reader -> reader.ended);
-        if (low < high && !served.isEmpty()) {
-            queries.start(new Probe());
-            return;
+    private void goOn(long step) {
+        served.removeIf(sought -> sought.reader.ended || placeIfFound(sought));
+        if (!served.isEmpty()) {
+            queries.start(new Probe(served.get(0), step));
         }
-        for (Reader reader : served) {
-            reader.place = Place.after(high);
-            onPlaced.accept(reader);
+    }
+
+    private boolean placeIfFound(Sought sought) {
+        if (sought.low < sought.high) {
+            return false;
         }
-        served.clear();
+        sought.reader.place = Place.after(sought.high);
+        onPlaced.accept(sought.reader);
+        return true;
     }
 
     private final class Probe extends Query {
-        private final long position = Math.max(high - step + 1, (low + high + 1) / 2);
+        private final Sought leader;
+        /** How far back it looks. The place is likely near the end, and older history may be archived. */
+        private final long step;
+
+        private final long position;
+
+        Probe(Sought leader, long step) {
+            this.leader = leader;
+            this.step = step;
+            position = Math.max(leader.high - step + 1, (leader.low + leader.high + 1) / 2);
+        }
 
         @Override
         public void ask(ReplicaRequests replica, long id) {
@@ -85,30 +108,22 @@ final class StartSearch {
 
         @Override
         public void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {
-            long span = high - low;
-            for (int block = first; block < end; block += EventBlock.length(buffer, block)) {
-                long start = EventBlock.position(buffer, block);
-                if (EventBlock.timeMicros(buffer, block) >= sinceMicros) {
-                    high = Math.min(high, start - 1);
-                    break;
-                }
-                low = Math.max(low, Math.max(start, EventBlock.lastCompletePosition(buffer, block)));
-            }
-            if (high - low == span) {
+            long span = leader.high - leader.low;
+            served.forEach(sought -> sought.narrow(buffer, first, end));
+            if (leader.high - leader.low == span) {
                 retryLater();
             } else {
-                step = Math.min(step * 16, span);
                 finish();
-                goOn();
+                goOn(Math.min(step * 16, span));
             }
         }
 
         @Override
         public void onFailed(RejectCause cause) {
-            served.forEach(reader -> reader.onUnreadable(position, clock.nowNs()));
-            served.removeIf(reader -> reader.ended);
-            if (served.isEmpty()) {
+            leader.reader.onUnreadable(position, clock.nowNs());
+            if (leader.reader.ended) {
                 finish();
+                goOn(1);
             } else {
                 retryLater();
             }

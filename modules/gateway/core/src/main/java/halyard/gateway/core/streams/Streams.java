@@ -7,9 +7,11 @@ import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.queries.Queries;
+import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.EventFilter;
 import halyard.orders.Action;
+import halyard.orders.SessionRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -47,6 +49,7 @@ public final class Streams {
 
     private final AwakeClock clock;
     private final Pages pages;
+    private final SessionRecords records;
     private final Coverage coverage;
     private final RecentHistory recent;
     private final Scan live;
@@ -65,12 +68,14 @@ public final class Streams {
     public Streams(
             Context context,
             Queries queries,
+            SessionRecords records,
             EventFilter eventFilter,
             FeedUpdate update,
             ShardRules rules,
             Scan.Observer observer,
             Consumer<Action> onLateAck) {
         this.clock = context.clock();
+        this.records = records;
         coverage = new Coverage(eventFilter);
         recent = new RecentHistory(context.settings().recentBytes());
         live = new Scan(update, rules, observer, this::fallBehind);
@@ -228,7 +233,29 @@ public final class Streams {
         return !reader.ended && reader.session.outflow.hasRoom();
     }
 
+    /** No history is read for a session until its record has shown that there may be something in it. */
     private boolean wantsPage(Reader reader) {
+        if (!needsHistory(reader)) {
+            return false;
+        }
+        if (!reader.isFeed && !reader.hasAskedForRecord) {
+            reader.hasAskedForRecord = true;
+            reader.awaitsRecord = true;
+            records.read(reader.session.key, record -> onRecord(reader, record));
+        }
+        return !reader.awaitsRecord;
+    }
+
+    private void onRecord(Reader reader, @Nullable SessionRecord record) {
+        reader.awaitsRecord = false;
+        nextLookNs = 0;
+        if (record != null && !reader.live && reader.hasAllIn(record)) {
+            reader.place = reader.place()
+                    .orLater(record.position() > live.position() ? live.place() : Place.after(record.position()));
+        }
+    }
+
+    private boolean needsHistory(Reader reader) {
         return reader.coveredFrom != null
                 && !isInRecent(reader)
                 && !reader.place().isReachedFrom(live.place())

@@ -38,6 +38,9 @@ public final class ReplicaLink implements LinkHandler {
     // The listings of a million instruments come in one frame.
     private static final int MAX_FRAME_LENGTH = 80 << 20;
     private static final long MAX_PING_INTERVAL_NS = 300_000_000;
+    /** Two clocks drift apart by less than one part in this many. */
+    private static final long DRIFT_PARTS = 1000;
+
     private static final RejectCause[] CAUSES = RejectCause.values();
     private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
     private static final String SILENT = "it is silent";
@@ -95,6 +98,10 @@ public final class ReplicaLink implements LinkHandler {
     private long aheadNs = UNKNOWN;
 
     private long toldFingerprint;
+    // Its time of day in its last status, or 0, and when that was read.
+    private long timeMicros;
+    private long timeReadNs;
+
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
 
@@ -125,6 +132,19 @@ public final class ReplicaLink implements LinkHandler {
     /** A replica that is still in an earlier era may hold what the shard has since lost. */
     boolean answersClients() {
         return isInServingPhase() && Era.of(epoch) == listener.era();
+    }
+
+    /** What its own clock showed, at the least, at a past time on the loop's. It must be serving. */
+    public long clockNsAt(long loopNs) {
+        return loopNs + aheadNs - Math.abs(timeReadNs - loopNs) / DRIFT_PARTS;
+    }
+
+    /** The same for its time of day, or {@link Long#MAX_VALUE} if it has never been heard. */
+    long timeMicrosAt(long loopNs) {
+        long sinceNs = loopNs - timeReadNs;
+        return timeMicros == 0
+                ? Long.MAX_VALUE
+                : timeMicros + Math.floorDiv(sinceNs - Math.abs(sinceNs) / DRIFT_PARTS, 1000);
     }
 
     private boolean isInServingPhase() {
@@ -297,7 +317,9 @@ public final class ReplicaLink implements LinkHandler {
         isUnheard = status.silenceNs() > 2 * pingIntervalNs();
         answeredNs = isUnheard ? answeredNs : statusNs;
         boolean isFirst = aheadNs == UNKNOWN;
-        aheadNs = status.clockNs() - context.loop().nanoTime();
+        timeMicros = status.timeMicros();
+        timeReadNs = context.loop().nanoTime();
+        aheadNs = status.clockNs() - timeReadNs;
         if (isFirst) {
             ping(); // Ahead of any attempt, whose deadline it makes true.
         }

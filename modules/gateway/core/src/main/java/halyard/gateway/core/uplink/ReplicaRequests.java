@@ -3,12 +3,15 @@ package halyard.gateway.core.uplink;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
+import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
@@ -24,12 +27,14 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryReportsEncoder;
+import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
+import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.UnfollowEncoder;
 import halyard.venue.Venue;
 import java.nio.ByteOrder;
+import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.IntArrayList;
@@ -260,11 +265,31 @@ public final class ReplicaRequests {
                 .limit());
     }
 
-    public void queryReports(long request, int session) {
-        commit(new QueryReportsEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
+    public void querySessions(long request, List<Integer> sessions) {
+        byte[] bytes = EncodedLists.<Integer>encode(sessions, (session, to) -> to.writeVarLong(session));
+        commit(new QuerySessionsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .request(request)
-                .session(session)
+                .putSessions(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void changeSessions(long request, int epoch, List<SessionValue> values) {
+        byte[] bytes = EncodedLists.encode(values, SessionValue::write);
+        commit(new ChangeSessionsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .epoch(epoch)
+                .putValues(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void queryPastPositions(long request, List<Long> momentsNs) {
+        byte[] bytes = EncodedLists.<Long>encode(momentsNs, (moment, to) -> to.writeWord(moment, Long.BYTES));
+        commit(new QueryPastPositionsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .putMoments(bytes, 0, bytes.length)
                 .limit());
     }
 

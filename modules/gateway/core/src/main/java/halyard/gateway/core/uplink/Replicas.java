@@ -131,6 +131,28 @@ public final class Replicas {
         }
     }
 
+    public List<ReplicaLink> serving() {
+        return Arrays.stream(links).filter(ReplicaLink::isServing).toList();
+    }
+
+    /** A site's time of day at a time on the loop's clock. One that has never been heard is given the earliest. */
+    public long microsAt(Site site, long loopNs) {
+        for (ReplicaLink link : links) {
+            if (link.site == site && link.timeMicrosAt(loopNs) != Long.MAX_VALUE) {
+                return link.timeMicrosAt(loopNs);
+            }
+        }
+        return earliestMicrosAt(loopNs);
+    }
+
+    /** The earliest of the replicas' times of day at a time on the loop's clock, or {@link Long#MAX_VALUE}. */
+    public long earliestMicrosAt(long loopNs) {
+        return Arrays.stream(links)
+                .mapToLong(link -> link.timeMicrosAt(loopNs))
+                .min()
+                .orElseThrow();
+    }
+
     /** Why there is no primary to send to. */
     public RejectCause absenceCause() {
         boolean isolated = !links[1].isHeard() && !links[2].isHeard();

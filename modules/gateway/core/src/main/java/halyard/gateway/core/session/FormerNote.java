@@ -11,11 +11,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One of the {@link Notes} that holds for all shards, and is written once. Its home is the first shard that was seeded
- * with an instrument, which no later listing changes. Earlier releases moved on to any lower shard that got one, so those
- * are searched too, and their word is the later. The caller asks again whenever there is news, and now and then.
+ * Finds one of the {@link FormerNotes} that held for all shards. Its home was the first shard that was seeded with an
+ * instrument. Release 0.1.0 moved on to any lower shard that got one, so those are searched too, and their word is the
+ * later. The caller asks again whenever there is news, and now and then.
  */
-public final class VenueNote {
+public final class FormerNote {
     private static final long RETRY_NS = 20_000_000;
     private static final Comparator<Spot> BY_PRECEDENCE =
             Comparator.<Spot>comparingInt(spot -> -spot.shard).thenComparingLong(spot -> spot.position);
@@ -24,11 +24,11 @@ public final class VenueNote {
     private final Session session;
     private final String id;
     private final Runnable onNews;
-    /** The last is its home. Empty until that is known. */
+    /** Empty until its home is known. */
     private final List<Spot> spots = new ArrayList<>();
 
     /** {@code onNews} is called from inside the core. */
-    public VenueNote(GatewayCore core, Session session, String id, Runnable onNews) {
+    public FormerNote(GatewayCore core, Session session, String id, Runnable onNews) {
         this.core = core;
         this.session = session;
         this.id = id;
@@ -42,7 +42,7 @@ public final class VenueNote {
         }
         for (Spot spot : spots) {
             if (!spot.answered && spot.beginsToAsk()) {
-                session.lookUp(Notes.of(spot.account, spot.instrument, id, id), spot);
+                session.lookUp(FormerNotes.probe(spot.account, spot.instrument, id), spot);
             }
         }
         return !spots.isEmpty() && spots.stream().allMatch(spot -> spot.answered);
@@ -57,27 +57,14 @@ public final class VenueNote {
                 .orElse(null);
     }
 
-    /** Writes it unless it is there. Returns whether it now has a {@link #text}, which may be another writer's. */
-    public boolean keep(String text) {
-        if (!find()) {
-            return false;
-        }
-        Spot home = spots.get(spots.size() - 1);
-        if (text() == null && home.beginsToAsk()) {
-            session.keep(Notes.of(home.account, home.instrument, id, text), home);
-        }
-        return text() != null;
-    }
-
     private void findSpots() {
         int home = homeShard();
         for (int shard = 0; shard <= home; shard++) {
             Definitions journal = core.definitionsOf(shard);
             if (journal.firstInstrument() != 0) {
-                for (int account : Notes.formerAccounts(journal, session.login.firm())) {
+                for (int account : FormerNotes.accounts(journal, session.firmId())) {
                     spots.add(new Spot(shard, account, journal.firstInstrument()));
                 }
-                spots.add(new Spot(shard, Notes.ACCOUNT, journal.firstInstrument()));
             }
         }
     }

@@ -1,0 +1,47 @@
+package halyard.orders;
+
+/**
+ * A short text that gateways keep in a {@link SessionRecord}. No engine reads it.
+ *
+ * @param version counts the slot's values from 1. Only the next is taken, so a writer can't replace what it hasn't read.
+ */
+public record SessionValue(int session, Slot slot, long version, String text) {
+    public enum Slot {
+        /** Whose the session's number is: a FIX name's, or its own. */
+        OWNER,
+        FIX_MARK,
+        DROP_COPY_MARK
+    }
+
+    private static final int MAX_TEXT_LENGTH = 96;
+    private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
+    private static final Slot[] SLOTS = Slot.values();
+
+    public SessionValue {
+        if (session <= 0 || SessionKey.number(session) == 0 || version < 1) {
+            throw new MalformedDataException("a session's value needs a session and a version");
+        }
+        if (text.length() > MAX_TEXT_LENGTH || !text.chars().allMatch(each -> each >= ' ' && each <= '~')) {
+            throw new MalformedDataException("a session's value is up to 96 printable ASCII characters");
+        }
+    }
+
+    public static SessionValue read(ByteReader in) {
+        return new SessionValue(
+                in.readVarInt(),
+                ByteReader.constant(SLOTS, in.readByte()),
+                in.readVarLong(),
+                ControlCodec.readText(in));
+    }
+
+    public void write(ByteWriter out) {
+        out.writeVarLong(session);
+        out.writeByte(slot.ordinal());
+        out.writeVarLong(version);
+        ControlCodec.writeText(text, out);
+    }
+
+    public int maxEncodedLength() {
+        return MAX_LENGTH_WITHOUT_TEXT + text.length();
+    }
+}

@@ -1,0 +1,72 @@
+package halyard.engine.sequencer;
+
+import halyard.orders.ByteReader;
+import halyard.orders.EncodedLists;
+import halyard.orders.SessionRecord;
+import java.util.List;
+import org.agrona.collections.LongArrayList;
+
+/**
+ * How far this replica had matched at each recent moment, by its own clock, which is never set. No moment is given a
+ * position that was not final by then, so a session that starts there loses nothing.
+ */
+public final class PositionTimeline {
+    static final long UNKNOWN = -1;
+
+    /** Each such span keeps only its last sample. */
+    private static final long SPAN_NS = 4_000_000;
+    /** Over eight minutes of a busy shard, in 2 MB. */
+    private static final int MAX_SAMPLES = 1 << 17;
+
+    private final LongArrayList timesNs = new LongArrayList();
+    private final LongArrayList positions = new LongArrayList();
+    /** The lists are a ring once they are full. */
+    private long count;
+
+    /** {@code nowNs} must have been read after the position was. */
+    public void note(long position, long nowNs) {
+        if (count > 0 && position == positions.getLong(indexOf(count - 1))) {
+            return;
+        }
+        if (count > 1 && nowNs / SPAN_NS == timesNs.getLong(indexOf(count - 1)) / SPAN_NS) {
+            count--;
+        }
+        int index = indexOf(count++);
+        if (index == positions.size()) {
+            timesNs.addLong(nowNs);
+            positions.addLong(position);
+        } else {
+            timesNs.setLong(index, nowNs);
+            positions.setLong(index, position);
+        }
+    }
+
+    /** For a replica that doesn't serve, whose position says nothing of its shard's. */
+    public void forget() {
+        count = 0;
+    }
+
+    byte[] answer(ByteReader moments) {
+        List<Long> found = EncodedLists.readAll(
+                moments, SessionRecord.MAX_IN_A_MESSAGE, in -> positionAt(in.readWord(Long.BYTES)));
+        return EncodedLists.<Long>encode(found, (position, out) -> out.writeWord(position, Long.BYTES));
+    }
+
+    long positionAt(long clockNs) {
+        long found = UNKNOWN;
+        for (long low = Math.max(0, count - MAX_SAMPLES), high = count; low < high; ) {
+            long middle = (low + high) >>> 1;
+            if (timesNs.getLong(indexOf(middle)) <= clockNs) {
+                found = positions.getLong(indexOf(middle));
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return found;
+    }
+
+    private static int indexOf(long sample) {
+        return (int) (sample % MAX_SAMPLES);
+    }
+}

@@ -1,0 +1,81 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
+import halyard.orders.Site;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class SessionRecordsTest {
+    private final FakeWorld world = new FakeWorld(1);
+    private final List<FakeDisk> disks = TestShard.emptyDisks(world);
+    private final TestShard shard = new TestShard(world, disks, ReplicaSettings.tiny());
+
+    @Test
+    void onlyASlotsNextValueIsTaken() {
+        ShardLink link = shard.connect(shard.primary());
+        link.set(List.of(mark(1, 1, "first")));
+
+        assertThat(textsIn(link.set(List.of(mark(1, 1, "late"), mark(1, 3, "early")))))
+                .containsOnly("first");
+        assertThat(textsIn(link.set(List.of(mark(1, 2, "second"))))).containsExactly("second");
+    }
+
+    @Test
+    void manyValuesShareAnEntryAndOutliveTheJournalThatHadThem() {
+        ShardLink link = shard.connect(shard.primary());
+        List<SessionRecord> written = link.set(marks(300, "kept"));
+        assertThat(written.get(0).position()).isLessThan(30);
+        shard.trade(flow(1, 3000));
+        shard.kill();
+
+        var restarted = new TestShard(world, disks, ReplicaSettings.tiny());
+
+        assertThat(textsIn(restarted.connect(restarted.primary()).set(marks(300, "again"))))
+                .hasSize(300)
+                .containsOnly("kept");
+    }
+
+    @Test
+    void aReplicaRemembersItsPositionsForAsLongAsItHasServed() {
+        shard.trade(flow(1, 100));
+        world.runFor(200 * TestShard.MS);
+        ShardLink link = shard.connect(Site.SOUTH);
+        long thenNs = link.replicaClockNs();
+        long position = shard.replicas.get(Site.SOUTH.ordinal()).position();
+
+        shard.trade(flow(101, 200));
+
+        ShardLink later = shard.connect(Site.SOUTH);
+        assertThat(later.positionAt(thenNs)).isEqualTo(position);
+        assertThat(later.positionAt(thenNs - 3_600_000 * TestShard.MS)).isEqualTo(-1);
+    }
+
+    private static List<Action> flow(int first, int last) {
+        return IntStream.rangeClosed(first, last).mapToObj(FixedFlow::action).toList();
+    }
+
+    private static List<SessionValue> marks(int count, String text) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(number -> mark(number, 1, text))
+                .toList();
+    }
+
+    private static SessionValue mark(int number, long version, String text) {
+        return new SessionValue(SessionKey.of(1, number), SessionValue.Slot.FIX_MARK, version, text);
+    }
+
+    private static List<String> textsIn(List<SessionRecord> records) {
+        return records.stream()
+                .flatMap(record -> record.values().stream())
+                .map(stored -> stored.value().text())
+                .toList();
+    }
+}
