@@ -9,13 +9,15 @@ import itertools
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from .messages import Ack, Json
 
 # An older ID is merely taken for one that may name any order of its book.
 _REMEMBERED_IDS = 1 << 15
+# A gateway takes 32 with the ref_id and the chain's first.
+_TOLD_IDS = 30
 
 _Topic = tuple[str | int | None, ...]
 
@@ -27,10 +29,10 @@ class _Chain(NamedTuple):
 
 
 @dataclass
-class _Trust:
-    """Shared by the uses that go back to one. It ends when their chain's first ID may name another order."""
-
-    holds: bool = True
+class _Name:
+    client_id: str
+    # A later call has used it for another order.
+    is_reused: bool = False
 
 
 @dataclass(eq=False)
@@ -38,12 +40,16 @@ class _Use:
     """One use of an ID. Until it is acked, another request may use the ID for another order."""
 
     chain: _Chain
-    trust: _Trust = field(default_factory=_Trust)
+    name: _Name
+    # Of the unacked amendments on the way to its order, newest first.
+    earlier: tuple[_Name, ...] = ()
     is_acked: bool = False
     # A gateway may not know the ID, or may know it as another order's.
     is_unsure: bool = False
-    # A later call has used the ID for another order.
-    is_ended: bool = False
+
+    @property
+    def is_first(self) -> bool:
+        return self.name.client_id == self.chain.first_id
 
 
 @dataclass(eq=False)
@@ -66,8 +72,9 @@ class Place:
 
     @property
     def is_nameless(self) -> bool:
-        """Whether both its ref_id and its order's first ID may name another order by now."""
-        return self.named is not None and self.named.is_ended and not (self.named.is_acked or self.named.trust.holds)
+        """Whether it names a new that was never acked, and whose ID has gone to another order."""
+        new = self.named
+        return new is not None and new.is_first and new.chain.is_whole and new.name.is_reused and not new.is_acked
 
 
 def _key_of(request: Json, id_field: str) -> _Topic:
@@ -135,35 +142,32 @@ class Overtaking:
             self._uses[key] = place.own
 
     def ref_fields(self, place: Place) -> Json:
-        """What must replace the request's ref_id, unless the gateway is sure to take that as the call meant it."""
+        """Tells a gateway what the ref_id meant, unless it is sure to know. The venue decides what that leads to."""
         named = place.named
-        if named and named.is_unsure and not named.is_acked and named.trust.holds:
-            return {"ref_id": named.chain.first_id}
-        return {}
+        if not named or named.is_acked or not named.is_unsure or named.is_first:
+            return {}
+        earlier = [named.name.client_id] if named.name.is_reused else []
+        earlier += [name.client_id for name in named.earlier if not name.is_reused]
+        first_id, is_whole = named.chain
+        return {"earlier_ids": earlier, "first_id": first_id} if is_whole else {"earlier_ids": [*earlier, first_id]}
 
     def _join_chain(self, request: Json) -> tuple[_Use | None, _Use, _Chain]:
-        named = None
+        named, fresh = None, _Use(_Chain(request["client_id"], True), _Name(request["client_id"]))
         if "ref_id" in request:
-            ref = _key_of(request, "ref_id")
-            named = self._uses[ref] = self._uses.pop(ref, _Use(_Chain(request["ref_id"], False)))
-        chain = named.chain if named else _Chain(request["client_id"], True)
+            ref, ref_id = _key_of(request, "ref_id"), request["ref_id"]
+            named = self._uses[ref] = self._uses.pop(ref, _Use(_Chain(ref_id, False), _Name(ref_id)))
+            fresh.chain = named.chain
+            if not named.is_acked and not named.is_first:
+                fresh.earlier = (named.name, *named.earlier)[:_TOLD_IDS]
         key = _key_of(request, "client_id")
-        trust = named.trust if named else _Trust()
-        own = self._uses.setdefault(key, _Use(chain, trust))
-        if not own.is_acked and own.chain.first_id != chain.first_id:
-            # While the earlier use may yet be sequenced, only the venue can say which order the ID names.
-            trust = trust if own.is_unsure else _Trust(holds=False)
-            self._end_use(key)
-            own = self._uses[key] = _Use(chain, trust)
+        own = self._uses.setdefault(key, fresh)
+        if not own.is_acked and own.chain.first_id != fresh.chain.first_id:
+            own.is_unsure = own.name.is_reused = True
+            del self._uses[key]
+            own = self._uses[key] = fresh
         while len(self._uses) > _REMEMBERED_IDS:
             self._uses.popitem(last=False)
-        return named, own, chain
-
-    def _end_use(self, key: _Topic) -> None:
-        use = self._uses.pop(key)
-        use.is_unsure = use.is_ended = True
-        if use.chain == (key[-1], True):
-            use.trust.holds = False
+        return named, own, fresh.chain
 
     def _relations(self, request: Json, chain: _Chain | None) -> tuple[list[_Topic], list[_Topic], _Topic | None]:
         kind = request["type"]

@@ -39,6 +39,14 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
     def number(self, index: int) -> str:
         return str(self.gateway.requests[index]["request"])
 
+    def chains(self) -> list[str]:
+        """Each request's ref_id, and what it tells of the IDs behind that."""
+        return [
+            " ".join([request["ref_id"], *request.get("earlier_ids", []), request.get("first_id", "")]).strip()
+            for request in self.gateway.requests
+            if "ref_id" in request
+        ]
+
     def refuse(self, index: int, kind: str) -> None:
         request = self.gateway.requests[index]["request"]
         self.gateway.send({"type": kind, "request": request, "cause": "overload", "reason": "the tick"})
@@ -80,12 +88,12 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.gateway.drop()
         self.assertFalse((await doubted)[0].repeat)
 
-    async def test_a_resend_names_its_order_by_an_id_that_the_next_gateway_knows(self) -> None:
+    async def test_a_resend_tells_the_next_gateway_its_chain(self) -> None:
         cancel = self.client.cancel(1, "X", "a2", client_id="c")
         ends = await self.send(self.replace("a", "a1"), self.replace("a1", "a2"), cancel)
 
         self.assertEqual(await self.break_and_ack("c"), ["a2", "c"])
-        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a", "a"])
+        self.assertEqual(self.chains(), ["a1 a", "a2 a1 a"])
         await ends
 
     async def test_the_id_of_a_rejected_replace_may_name_another_order(self) -> None:
@@ -111,10 +119,10 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         ends = await self.send(self.replace("b", "r"), self.client.cancel(1, "X", "r", client_id="c"))
 
         self.assertEqual(await self.break_and_ack("c"), ["r", "c"])
-        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["b", "b"])
+        self.assertEqual(self.chains(), ["b", "r b"])
         await ends
 
-    async def test_a_replace_that_was_given_up_is_not_named(self) -> None:
+    async def test_a_replace_that_was_given_up_is_told_of(self) -> None:
         timed_out = await self.send(self.replace("a", "a1"))
         self.assertIsInstance((await timed_out)[0], Unanswered)
         given_up = asyncio.create_task(self.replace("b", "b1"))
@@ -123,7 +131,7 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         await asyncio.wait([given_up])
 
         ends = await self.send(*(self.client.cancel(1, "X", name + "1", client_id=name + "2") for name in "ab"))
-        self.assertEqual([request["ref_id"] for request in self.gateway.requests[-2:]], ["a", "b"])
+        self.assertEqual(self.chains()[-2:], ["a1 a", "b1 b"])
         for client_id in ("a2", "b2"):
             self.gateway.ack(client_id)
         await ends
@@ -156,14 +164,14 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.gateway.report("ack", client_id="a", fill_count=0, repeat=True)
         self.assertEqual([type(end) for end in await ends], [Ack, Invalid])
 
-    async def test_a_resend_does_not_name_an_invalid_action(self) -> None:
+    async def test_a_resend_tells_of_an_invalid_action(self) -> None:
         ends = await self.send(self.replace("a", "b"), self.client.cancel(1, "X", "b", client_id="c"))
         self.refuse(0, "invalid")
         await self.refused(self.client.cancel(1, "X", "y", client_id="z"), "invalid")
         more = await self.send(self.client.cancel(1, "X", "z", client_id="d"))
 
         await self.break_and_ack("d")
-        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a", "y"])
+        self.assertEqual(self.chains(), ["b a", "z y"])
         await asyncio.gather(ends, more)
 
     async def test_a_ref_id_keeps_the_meaning_that_it_had_at_the_call(self) -> None:
@@ -172,7 +180,7 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         await self.refused(self.replace("z", "b"), "reject")
 
         await self.break_and_ack("c")
-        self.assertEqual([request["ref_id"] for request in self.gateway.requests], ["a"])
+        self.assertEqual(self.chains(), ["b b a"])
         await ends
 
     async def test_nothing_goes_again_once_its_orders_only_id_names_another_order(self) -> None:

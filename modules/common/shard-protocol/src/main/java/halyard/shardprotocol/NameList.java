@@ -14,11 +14,12 @@ import java.util.List;
 public final class NameList {
     public static final int MAX_NAMES = 8;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 1) * (20 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (20 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
     private static final int HAS_EXPECTED = 32;
+    private static final int HAS_ROOT = 64;
 
     /** An ID, and when it was named. What was sequenced with it after both limits may be another request. */
     static final class Name {
@@ -39,6 +40,8 @@ public final class NameList {
     public boolean isCut;
     /** The first ID of the order that the gateway checked the request against, or empty. */
     public final ClientId expected = new ClientId();
+    /** The ID that the chain began with, or empty. A first name that leads there needs no look at the others. */
+    public final ClientId root = new ClientId();
 
     private final List<Name> names = new ArrayList<>();
     private int size;
@@ -55,6 +58,7 @@ public final class NameList {
         size = 0;
         isCut = false;
         expected.clear();
+        root.clear();
     }
 
     /** Adds a name that counts whenever it was sequenced. A list that is full is cut instead. */
@@ -67,6 +71,12 @@ public final class NameList {
         add(id, true, byPosition, byMicros);
     }
 
+    /** Leaves a cut list only its first name, which then counts whenever it was sequenced. */
+    public void relyOnFirst() {
+        size = 1;
+        get(0).hasLimits = false;
+    }
+
     public void set(NameList other) {
         size = 0;
         for (int i = 0; i < other.size; i++) {
@@ -75,12 +85,17 @@ public final class NameList {
         }
         isCut = other.isCut;
         expected.set(other.expected);
+        root.set(other.root);
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(size | (isCut ? CUT : 0) | (expected.isEmpty() ? 0 : HAS_EXPECTED));
+        out.writeByte(
+                size | (isCut ? CUT : 0) | (expected.isEmpty() ? 0 : HAS_EXPECTED) | (root.isEmpty() ? 0 : HAS_ROOT));
         if (!expected.isEmpty()) {
             expected.write(out);
+        }
+        if (!root.isEmpty()) {
+            root.write(out);
         }
         for (int i = 0; i < size; i++) {
             Name name = get(i);
@@ -103,6 +118,9 @@ public final class NameList {
         isCut = (head & CUT) != 0;
         if ((head & HAS_EXPECTED) != 0) {
             expected.read(in);
+        }
+        if ((head & HAS_ROOT) != 0) {
+            root.read(in);
         }
         while (size < (head & SIZE_MASK)) {
             Name name = next();

@@ -43,7 +43,7 @@ public final class NameResolver {
                 return ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
-            boolean isSure = isLast && (!isAmendment || isFirstSequenced);
+            boolean isSure = (isLast && (!isAmendment || isFirstSequenced)) || (i == 0 && firstId.equals(names.root));
             Resolution verdict = isSure ? found : ifInTime(name, uses, found);
             if (verdict.hasFirstId()) {
                 return verdict;

@@ -251,6 +251,42 @@ class LongChainTest {
     }
 
     @Test
+    void aChainThatWasCheckedBeforeItsHeadWasAckedKeepsItsOrder() {
+        RequestNote slow = client.read(replace("b", "other"));
+        shed("c", "b");
+        shed("d", "c");
+        venue.run(100);
+        client.send(replace("b", "other"), slow);
+        sequence(order("c"));
+
+        assertThat(endedByCancelOf("d")).containsExactly("other");
+    }
+
+    @Test
+    void anIdThatIsTakenElsewhereWhileACancelOfItIsOnItsWayIsNotFollowed() {
+        RequestNote doomed = client.read(replace("b", "other"));
+        client.send(cancel("b"));
+        venue.run(5);
+        doomed.onUnsent(core);
+        sequence(order("b"));
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void aPrimaryWhoseClockIsBehindFollowsNoReuseOfAnIdThatFailedElsewhere() {
+        shed("head", "failed");
+        venue.run(100);
+        Action reuse = replace("failed", "other");
+        reuse.session = SessionKey.of(1, 2);
+        venue.shard.timeMicros = core.wallMicros() - 3_000_000;
+        venue.shard.sequence(reuse);
+
+        assertThat(endedByCancelOf("head")).isEmpty();
+    }
+
+    @Test
     void aPrimaryWhoseClockIsAheadStillFindsTheOrder() {
         Action elsewhere = replace("elsewhere", "other");
         elsewhere.session = SessionKey.of(1, 2);

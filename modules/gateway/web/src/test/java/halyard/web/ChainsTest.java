@@ -6,6 +6,7 @@ import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -55,6 +56,29 @@ class ChainsTest extends VenueTest {
             assertThat(socket.response()).startsWith("HTTP/1.1 400");
             assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
         }
+    }
+
+    @Test
+    void aRequestCanTellOfActionsThatFailedAtAnotherGateway() {
+        south.place(108, "I3", "a", "buy", "5", "1");
+        String cancel = with(action(108, "d", "c"), "'earlier_ids':['b'],'first_id':'a'");
+
+        assertHas(north.post("/v1/orders/cancel", cancel).ok(), "{'outcome':'cancelled','ref_id':'a'}");
+    }
+
+    @Test
+    void whatItTellsNeverLeadsToAnOrderThatTookOneOfThoseIds() {
+        south.place(109, "I3", "a", "buy", "5", "1");
+        south.place(109, "I3", "z", "buy", "5", "1");
+        south.post("/v1/orders/replace", with(action(109, "b", "z"), TERMS)).ok();
+
+        for (String cancel : List.of(
+                with(action(109, "d", "c"), "'first_id':'b'"),
+                with(action(109, "e", "c"), "'earlier_ids':['b'],'first_id':'a'"),
+                with(action(109, "f", "b"), "'earlier_ids':['b'],'first_id':'a'"))) {
+            north.post("/v1/orders/cancel", cancel).refuses(400, "ambiguous");
+        }
+        assertThat(south.get("/v1/orders?account=109").ok().get("orders")).hasSize(2);
     }
 
     @Test

@@ -8,6 +8,8 @@ public enum Field {
     INSTRUMENT,
     CLIENT_ID,
     REF_ID,
+    EARLIER_IDS,
+    FIRST_ID,
     SIDE,
     TIME_IN_FORCE,
     PRICE,

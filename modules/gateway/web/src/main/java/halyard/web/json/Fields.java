@@ -46,6 +46,7 @@ public final class Fields {
     private final Set<Field> unread = EnumSet.noneOf(Field.class);
     private List<Fields> cursors = List.of();
     private List<String> instruments = List.of();
+    private List<String> earlierIds = List.of();
     /** Kept for {@link #requireAllRead}, so that the answer can still name the request. */
     private @Nullable String problem;
 
@@ -153,6 +154,11 @@ public final class Fields {
         return instruments;
     }
 
+    public List<String> earlierIds() {
+        unread.remove(Field.EARLIER_IDS);
+        return earlierIds;
+    }
+
     /** Call it before acting on the request. */
     public void requireAllRead() {
         if (problem != null) {
@@ -182,7 +188,7 @@ public final class Fields {
         var fields = new Fields();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             Field field = parser.nextToken() == JsonToken.VALUE_NULL ? null : fields.add(name);
-            if (field == Field.CURSORS || field == Field.INSTRUMENTS) {
+            if (field == Field.CURSORS || field == Field.INSTRUMENTS || field == Field.EARLIER_IDS) {
                 fields.readList(field, parser, outermost);
             } else if (field != null) {
                 fields.values[field.ordinal()] = fields.readScalar(field, parser);
@@ -200,13 +206,20 @@ public final class Fields {
             while (parser.nextToken() != JsonToken.END_ARRAY) {
                 cursors.add(readObject(parser, false));
             }
+        } else if (field == Field.INSTRUMENTS) {
+            instruments = readTexts(field, parser);
         } else {
-            instruments = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                instruments.add(Objects.requireNonNullElse(readScalar(field, parser), ""));
-                parser.skipChildren();
-            }
+            earlierIds = readTexts(field, parser);
         }
+    }
+
+    private List<String> readTexts(Field field, JsonParser parser) throws IOException {
+        List<String> texts = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            texts.add(Objects.requireNonNullElse(readScalar(field, parser), ""));
+            parser.skipChildren();
+        }
+        return texts;
     }
 
     private @Nullable String readScalar(Field field, JsonParser parser) throws IOException {

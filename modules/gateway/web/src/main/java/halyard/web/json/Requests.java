@@ -1,6 +1,7 @@
 package halyard.web.json;
 
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.names.ToldChain;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -13,12 +14,14 @@ import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what HTTP and WebSocket requests have in common. Every method throws {@link BadRequest}. */
 public final class Requests {
     public static final String MARKET = "market";
 
     private static final int MAX_SHORT = 0xFFFF;
+    private static final int MAX_EARLIER_IDS = 32;
 
     /** The order that a status request names. */
     public record OrderName(int account, Instrument instrument, ClientId clientId) {}
@@ -62,6 +65,27 @@ public final class Requests {
             readId(fields, Field.REF_ID, action.refId);
         }
         return action;
+    }
+
+    /** Null unless the amendment tells of the requests behind its reference. */
+    public static @Nullable ToldChain chain(Action amendment, Fields fields) {
+        List<String> earlier = fields.earlierIds();
+        boolean hasFirstId = fields.optional(Field.FIRST_ID) != null;
+        if (earlier.isEmpty() && !hasFirstId) {
+            return null;
+        }
+        List<ClientId> ids = new ArrayList<>(List.of(amendment.refId));
+        for (String text : earlier) {
+            var id = new ClientId();
+            if (!id.setText(text) || earlier.size() > MAX_EARLIER_IDS) {
+                throw new BadRequest(Field.EARLIER_IDS + " must be at most " + MAX_EARLIER_IDS + " client IDs");
+            }
+            ids.add(id);
+        }
+        if (hasFirstId) {
+            ids.add(readId(fields, Field.FIRST_ID, new ClientId()));
+        }
+        return new ToldChain(ids, hasFirstId);
     }
 
     public static OrderName orderName(Fields fields, GatewayCore core) {

@@ -7,6 +7,7 @@ import halyard.gateway.core.names.Notebook;
 import halyard.gateway.core.names.PortNotes;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.names.SpelledId;
+import halyard.gateway.core.names.ToldChain;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;
@@ -64,7 +65,7 @@ public final class Chains {
             Requests.Attempt attempt = Requests.attempt(kind, fields, core);
             note = note != null
                     ? note
-                    : note(core, login, attempt.action(), attempt.instrument().symbol());
+                    : note(core, login, attempt.action(), attempt.instrument().symbol(), fields);
             then.accept(attempt, note);
         } catch (BadRequest problem) {
             note = note != null ? note : note(kind, fields, core, login);
@@ -84,7 +85,7 @@ public final class Chains {
         try {
             String symbol = fields.text(Field.INSTRUMENT);
             Action action = Requests.withoutTerms(kind, Requests.orderName(fields, UNHEARD), fields);
-            return symbol.length() <= MAX_SYMBOL_LENGTH ? note(core, login, action, symbol) : null;
+            return symbol.length() <= MAX_SYMBOL_LENGTH ? note(core, login, action, symbol, fields) : null;
         } catch (BadRequest e) {
             return null;
         }
@@ -111,9 +112,13 @@ public final class Chains {
         return refusals.isEmpty() ? Long.MAX_VALUE : nowNs + LOOK_NS;
     }
 
-    private RequestNote note(GatewayCore core, Login login, Action action, String symbol) {
+    private RequestNote note(GatewayCore core, Login login, Action action, String symbol, Fields fields) {
         var own = new SpelledId(action.account, symbol, action.clientId);
-        return notebookOf(login.firm().id()).note(core, own, action.hasRef() ? action.refId : null, null);
+        Notebook notebook = notebookOf(login.firm().id());
+        ToldChain chain = action.hasRef() ? Requests.chain(action, fields) : null;
+        return chain != null
+                ? notebook.note(core, own, chain)
+                : notebook.note(core, own, action.hasRef() ? action.refId : null, null);
     }
 
     private Notebook notebookOf(int firm) {

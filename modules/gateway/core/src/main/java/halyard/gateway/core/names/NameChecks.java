@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * When a failed request names an amendment that has had no ack, this looks that ID up once, at a fresh position. A miss
+ * When a failed request names an unacked amendment or an unheard ID, this looks that ID up once, at a fresh position. A miss
  * proves that the request meant the note. The ID is then left out of its lists, so they stay short, and no later use of the
  * ID can touch them.
  *

@@ -8,6 +8,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.venue.Instrument;
 import java.util.Comparator;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +37,26 @@ public final class Notebook {
      * @param firstId of the order that it names, if the caller's reports have shown that
      */
     public RequestNote note(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
-        return write(core, ofFirm, own, named, firstId);
+        return write(core, ofFirm, bound(core, own, named, firstId));
     }
 
-    /** The same for an invalid one, whose ID may mean another order to any other client. It counts as unsent. */
+    /** The same for one that tells its chain. The port's own notes know more, so they count if they agree. */
+    public RequestNote note(GatewayCore core, SpelledId own, ToldChain chain) {
+        List<ClientId> ids = chain.ids();
+        RequestNote note = bound(core, own, ids.get(0), null);
+        if (chain.isReferenceReused()) {
+            note = new RequestNote(own, note.instrument, note.serial, 0, 0, nowNs(core));
+        } else if (note.namesFirstId() || note.beganWith(ids.get(ids.size() - 1))) {
+            return write(core, ofFirm, note);
+        }
+        note.name(ids.get(0), notesOf(core, chain, note));
+        return write(core, ofFirm, note);
+    }
+
+    /** Notes an invalid request, whose ID may mean another order to any other client. It counts as unsent. */
     public RequestNote noteForItself(
             GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {
-        RequestNote note = write(core, ofClient, own, named, firstId);
+        RequestNote note = write(core, ofClient, bound(core, own, named, firstId));
         note.onUnsent(core);
         return note;
     }
@@ -103,16 +117,31 @@ public final class Notebook {
         ofClient.clear();
     }
 
-    private RequestNote write(
-            GatewayCore core,
-            PortNotes.Table table,
-            SpelledId own,
-            @Nullable ClientId named,
-            @Nullable ClientId firstId) {
-        RequestNote note = bound(core, own, named, firstId);
-        note.begin(noteOf(core, own));
+    /** Nobody knows when these requests came, so no use of their IDs is in time, but for an unheard last one. */
+    private @Nullable RequestNote notesOf(GatewayCore core, ToldChain chain, RequestNote naming) {
+        int last = chain.ids().size() - 1;
+        RequestNote via = null;
+        for (int i = chain.endsInNew() ? last : last - 1; i >= 0; i--) {
+            SpelledId own = naming.own.withId(chain.ids().get(i));
+            long position = via == null ? naming.camePosition : 0;
+            long micros = via == null ? core.wallMicros() : 0;
+            var note = new RequestNote(own, naming.instrument, naming.serial, position, micros, nowNs(core));
+            if (i < last) {
+                note.name(chain.ids().get(i + 1), via);
+            }
+            note.begin(i == 0 && !chain.isReferenceReused() ? ofFirm.get(own) : null);
+            note.fail();
+            note.release();
+            port.keepAWhile(note);
+            via = note;
+        }
+        return via;
+    }
+
+    private RequestNote write(GatewayCore core, PortNotes.Table table, RequestNote note) {
+        note.begin(noteOf(core, note.own));
         if (!ofClient.isEmpty()) {
-            own.withVaguerScopes().forEach(ofClient::retire);
+            note.own.withVaguerScopes().forEach(ofClient::retire);
         }
         table.put(note);
         return note;

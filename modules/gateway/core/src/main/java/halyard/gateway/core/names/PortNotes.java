@@ -43,6 +43,14 @@ public final class PortNotes {
         return new Table(SURE_NOTES);
     }
 
+    /** For a note that no ID leads to. */
+    void keepAWhile(RequestNote note) {
+        replaced.add(note);
+        if (replaced.size() > MAX_REPLACED) {
+            replaced.remove().drop();
+        }
+    }
+
     long nextSerial() {
         return ++lastSerial;
     }
@@ -79,10 +87,7 @@ public final class PortNotes {
         void retire(SpelledId id) {
             RequestNote note = take(id);
             if (note != null) {
-                replaced.add(note);
-            }
-            if (replaced.size() > MAX_REPLACED) {
-                replaced.remove().drop();
+                keepAWhile(note);
             }
         }
 

@@ -46,6 +46,8 @@ public final class RequestNote {
     private @Nullable RequestNote via;
     /** The ID that its chain of notes began with. */
     private ClientId root;
+
+    private boolean isRootFirstId = true;
     /** See {@link #basis()}. */
     private RequestNote basis = this;
 
@@ -122,9 +124,10 @@ public final class RequestNote {
         }
         if (isAcked(nowNs)) {
             names.add(own.id());
-        } else if (via == null || !via.hasFailed(nowNs)) {
+        } else if (via == null || via.isAcked(nowNs)) {
             names.add(named());
         } else {
+            names.root.set(root);
             addNamed(names, cameMicros, nowNs);
         }
         ClientId checkedOrder = null;
@@ -132,7 +135,10 @@ public final class RequestNote {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
                 // A failed request's ID is free, so no clock may say that its next use was meant.
-                note.addNamed(names, note.via != null && note.via.hasFailed(nowNs) ? 0 : note.cameMicros, nowNs);
+                note.addNamed(
+                        names,
+                        note.meantTheNote() || (note.via != null && note.via.hasFailed(nowNs)) ? 0 : note.cameMicros,
+                        nowNs);
             }
             if (note.checkedFirstId != null) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
@@ -140,6 +146,9 @@ public final class RequestNote {
                 }
                 checkedOrder = note.checkedFirstId;
             }
+        }
+        if (names.isCut && followsUnanswered(nowNs) && !isRootFirstId) {
+            names.relyOnFirst(); // A long pipeline has nothing else to go by.
         }
     }
 
@@ -163,6 +172,10 @@ public final class RequestNote {
         }
     }
 
+    boolean beganWith(ClientId id) {
+        return root.equals(id);
+    }
+
     void nameFirstId(ClientId firstId) {
         named = firstId.copy();
         namesFirstId = true;
@@ -173,6 +186,7 @@ public final class RequestNote {
         named = id.copy();
         via = meaning;
         root = meaning == null ? named : meaning.root;
+        isRootFirstId = meaning != null && meaning.isRootFirstId;
     }
 
     /** Call it once it names its order. {@code replaced} is the note that its own ID had. */
@@ -229,7 +243,8 @@ public final class RequestNote {
     }
 
     boolean needsCheck(long nowNs) {
-        return !isChecked && hasFailed(nowNs) && leadsOn(via, nowNs);
+        boolean namesUnheardId = via == null && isAmendment() && !namesFirstId;
+        return !isChecked && hasFailed(nowNs) && (namesUnheardId || leadsOn(via, nowNs));
     }
 
     void onCheckBegun(long nowNs) {
@@ -262,8 +277,14 @@ public final class RequestNote {
     private boolean addsNoNameTo(RequestNote later, long nowNs) {
         return isChecked
                 && !awaitsEarlier(nowNs)
-                && leadsOn(via, nowNs)
+                && via != null
+                && via.leadsOnForGood(nowNs)
                 && (checkedFirstId == null || checkedFirstId.equals(later.checkedFirstId));
+    }
+
+    /** An ack would end the chain here, and then the request that names this one must still be in it. */
+    private boolean leadsOnForGood(long nowNs) {
+        return leadsOn(this, nowNs) && state == State.FAILED && earlier == null;
     }
 
     private boolean meantTheNote() {
