@@ -155,6 +155,7 @@ public final class AgeBenchmark {
                                 System.out.printf("it loaded in %.1f s%n", (System.nanoTime() - startNs) / 1e9);
                                 return true;
                             },
+                            () -> hasCaughtUpRanges(history, startNs),
                             untilQuiet(disk),
                             new Lookups("new IDs in order", history, disk, counters(), IdState.ABSENT, 0),
                             new Lookups("new random IDs", history, disk, uuids(), IdState.ABSENT, 2.1),
@@ -163,6 +164,15 @@ public final class AgeBenchmark {
                     "the bare disk gave 64 threads %.0f reads a second before, and %.0f after%n",
                     before, disk.bareRate(64, 3_000_000_000L));
         }
+    }
+
+    /** Until then, an ID that is in order still depends on the filter, which errs now and then. */
+    private static boolean hasCaughtUpRanges(History history, long startNs) {
+        boolean has = history.screen().isPlainlyRecent(ClientId.of("unused-1"));
+        if (has) {
+            System.out.printf("its ranges had caught up after %.1f s%n", (System.nanoTime() - startNs) / 1e9);
+        }
+        return has;
     }
 
     private Iterator<ScopedId> counters() {
