@@ -130,7 +130,7 @@ final class IdRanges {
     boolean find(int number, RangePool view) {
         UnsafeBuffer page = pages.get(number >>> poolBits);
         if (page != null) {
-            view.wrap(page, (number & ((1 << poolBits) - 1)) * RangePool.BYTES);
+            view.wrap(page, (number & ((1 << poolBits) - 1)) * RangePool.STRIDE);
         }
         return page != null;
     }
@@ -145,11 +145,11 @@ final class IdRanges {
 
     /** A firm's accounts are neighbours, and so get different pools. Accounts past the last slot share the first. */
     private int poolOf(int account) {
-        return Integer.remainderUnsigned(account, pools);
+        return (account & Integer.MAX_VALUE) % pools;
     }
 
     private int slotOf(int account) {
-        return (int) (Integer.toUnsignedLong(account) / pools % RangePool.SLOTS);
+        return (account & Integer.MAX_VALUE) / pools % RangePool.SLOTS;
     }
 
     private int tickAt(long offset) {

@@ -14,6 +14,10 @@ import org.agrona.concurrent.UnsafeBuffer;
  */
 final class RangePool {
     static final int BYTES = 4096;
+
+    /** A line less. At a distance of 4 KB, all first lines would compete for a few places in the cache. */
+    static final int STRIDE = BYTES - 64;
+
     static final int EMPTY_BYTES = 64;
     static final int SLOTS = 40;
     static final int TICKS_A_PERIOD = 16;
@@ -24,7 +28,7 @@ final class RangePool {
     private static final int STARTS_OFFSET = Long.BYTES;
 
     /** One line is left over, for a range that is about to be joined. */
-    private static final int CAPACITY = BYTES / LINE_BYTES - 2;
+    private static final int CAPACITY = STRIDE / LINE_BYTES - 2;
 
     // Each further line is a range: its highest key, with a stamp in the spare bits, and three bounds relative to that.
     private static final int STAMP_OFFSET = 32;
@@ -99,12 +103,14 @@ final class RangePool {
         if (range > start && key.continues(topOf(range - 1))) {
             stamp(range - 1, tick, filling);
             raise(range - 1, key);
+        } else if (range < end && topOf(range).continues(key)) {
+            memory.putLong(at(range) + LOW_OFFSET, key.moveBound(SortKey.SAME, topOf(range)));
         } else {
             if (range > start) {
                 stamp(range - 1, tick, 0);
             }
             insert(slot, range, key, tick << 1 | filling);
-            makeRoom(slot);
+            makeRoom(slot, tick);
         }
         memory.putLongRelease(base, version + 2);
         return false;
@@ -167,16 +173,16 @@ final class RangePool {
         memory.putLong(at(range) + TOP_BEFORE_LAST_PERIOD_OFFSET, EMPTY);
     }
 
-    /** One source leaves narrower gaps behind it than lie between two sources. */
-    private void makeRoom(int slot) {
+    /** One source leaves narrower gaps behind it than lie between two sources. One that has lain idle for a period goes first. */
+    private void makeRoom(int slot, int tick) {
         int idleGaps = 0;
         int narrowest = -1;
         int mostShared = -1;
         for (int range = first(slot); range < first(slot + 1) - 1; range++) {
             if ((stampOf(range) & FILLING) == 0) {
                 idleGaps++;
-                nextTop.read(memory, at(range + 1));
-                int shared = topOf(range).bytesSharedWithBound(memory.getLong(at(range + 1) + LOW_OFFSET), nextTop);
+                int shared =
+                        tick - (stampOf(range) >>> 1) > TICKS_A_PERIOD ? Integer.MAX_VALUE : bytesSharedWithNext(range);
                 narrowest = shared > mostShared ? range : narrowest;
                 mostShared = Math.max(shared, mostShared);
             }
@@ -186,6 +192,11 @@ final class RangePool {
         } else if (first(SLOTS) > CAPACITY) {
             closeStalestGap();
         }
+    }
+
+    private int bytesSharedWithNext(int range) {
+        nextTop.read(memory, at(range + 1));
+        return topOf(range).bytesSharedWithBound(memory.getLong(at(range + 1) + LOW_OFFSET), nextTop);
     }
 
     private void closeStalestGap() {

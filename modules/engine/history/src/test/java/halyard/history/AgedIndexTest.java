@@ -28,6 +28,7 @@ class AgedIndexTest {
                 sendNew(Market.key(account, 1, style.make(++numbers[account], random)));
             }
             assertThat(replica.history.diskLookups()).isZero();
+            assertThat(replica.history.unorderedIds()).isZero();
             replica.sync();
             replica.restart();
             replica.world.runFor(SECOND);
@@ -53,6 +54,7 @@ class AgedIndexTest {
                 replica.market.send(Market.order(randomKey(), Side.BUY, 1, 1));
             }
             settle();
+            assertThat(replica.history.unorderedIds()).isBetween(count - 1000L, count + 1000L);
             replica.counted.bytesRead.set(0);
             replica.restart();
             replica.await(replica.history::hasWholeIndex);
@@ -120,6 +122,7 @@ class AgedIndexTest {
     @Test
     void aGenerationWaitsForRoomOnTheDiskButNeedsThatOfOnlyAFewSlices() {
         replica.trade(10_000);
+        settle();
         replica.holdsMerges = true;
         replica.trade(1000);
         settle();
