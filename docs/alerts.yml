@@ -46,6 +46,14 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} holds {{ $value | humanizePercentage }} of the resting orders that it has memory for."
 
+      # A spike brings ten times the IDs, at two reads each. Put in four fifths of your disk's random reads a second.
+      - alert: HalyardRandomIdsWillOutrunDisk
+        expr: max(sum by (site) (rate(halyard_replica_unordered_ids_total[10m]))) * 10 * 2 > 24000
+        for: 15m
+        labels: {severity: warn}
+        annotations:
+          summary: "In a spike, random client IDs would need {{ $value | humanize }} disk reads a second."
+
       - alert: HalyardDiskIsFilling
         expr: halyard_disk_time_left_seconds < 12 * 3600
         for: 15m

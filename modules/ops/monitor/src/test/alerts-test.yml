@@ -119,6 +119,20 @@ tests:
           - {labels: '{alertname="HalyardBooksAreFilling",shard="0"}', value: 1}
           - {labels: '{alertname="HalyardDiskWillBeFull",site="west"}', value: 1}
 
+  - name: random IDs rise from 1,000 a second to 2,000
+    interval: 1m
+    input_series:
+      - {series: 'halyard_replica_phase{shard="0",site="north",phase="primary"}', values: 1x60}
+      - {series: 'halyard_replica_phase{shard="0",site="south",phase="backup"}', values: 1x60}
+      - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x60}
+      - {series: 'halyard_replica_unordered_ids_total{shard="0",site="north"}', values: 0+60000x29 1800000+120000x30}
+    promql_expr_test:
+      - {eval_time: 30m, expr: *firing, exp_samples: []}
+      - eval_time: 60m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HalyardRandomIdsWillOutrunDisk"}', value: 1}
+
   - name: an archive has ten hours left, and an idle disk little space
     interval: 1m
     input_series:

@@ -170,6 +170,8 @@
     <field name="lacksIndex" id="25" type="Bool" sinceVersion="3" description="It is loading or rebuilding its ID index, so its lookups may wait."/>
     <field name="directoryVersion" id="140" type="int32" description="Directory.version, of its copy."/>
     <field name="timeMicros" id="40" type="int64" description="The replica's time of day."/>
+    <field name="unorderedIds" id="150" type="int64" description="History.unorderedIds."/>
+    <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 12 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 14 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -27,6 +27,10 @@ public final class Progress {
 
     public int directoryVersion;
 
+    // As the history counts them.
+    public long unorderedIds;
+    public long diskLookups;
+
     // Of all the questions that it was sent.
     public long questionsSeen;
     public long questionsEnded;
@@ -44,6 +48,8 @@ public final class Progress {
         out.putLong(72, missingBytes);
         out.putLong(80, hasWholeIndex ? 1 : 0);
         out.putLong(88, directoryVersion);
+        out.putLong(96, unorderedIds);
+        out.putLong(104, diskLookups);
     }
 
     public void read(DirectBuffer in) {
@@ -59,5 +65,7 @@ public final class Progress {
         missingBytes = in.getLong(72);
         hasWholeIndex = in.getLong(80) != 0;
         directoryVersion = (int) in.getLong(88);
+        unorderedIds = in.getLong(96);
+        diskLookups = in.getLong(104);
     }
 }

@@ -187,7 +187,7 @@ public final class Replies {
             long nowNs,
             long wallMicros,
             String note) {
-        status.wrapAndApplyHeader(claim(note.length() * 3), 0, header)
+        status.wrapAndApplyHeader(claim(ReplicaStatusEncoder.BLOCK_LENGTH + note.length() * 3), 0, header)
                 .phase(phase)
                 .epoch(replication.epoch())
                 .position(state.position)
@@ -201,6 +201,8 @@ public final class Replies {
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
+                .unorderedIds(state.unorderedIds)
+                .diskLookups(state.diskLookups)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .note(note);
         link.commit(status.limit());

@@ -85,6 +85,14 @@ final class EngineMonitor {
                 "halyard_replica_takeover_at_risk",
                 "1 while it lags so far that its takeover might need over 2 seconds.",
                 each(seen, state -> isAtRisk(state) ? 1 : 0));
+        metrics.counter(
+                "halyard_replica_unordered_ids",
+                "IDs that came in no order. An old venue reads its disk for each.",
+                each(seen, ReplicaState::unorderedIds));
+        metrics.counter(
+                "halyard_replica_disk_lookups",
+                "Lookups of IDs that went to its disk.",
+                each(seen, ReplicaState::diskLookups));
         metrics.gauge(
                 "halyard_disk_size_bytes",
                 "The size of the disk that a folder is on.",

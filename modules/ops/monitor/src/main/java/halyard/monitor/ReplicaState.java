@@ -16,6 +16,8 @@ public record ReplicaState(
         long openOrders,
         long orderCapacity,
         long diskRoomBytes,
+        long unorderedIds,
+        long diskLookups,
         String note) {
     /** A replica's phase, or that it gave none. */
     public enum Standing {
@@ -45,11 +47,13 @@ public record ReplicaState(
                 status.openOrders(),
                 status.orderCapacity(),
                 status.diskRoomBytes(),
+                status.unorderedIds(),
+                status.diskLookups(),
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, why);
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, why);
     }
 
     public boolean serves() {

@@ -51,6 +51,8 @@ class EngineMonitorTest {
         assertThat(get("/metrics"))
                 .contains(
                         "halyard_replica_order_capacity{shard=\"0\",site=\"south\"} 8.0",
+                        "halyard_replica_unordered_ids_total{shard=\"0\",site=\"south\"} 11.0",
+                        "halyard_replica_disk_lookups_total{shard=\"0\",site=\"south\"} 12.0",
                         "halyard_replica_disk_room_bytes{shard=\"0\",site=\"south\"} -100.0");
     }
 

@@ -84,6 +84,8 @@ final class FakeShard {
                 .openOrders(5)
                 .orderCapacity(8)
                 .diskRoomBytes(-100)
+                .unorderedIds(11)
+                .diskLookups(12)
                 .note(scriptedNote)
                 .limit());
     }

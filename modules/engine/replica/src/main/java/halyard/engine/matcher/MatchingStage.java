@@ -190,6 +190,8 @@ public final class MatchingStage implements Duty {
         progress.missingBytes = parts.history().missingBytes();
         progress.hasWholeHistory = matcher.hasExactHistory() && progress.missingBytes == 0;
         progress.hasWholeIndex = parts.history().hasWholeIndex();
+        progress.unorderedIds = parts.history().unorderedIds();
+        progress.diskLookups = parts.history().diskLookups();
         progress.replayFrom = checkpoints.journalOffset();
         progress.neededByCopiesFrom = Long.MAX_VALUE;
         for (int i = 0; i < followers.size(); i++) {
