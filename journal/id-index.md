@@ -81,7 +81,7 @@ bytes, and wasn't tried.
 
 ## The order of a lookup
 
-A primary keeps the latest IDs whole. For the rest it tries the log's tail, which is in memory with hash tables over it, then the Bloom filter over all runs, then the counters, and then one page of each run, on a worker thread.
+This is how it was until 0.3.0. A primary keeps the latest IDs whole. For the rest it tries the log's tail, which is in memory with hash tables over it, then the Bloom filter over all runs, then the counters, and then one page of each run, on a worker thread.
 The filter loads in the background at each start. An account's third lagging stem has no counter, and relies on the filter as a UUID does.
 
 ## A lookup that raced with its repair
@@ -94,3 +94,80 @@ the mended block again. A change of timing elsewhere made an existing test show 
 The index was hashed with the venue's ID, which every client is told, so a firm could [make its IDs collide](bugs/chosen-ids-stall-shard.md).
 Each folder now draws a secret. Every run names its seed, so an upgraded folder keeps its old runs and hashes only new IDs with the secret.
 Dropping the old runs instead would have taken all three sites' indexes at the upgrade.
+
+## The same cost at any age
+
+All of the above was measured on a young history. One filter for all IDs [is full within days](bugs/aged-index-rejects-orders.md), and takes hours to load after a year, when a shard has 315 billion.
+An exact answer needs some bits for every random ID, and one bit each is 39 GB a year. So random IDs must go to disk, and the aim became: none of the others, and two reads for those.
+The choices below were settled by reasoning unless they give a number.
+
+### Ranges
+
+Each account has ranges that cover its IDs, in the order of kind, length and text. They replace the accounts' counter marks, which knew only a number at the end. The stems' marks stay, since they cost no cache miss.
+
+- **One set of ranges, not a second for the IDs that have left the filter.** Two sets would take about 380 MB, and a stored copy for each generation. Instead a range remembers how high it reached two periods ago,
+  in one word that is relative to its top. A range is then one cache line.
+- **Pools of 40 accounts, not one for each firm.** The history knows no firms, and a pool of fixed size needs no allocator that another thread must read safely.
+- **A range grows at once only when the new ID plainly continues it.** Growing by distance was rejected: a range that spans last week's dates would swallow today's desk A and desk B together.
+  Other IDs become points, and are joined when room is needed.
+- **Closing the narrowest gap was wrong.** Wide gaps between old dates stayed for ever, and so each new day's desks were joined. The filter hid it from the test of reads, and the new metric showed it. Stale gaps now go first.
+
+### Generations and levels
+
+- **One filter that is rebuilt slab by slab, not one for each generation.** Two would cost two cache misses, and give a young venue half the bits.
+- **Each range of hashes decides for itself when its middle slice joins its bottom.** A merge of whole levels would last for many generations, and lookups would read three pages meanwhile.
+- **No manifest.** `Levels` follows from the files that exist, so a crash, a finished merge and a lost file are the same code.
+- **Slices share their tables of blocks.** A thin run has one of its own, which for a year's log would be 600 MB in every slice.
+- **63 hash bits, not 64.** Every comparison stays signed. After a year, one new random ID in 30 million then reads the archive for nothing, where 44 bits sent 1.8%.
+  The first 44 are the old hash, so the filter needs no second lookup for a former release's runs.
+- **Former runs are rebuilt from the log.** Their short hashes could have gone into slices as they are, but those from before 0.2.0 have another seed, and the ranges need the whole log anyway.
+- An entry's kind has three bits, of which four values are free. Thin entries have no kind: a lookup scans their stretch with `EntryScanner`, so a new kind of ending needs no new format.
+
+### Sharing the disk
+
+Up to 256 lookups used to be reading, in one queue, so a cancel's rank meant little. That number now follows the disk's latency. A flat limit of 10 ms on an order's wait would reject most of any burst, so it holds only
+once a firm's queue has stood for 100 ms. That also keeps few attempts held, so those are still rationed by session. `AgedShardTest`, in simulated time, with 24,000 random IDs a second:
+
+| | before | after |
+| --- | --- | --- |
+| the loud firms' answers, in the first 0.5 s | 60 to 169 ms, and rising | 11 to 21 ms, 35% of them rejects |
+| the last of another firm's 100 cancels | 82 ms | 15 ms |
+
+### What was measured
+
+`AgeBenchmark` with 830 MB, which is the history's part of the default. Each is one run, on a machine with a load average of 20 to 70, so trust the counts more than the times.
+Every read of the index also paid for a direct read of the real disk.
+
+| | real, 600 million IDs | computed, 315 billion |
+| --- | --- | --- |
+| index | 6.3 GB | 2.3 TB, 7.4 bytes an ID |
+| start, until it could lead | 13.5 s | 2.3 s, with no young runs and one archived file |
+| reads for an ID in order | 0 | 0 |
+| reads for a random ID | 1.17 | 1.98 |
+| random IDs a second | 38,900, with 64 at once | 27,200, with 24 at once |
+| their reads, as a share of the bare disk's | 51 to 73% | 74 to 82% |
+
+The aim of 80% is not shown. A run with a billion IDs had 8.4 GB, wrote 52 bytes for each and loaded in 5.9 s. It then failed its own check, with 0.007 reads for an ID in order.
+It had not waited for the ranges to catch up with the log, which took 54 s in the run above. Until then such IDs depend on the filter.
+
+On a new venue, against 0.2.0, three alternating runs each on an idle machine of 32 cores:
+
+| | 0.2.0 | with ranges and levels |
+| --- | --- | --- |
+| 25 s of the spike: North's p50, ms | 3.7, 3.9, 4.5 | 3.8, 3.7, 3.9 |
+| its p99 | 7.7, 7.6, 9.7 | 14.0, 6.2, 7.4 |
+| CPU of all processes, s | 455, 434, 414 | 458, 450, 447 |
+| their memory, GB | 26 | 29 |
+| `HistoryBenchmark`: a lookup, ns | 457, 371, 420 | 378, 454, 486 |
+| rebuilding the index of 32 million actions, s | 10.5, 9.2, 9.9 | 17.8, 19.0, 20.8 |
+
+So the order path costs the same within the noise, but the indexer's thread took twice as long, and the ranges take all their memory at once. The filter is smaller too, so random IDs
+need the disk after about 7 hours, where before they came to need it bit by bit from the twelfth.
+
+### Not done
+
+- The full sizes: five billion real IDs, a trillion computed ones, and a whole venue with a year's number of generations under the spike, with a site's loss.
+- A damaged slice, or lost ranges, take the whole log to rebuild. Fetching them from a peer needs one seed for a shard's replicas.
+- A start still opens the stub of every archived file, twice: 160,000 after a year.
+- While an upgraded folder builds its ranges, counters depend on the filter, which may be full. The old marks could serve until then.
+- Reads go through the page cache, and an ID's two are made one after the other.

@@ -185,6 +185,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Bounds and fairness
 
+- [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
 - [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
 - [A lookup of an archived order with very many fills never ended](archived-sweep-never-answered.md)
 - [A storm of cancels of ended orders queued for seconds](cancels-of-ended-orders-queue.md)

@@ -1,0 +1,14 @@
+# After two or three days, a spike's random IDs were rejected
+
+**Found by** the model tester of the ID index.
+
+**How it showed.** With the filter down to 2 bits an ID, one shard rejected 56 to 62% of 25,000 UUIDs a second, and cancels had a p99 of 7 to 8 s. No metric warned. By calculation the default memory got there within 3.3 days.
+
+**Cause.** The filter held every ID ever used. A hit read a page of every run in turn, on four threads. The Python client made random UUIDs.
+
+**Fix.** [Ranges, generations and two levels](../id-index.md#the-same-cost-at-any-age): an ID that comes in order needs no read, and a random one two, on up to 32 threads. Both libraries make IDs that rise.
+Past the disk's rate, the firms that use it most are shed, and an alert warns beforehand.
+
+**What remains.** Random IDs are [bound by the disk](../../docs/sizing.md#random-ids), and no memory can change that for good.
+
+**Tests.** `AgedIndexTest` and `AgedShardTest`.
