@@ -68,7 +68,8 @@ final class LossyResumeTest extends Scenario {
         assertThat(client.core().gateway())
                 .extracting(gateway -> gateway.site())
                 .isEqualTo(Site.SOUTH);
-        assertThat(ack.position()).isEqualTo(lastSurvivor + 2);
+        // Behind the epoch's start, and the directory's word that it is complete in this era.
+        assertThat(ack.position()).isEqualTo(lastSurvivor + 3);
         assertThat(Era.of(ack.epoch())).isEqualTo(1);
     }
 
