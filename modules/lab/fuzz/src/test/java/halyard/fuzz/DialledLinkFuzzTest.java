@@ -33,14 +33,15 @@ import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
-import halyard.shardprotocol.sbe.NoReportsDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.venue.GatewayNode;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,8 +92,8 @@ class DialledLinkFuzzTest {
         return GarblingLoop.seedsFor(TO_A_GATEWAY);
     }
 
-    static Stream<byte[]> reportSearchSeeds() {
-        return GarblingLoop.seedsFor(NoReportsDecoder.TEMPLATE_ID);
+    static Stream<byte[]> numberClaimSeeds() {
+        return GarblingLoop.seedsFor(SessionsDecoder.TEMPLATE_ID);
     }
 
     static Stream<byte[]> peerSeeds() {
@@ -109,10 +110,10 @@ class DialledLinkFuzzTest {
         runGateway(input);
     }
 
-    @MethodSource("reportSearchSeeds")
+    @MethodSource("numberClaimSeeds")
     @FuzzTest(maxDuration = "1m")
     void noAnswerToASearchForReportsStopsAGateway(byte[] input) {
-        runReportSearch(input);
+        runNumberClaim(input);
     }
 
     @MethodSource("peerSeeds")
@@ -130,7 +131,7 @@ class DialledLinkFuzzTest {
     @Test
     void eachTargetHearsAllThatItsSeedsChange() {
         assertThat(IntStream.of(TO_A_GATEWAY)).allMatch(runGateway(new byte[0])::hasHeard);
-        assertThat(runReportSearch(new byte[0]).hasHeard(NoReportsDecoder.TEMPLATE_ID))
+        assertThat(runNumberClaim(new byte[0]).hasHeard(SessionsDecoder.TEMPLATE_ID))
                 .isTrue();
         assertThat(IntStream.of(TO_A_PEER)).allMatch(runPeer(new byte[0])::hasHeard);
         assertThat(IntStream.of(TO_A_CLIENT)).allMatch(runClient(new byte[0])::hasHeard);
@@ -153,8 +154,8 @@ class DialledLinkFuzzTest {
         return garbling;
     }
 
-    /** Only FIX asks where a session's reports start, so this calls the core as that adapter does. */
-    private static GarblingLoop runReportSearch(byte[] input) {
+    /** A number that a FIX name could have is claimed, which reads and writes its record. */
+    private static GarblingLoop runNumberClaim(byte[] input) {
         FuzzedVenue venue = take();
         FakeLoop gateway = venue.world.newLoop("second", 0);
         var garbling = new GarblingLoop(gateway, EventsDecoder.SCHEMA_ID, input);
@@ -169,7 +170,7 @@ class DialledLinkFuzzTest {
             @Override
             public void onEnded(EndCause cause, String reason) {}
         };
-        core.shards[0].records.read(SessionKey.of(1, 1), record -> {});
+        core.open(login, SessionKey.FIRST_FOR_NAMES, List.of(), client);
         venue.world.runFor(150 * MS);
 
         assertThat(gateway.isAlive()).isTrue();

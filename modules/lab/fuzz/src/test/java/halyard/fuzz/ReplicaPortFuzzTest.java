@@ -11,6 +11,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
@@ -23,8 +24,9 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryReportsEncoder;
+import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
@@ -92,9 +94,21 @@ class ReplicaPortFuzzTest {
                 Frames.encode(frame -> new QueryFreshEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .limit()),
-                Frames.encode(frame -> new QueryReportsEncoder()
-                        .wrapAndApplyHeader(frame, 0, header)
-                        .session(SessionKey.of(1, 9))
+                Frames.encode(frame -> new QuerySessionsEncoder()
+                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                        .request(1)
+                        .putSessions(new byte[] {1, 2}, 0, 2)
+                        .limit()),
+                Frames.encode(frame -> new ChangeSessionsEncoder()
+                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                        .request(1)
+                        .epoch(3)
+                        .putValues(new byte[] {1, 1, 1, 1, 'a'}, 0, 5)
+                        .limit()),
+                Frames.encode(frame -> new QueryPastPositionsEncoder()
+                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                        .request(1)
+                        .putMoments(new byte[Long.BYTES], 0, Long.BYTES)
                         .limit()),
                 Frames.encode(frame -> new HandoverEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
