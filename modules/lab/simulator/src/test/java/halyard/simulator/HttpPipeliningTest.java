@@ -47,6 +47,24 @@ final class HttpPipeliningTest extends PlainScenario {
         assertThat(pipeliner.heard).contains("HTTP/1.1 503").doesNotContain("invalid");
     }
 
+    @Test
+    void theWaitOfANewGatewayForItsKeysCountsTowardsAnAnswer() {
+        network.isolate(WEST);
+        venue.replica(Site.WEST, 0).loop().pause();
+        venue.gateway(Site.WEST).loop().kill();
+        venue.gateway(Site.WEST).startIfDown();
+        venue.gateway(Site.WEST).serveText();
+        var caller = new Caller();
+        run(1);
+
+        caller.post("/cancel", BOOK + "'client_id': 'c', 'ref_id': 'a'");
+        run(800);
+        venue.replica(Site.WEST, 0).loop().resume();
+        run(1200);
+
+        assertThat(caller.heard).contains("HTTP/1.1 50");
+    }
+
     private final class Caller implements LinkHandler {
         final StringBuilder heard = new StringBuilder();
         private final Link link = world.newLoop("caller", WEST)

@@ -72,7 +72,7 @@ final class Exchange implements Reply {
         showsKey = request.headers().contains(HttpHeaderNames.AUTHORIZATION);
         isPreflight = HttpRules.isPreflight(request);
         keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
-        readNs = connection.peer.clockNs();
+        readNs = connection.peer.dueToBeReadNs();
         expiresNs = connection.peer.expiryNs();
         endsConnection = !HttpUtil.isKeepAlive(request);
     }

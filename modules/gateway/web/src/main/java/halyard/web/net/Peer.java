@@ -71,6 +71,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private int unflushed;
     private long held;
     private long counted;
+    private long handlingChangedNs;
+    /** How long handling was last off. */
+    private long unhandledForNs;
+
     private long heardNs;
     private long drainedNs;
 
@@ -126,6 +130,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** While it is off, the protocol is given no message, not even of those that have been read. */
     public void setHandling(boolean on) {
+        if (on != handling) {
+            unhandledForNs = on ? peers.nowNs() - handlingChangedNs : 0;
+            handlingChangedNs = peers.nowNs();
+        }
         handling = on;
         setReading(on);
         resumeSoon();
@@ -171,6 +179,11 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** What is being read now came no earlier than this. */
     public long inputSinceNs() {
         return inputClock.sinceNs();
+    }
+
+    /** When what is being read now would have been read, had handling not been off. */
+    public long dueToBeReadNs() {
+        return peers.nowNs() - (inputClock.sinceNs() < handlingChangedNs ? unhandledForNs : 0);
     }
 
     /** Until when an order that is being read now may be sequenced. */
