@@ -17,12 +17,10 @@ from .finder import Finder, Moving, log
 from .messages import Ack, Fill, Json
 from .overtaking import Overtaking
 from .scout import Scout
-from .streams import Feed, Reports
+from .streams import DRIFT_PARTS, Feed, Reports
 from .websocket import Endpoint, WebSocket, require_sendable
 
 _PING_INTERVAL_S = 0.25
-# Two clocks drift apart by less than one part in this many.
-_DRIFT_PARTS = 1000
 _HELD_REPORTS_AT_A_TIME = 256
 _RESUBSCRIBE_S = 1.0
 # Longer than a takeover, which no other gateway would get through sooner.
@@ -217,7 +215,7 @@ class Session:
         pinging = asyncio.create_task(self._ping())
         answered = False
         try:
-            socket.send(json.dumps({**self.logon, "cursors": self.reports.cursors.to_json()}))
+            socket.send(json.dumps({**self.logon, **self.reports.for_logon()}))
             while True:
                 message = _parse(await socket.receive())
                 answered = True
@@ -257,14 +255,13 @@ class Session:
         now_ns = time.monotonic_ns()
         offset_ns = clock_ns - now_ns
         if self._clock_offset_ns is not None:
-            offset_ns = max(offset_ns, self._clock_offset_ns - (now_ns - self._clock_read_ns) // _DRIFT_PARTS)
+            offset_ns = max(offset_ns, self._clock_offset_ns - (now_ns - self._clock_read_ns) // DRIFT_PARTS)
         self._clock_offset_ns, self._clock_read_ns = offset_ns, now_ns
 
     def _on_left(self) -> None:
         if self._socket:
             self._lost_at = time.monotonic()
         self._socket = self._clock_offset_ns = None
-        self.reports.on_disconnected()
         if self._held:
             self._held.clear()  # The cursors don't cover them, so they come again.
         for attempt in self._attempts.values():
@@ -274,8 +271,8 @@ class Session:
     def _on_accepted(self, gateway: Endpoint, socket: WebSocket, message: Json) -> None:
         log.info("connected to %s in %s", gateway, message["site"])
         self.logon["venue_id"] = message["venue_id"]
-        if self.logon["session"]:
-            self.reports.on_accepted(message["shard_count"], int(message.get("time_micros", time.time_ns() // 1000)))
+        if self.logon["session"] and (start := self.reports.on_accepted(message)):
+            socket.send(json.dumps(start))
         self._finder.on_accepted()
         self._scout.on_accepted(gateway, message)
         socket.silence_s = self._silence_s

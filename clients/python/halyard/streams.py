@@ -1,9 +1,13 @@
 """The private reports and the public feed, carried from one connection to the next with no gap or repeat."""
 
+import time
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, replace
 
 from .messages import Ack, BookOrder, Fill, Json, Snapshot, StatusChange, Update, decode
+
+# Two clocks drift apart by less than one part in this many.
+DRIFT_PARTS = 1000
 
 
 @dataclass
@@ -38,36 +42,47 @@ class Reports:
         on_report hears what no call has asked for.
         """
         self.cursors = Cursors()
-        # By shard, the time before which replayed reports are left out.
-        self._since_micros: dict[int, int] = {}
-        # What that will be after a restart, for each shard that is still unheard when the cursors are saved.
-        self._first_logon_micros: dict[int, int] = {}
+        self._shard_count = 0
+        # Where a shard with no cursor starts: the venue's time of the first logon, and this process's if it made it.
+        self._since_micros = 0
+        self._since_ns: int | None = None
         self._on_ack = on_ack
         self._on_report = on_report
         # Acks that await fills: one for each shard's stream, and one for its repeats.
         self._unfinished: dict[tuple[int, bool], Json] = {}
 
     def resume(self, saved: Json) -> None:
-        self.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
-        self._since_micros = {int(shard): since for shard, since in saved.get("since_micros", {}).items()}
+        unheard = {int(shard): since for shard, since in saved.get("since_micros", {}).items()}
+        heard = [Cursor(**cursor) for cursor in saved["cursors"] if cursor["shard"] not in unheard]
+        self.cursors.update((cursor.shard, cursor) for cursor in heard)
+        self._since_micros = min(unheard.values(), default=0)
+        self._shard_count = len(saved["cursors"]) if unheard else 0
 
     def save(self) -> Json:
-        """A shard that has yet to be heard may be at work before a restart, which replays it from the first logon."""
+        """A shard that has yet to be heard may be at work before a restart, which resumes it from the first logon."""
         unheard = self._unheard()
         cursors = self.cursors.to_json() + [asdict(Cursor(shard)) for shard in unheard]
-        return {"cursors": cursors, "since_micros": self._since_micros | unheard}
+        return {"cursors": cursors, "since_micros": dict.fromkeys(unheard, self._since_micros)}
 
-    def on_accepted(self, shard_count: int, time_micros: int) -> None:
-        self._first_logon_micros = self._first_logon_micros or dict.fromkeys(range(shard_count), time_micros)
+    def for_logon(self) -> Json:
+        return {"cursors": self.cursors.to_json(), "defers_start": bool(self._unheard())}
 
-    def on_disconnected(self) -> None:
-        """The next logon would start an unheard shard from a later now, so it is replayed as after a restart."""
-        for shard, since in self._unheard().items():
-            self.cursors[shard] = Cursor(shard)
-            self._since_micros[shard] = since
+    def on_accepted(self, accepted: Json) -> Json | None:
+        """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
+        now_ns = time.monotonic_ns()
+        is_deferred = bool(self._unheard())
+        self._shard_count = accepted["shard_count"]
+        if not self._since_micros:
+            self._since_micros, self._since_ns = int(accepted["time_micros"]), now_ns
+        if not is_deferred:
+            return None
+        if self._since_ns is None:
+            return {"type": "start_from", "time_micros": str(self._since_micros)}
+        age_ns = now_ns - self._since_ns
+        return {"type": "start_from", "clock_ns": str(int(accepted["clock_ns"]) - age_ns - age_ns // DRIFT_PARTS)}
 
-    def _unheard(self) -> dict[int, int]:
-        return {shard: since for shard, since in self._first_logon_micros.items() if shard not in self.cursors}
+    def _unheard(self) -> list[int]:
+        return [shard for shard in range(self._shard_count) if shard not in self.cursors]
 
     def on_heartbeat(self, shard: Json) -> None:
         self.cursors.advance(shard, int(shard["report_position"]))
@@ -77,11 +92,8 @@ class Reports:
             # More reports may follow at this position.
             cursor = self.cursors.advance(message, int(message["position"]) - 1)
             cursor.report_number = int(message["report_number"])
-            if cursor.shard in self._since_micros and int(message["time_micros"]) >= self._since_micros[cursor.shard]:
-                del self._since_micros[cursor.shard]
         elif (known := self.cursors.get(message["shard"])) and message["era"] <= known.era:
             known.seen = max(known.seen, int(message["position"]))
-        is_wanted = message["shard"] not in self._since_micros
         slot = (message["shard"], message["repeat"])
         if message["type"] == "ack":
             original = message.get("original")
@@ -89,14 +101,14 @@ class Reports:
         else:
             if not message["maker"] and slot in self._unfinished:
                 self._unfinished[slot]["fills"].append(message)
-            if not message["repeat"] and is_wanted:
+            if not message["repeat"]:
                 self._on_report(decode(Fill, message))
         ack = self._unfinished.get(slot)
         if ack and len(ack["fills"]) == ack["fill_count"]:
             del self._unfinished[slot]
             if ack["client_id"] is not None:
                 self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
-            elif is_wanted:
+            else:
                 self._on_report(decode(Ack, ack))
 
 

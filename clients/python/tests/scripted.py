@@ -46,6 +46,7 @@ class ScriptedGateway:
         self.frozen = False
         self.silence_ms = 0
         self.cursors: list[Json] = []
+        self.defers_start = False
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
         self._reports = 0
@@ -67,7 +68,8 @@ class ScriptedGateway:
         return [request["client_id"] for request in self.requests]
 
     def accept(self, peer: Peer) -> None:
-        venue = {"venue_id": "1", "shard_count": 2, "time_micros": "500"}
+        clock_ns = str(time.monotonic_ns() - self.stale_ns)
+        venue = {"venue_id": "1", "shard_count": 2, "time_micros": "500", "clock_ns": clock_ns}
         peer.send({"type": "logon_accepted", "site": self.site, **venue})
         peer.accepted = True
         if not peer.is_probe:
@@ -119,6 +121,7 @@ class ScriptedGateway:
         if request["type"] == "logon":
             peer.is_probe = not request["session"]
             self.cursors = request.get("cursors", [])
+            self.defers_start = request.get("defers_start", False)
             self.on_logon(peer)
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})

@@ -57,29 +57,28 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.north.reachable = [True]
         async with Client([self.north.url], "key", 1) as first:
             saved = first.cursors()
-        heard: list[Ack | Fill] = []
 
-        await self.connect([self.north.url], resume_from=saved, on_report=heard.append)
-        self.assertEqual([(each["shard"], each["position"]) for each in self.north.cursors], [(0, 0), (1, 0)])
-        for time_micros in (499, 500):
-            self.north.report("fill", shard=1, maker=True, time_micros=str(time_micros))
-        await until(lambda: heard)
+        second = await self.connect([self.north.url], resume_from=saved)
 
-        self.assertEqual([report.time_micros for report in heard], [500])
+        self.assertEqual(([each["shard"] for each in self.north.cursors], self.north.defers_start), ([0], True))
+        self.assertEqual(self.north.requests, [{"type": "start_from", "time_micros": "500"}])
+        self.assertEqual(second.cursors(), saved)
 
-    async def test_so_does_a_second_logon_before_it_was_heard(self) -> None:
+    async def test_so_does_a_second_logon_before_it_was_heard_whatever_the_time_of_day(self) -> None:
         self.north.reachable = [True]
         heard: list[Ack | Fill] = []
+        before_ns = time.monotonic_ns()
         await self.connect([self.north.url], on_report=heard.append)
+        connected_ns = time.monotonic_ns()
 
         self.north.drop()
         await until(lambda: len(self.north.sessions) == 2)
+        self.north.report("fill", shard=1, maker=True, time_micros="499")
+        await until(lambda: heard and self.north.requests)
 
-        self.assertEqual([(each["shard"], each["position"]) for each in self.north.cursors], [(0, 0), (1, 0)])
-        for time_micros in (499, 500):
-            self.north.report("fill", shard=1, maker=True, time_micros=str(time_micros))
-        await until(lambda: heard)
-        self.assertEqual([report.time_micros for report in heard], [500])
+        self.assertEqual(([each["shard"] for each in self.north.cursors], self.north.defers_start), ([0], True))
+        earliest_ns = before_ns - (time.monotonic_ns() - before_ns)
+        self.assertIn(int(self.north.requests[0]["clock_ns"]), range(earliest_ns, connected_ns))
 
     async def test_the_gateways_of_a_silent_site_are_not_waited_for_in_turn(self) -> None:
         await self.connect()

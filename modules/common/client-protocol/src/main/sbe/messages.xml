@@ -124,6 +124,7 @@
   <sbe:message name="Logon" id="1" description="The first frame.">
     <field name="session" id="1" type="uint16" description="The session's durable name within the firm. With 0 there are no actions and no reports."/>
     <field name="startedMicros" id="9" type="int64" description="When this client started, by its own clock, or 0. Of two clients of one session, the one that started later keeps it. A block of 2 bytes leaves it out."/>
+    <field name="defersStart" id="10" type="Bool" sinceVersion="4" description="The shards that have no cursor wait for a StartFrom."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -185,6 +186,10 @@
   </sbe:message>
   <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
     <field name="graceMs" id="1" type="int32"/>
+  </sbe:message>
+  <sbe:message name="StartFrom" id="10" sinceVersion="4" description="Follows the LogonAccepted of a Logon with defersStart. The shards that had no cursor start from this moment.">
+    <field name="clockNs" id="1" type="int64" description="On this gateway's clock."/>
+    <field name="timeMicros" id="2" type="int64" description="An earlier LogonAccepted's. It counts instead, unless it is 0."/>
   </sbe:message>
 
   <!-- From a gateway. -->

@@ -293,14 +293,20 @@ public final class ClientCore implements Duty {
         private final UnknownDecoder unknown = new UnknownDecoder();
 
         @Override
+        public boolean defersStart() {
+            return reports.defersStart();
+        }
+
+        @Override
         public void onAccepted(Connection accepted) {
+            boolean isDeferred = defersStart();
             Listing latest = accepted.listing();
             if (listing == null) {
                 if (!settings.cursors().suit(latest)) {
                     accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
                     return;
                 }
-                reports.layOut(latest, settings.session() == 0 ? 0 : accepted.acceptedMicros());
+                reports.layOut(latest, settings.session() == 0 ? 0 : accepted.acceptedMicros(), loop.nanoTime());
             } else if (listing.venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
@@ -309,6 +315,9 @@ public final class ClientCore implements Duty {
                 return;
             }
             connection = accepted;
+            if (isDeferred) {
+                reports.startUnheardShards(accepted);
+            }
             requestGuard();
             submissions.onConnected(accepted);
             queries.onConnected(accepted);

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -10,6 +11,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.SideCode;
+import halyard.clientprotocol.sbe.StartFromEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.orders.Action;
@@ -39,6 +41,11 @@ final class Connection implements LinkHandler {
         /** When the client started, which tells it from a rival. A probe has no session, and gives 0. */
         default long startedMicros() {
             return 0;
+        }
+
+        /** Whether the shards without a cursor are to wait for {@link Connection#startFrom}. */
+        default boolean defersStart() {
+            return false;
         }
 
         default void onAccepted(Connection connection) {}
@@ -140,6 +147,16 @@ final class Connection implements LinkHandler {
     /** Whether the last heartbeat called a shard unreachable, rather than leaving it out. */
     boolean isCutOff() {
         return cutOff;
+    }
+
+    /** Starts the deferred shards from a time on the loop's clock, or from the venue's time of day unless that is 0. */
+    void startFrom(long loopNs, long venueMicros) {
+        long driftNs = (loop.nanoTime() - loopNs) / DRIFT_PARTS;
+        commit(new StartFromEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .clockNs(inGatewayTime(loopNs - driftNs))
+                .timeMicros(venueMicros)
+                .limit());
     }
 
     /** When the last heartbeat came. */
@@ -270,7 +287,8 @@ final class Connection implements LinkHandler {
         var out = new LogonEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .session(logon.session())
-                .startedMicros(owner.startedMicros());
+                .startedMicros(owner.startedMicros())
+                .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
             cursorsOut

@@ -93,6 +93,11 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public boolean defersStart() {
+        return session.defersStart();
+    }
+
+    @Override
     public void onAccepted(Connection connection) {
         candidateOf(connection.gateway).dial = null;
         abandonDials();

@@ -8,6 +8,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -25,7 +26,9 @@ final class ReportStream {
     private final FillReport fill = new FillReport();
     private Shard[] shards = {};
     private long venueId;
-    private long firstLogonMicros;
+    // Where a shard with no cursor starts: the venue's time of the first logon, and the loop's if this client made it.
+    private long sinceMicros;
+    private OptionalLong sinceNs = OptionalLong.empty();
 
     private boolean nextIsOriginal;
     private boolean nextIsEarlier;
@@ -35,20 +38,27 @@ final class ReportStream {
         this.listener = listener;
         this.observer = observer;
         this.onWholeAck = onWholeAck;
+        sinceMicros = start.shards().stream()
+                .mapToLong(Cursors.Shard::sinceMicros)
+                .filter(micros -> micros != 0)
+                .min()
+                .orElse(0);
     }
 
     /** {@code nowMicros} is the venue's time of the first logon, or 0 for a session that has no reports. */
-    void layOut(Listing listing, long nowMicros) {
-        firstLogonMicros = nowMicros;
+    void layOut(Listing listing, long nowMicros, long nowNs) {
+        if (sinceMicros == 0) {
+            sinceMicros = nowMicros;
+            sinceNs = OptionalLong.of(nowNs);
+        }
         venueId = listing.venueId();
         shards = new Shard[listing.shardCount()];
         Arrays.setAll(shards, unused -> new Shard());
-        for (Cursors.Shard cursor : start.shards()) {
+        for (Cursors.Shard cursor : heardAtStart().shards()) {
             shards[cursor.shard()].position = cursor.position();
             shards[cursor.shard()].number = cursor.number();
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
-            shards[cursor.shard()].sinceMicros = cursor.sinceMicros();
         }
     }
 
@@ -58,12 +68,17 @@ final class ReportStream {
         nextIsEarlier = false;
         for (Shard shard : shards) {
             shard.repeated.clear();
-            if (shard.position == NONE && firstLogonMicros != 0) {
-                // "From now" would be later at the next logon.
-                shard.position = 0;
-                shard.sinceMicros = firstLogonMicros;
-            }
         }
+    }
+
+    /** Whether a shard has yet to be heard since an earlier logon. "From now" would be later at the next. */
+    boolean defersStart() {
+        return sinceMicros != 0
+                && (shards.length == 0 || Arrays.stream(shards).anyMatch(shard -> shard.position == NONE));
+    }
+
+    void startUnheardShards(Connection connection) {
+        connection.startFrom(sinceNs.orElse(0), sinceNs.isPresent() ? 0 : sinceMicros);
     }
 
     void onHeartbeat(int shardIndex, long position, long number, int era) {
@@ -102,9 +117,7 @@ final class ReportStream {
         observer.onAnyAck(ack);
         if (inStream) {
             shard.pass(ack.position, ack.reportNumber, ack.epoch);
-            if (shard.wants(ack.timeMicros)) {
-                listener.onReport(ack);
-            }
+            listener.onReport(ack);
         } else {
             shard.noteRepeat(ack.position, ack.epoch);
         }
@@ -123,9 +136,7 @@ final class ReportStream {
         observer.onAnyFill(fill);
         if (inStream) {
             shard.pass(fill.position, fill.reportNumber, fill.epoch);
-            if (shard.wants(fill.timeMicros)) {
-                listener.onFill(fill);
-            }
+            listener.onFill(fill);
         }
         Ack ack = inStream ? shard.streamed : shard.repeated;
         if (ack.awaits(fill)) {
@@ -140,31 +151,38 @@ final class ReportStream {
         return shard < shards.length ? shards[shard].position : NONE;
     }
 
-    /** At the first logon, a shard that has no cursor is left out, and so starts from now. */
+    /** A shard that has yet to be heard is left out. */
     Cursors cursorsForLogon() {
         return cursors(false);
     }
 
-    /** A shard that has yet to be heard may be at work before a restart, so that replays it from the first logon's time. */
+    /** A shard that has yet to be heard may be at work before a restart, so that resumes it from the first logon's time. */
     Cursors cursorsToSave() {
-        return cursors(firstLogonMicros != 0);
+        return cursors(sinceMicros != 0);
     }
 
     private Cursors cursors(boolean withUnheard) {
         if (shards.length == 0) {
-            return start;
+            return withUnheard ? start : heardAtStart();
         }
         var cursors = new ArrayList<Cursors.Shard>();
         for (int i = 0; i < shards.length; i++) {
             Shard shard = shards[i];
             if (shard.position != NONE) {
-                cursors.add(
-                        new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen, shard.sinceMicros));
+                cursors.add(new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen));
             } else if (withUnheard) {
-                cursors.add(new Cursors.Shard(i, 0, 0, 0, 0, firstLogonMicros));
+                cursors.add(new Cursors.Shard(i, 0, 0, 0, 0, sinceMicros));
             }
         }
         return new Cursors(venueId, cursors);
+    }
+
+    private Cursors heardAtStart() {
+        return new Cursors(
+                start.venueId(),
+                start.shards().stream()
+                        .filter(cursor -> cursor.sinceMicros() == 0)
+                        .toList());
     }
 
     private Shard shardOf(int instrument) {
@@ -189,13 +207,6 @@ final class ReportStream {
         long number;
         int era;
         long seen;
-        long sinceMicros;
-
-        /** From the first report that it wants, it wants all. */
-        boolean wants(long timeMicros) {
-            sinceMicros = timeMicros >= sinceMicros ? 0 : sinceMicros;
-            return sinceMicros == 0;
-        }
 
         /** More reports of the same position may follow, so only the one before it is complete. */
         void pass(long reportPosition, long reportNumber, int epoch) {

@@ -91,25 +91,27 @@ class ReportStreamTest {
     }
 
     @Test
-    void aSecondLogonBeforeAShardWasHeardResumesItFromTheFirst() {
+    void aSecondLogonBeforeAShardWasHeardResumesItFromTheFirstWhateverTheTimeOfDay() {
         north.positions[0] = -1;
-        north.timeMicros = 500;
+        north.timeMicros = 5_000_000;
+        long beforeNs = south.loop.nanoTime();
         scene.start();
+        long startedNs = south.loop.nanoTime();
+        scene.run(100);
         north.drop();
         south.positions[0] = -1;
-        south.timeMicros = 700;
         scene.run(10);
-        assertThat(south.logons).containsExactly(List.of("0:0:0", "1:0:0"));
-        assertThat(scene.client.reportCursors().shards().get(0).sinceMicros()).isEqualTo(500);
+        assertThat(south.logons).containsExactly(List.of("1:0:0"));
+        assertThat(south.starts)
+                .hasSize(1)
+                .allSatisfy(start -> assertThat(start).isBetween(beforeNs - 2_000_000, startedNs));
 
         south.positions[0] = 1;
-        south.timeMicros = 499;
-        south.fill("old", 1, true, false);
         south.timeMicros = 500;
-        south.fill("missed", 2, true, false);
+        south.fill("missed", 1, true, false);
         scene.run(1);
 
-        assertThat(scene.reports).containsExactly("missed@2");
+        assertThat(scene.reports).containsExactly("missed@1");
     }
 
     @Test
@@ -119,21 +121,12 @@ class ReportStreamTest {
         scene.start();
 
         Scene second = restartFrom(scene);
-        assertThat(second.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));
-        second.north.timeMicros = 498;
-        second.north.fill("old", 1, true, false);
-        second.run(1);
-        assertThat(second.reports).isEmpty();
+        assertThat(second.north.logons).containsExactly(List.of("1:0:0"));
+        assertThat(second.north.starts).containsExactly(500L);
 
         Scene third = restartFrom(second);
-        third.north.reportNumbers[0] = 1;
-        third.north.timeMicros = 499;
-        third.north.fill("old", 2, true, false);
-        third.north.timeMicros = 500;
-        third.north.fill("missed", 3, true, false);
-        third.run(1);
-
-        assertThat(third.reports).containsExactly("missed@3");
+        assertThat(third.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));
+        assertThat(third.north.starts).isEmpty();
     }
 
     @Test

@@ -28,6 +28,7 @@ import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.SnapshotPartEncoder;
+import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
@@ -69,6 +70,10 @@ final class ScriptedGateway implements Duty {
     final List<Attempt> attempts = new ArrayList<>();
     /** The cursors of each logon but a probe's, as "shard:position:number". */
     final List<List<String>> logons = new ArrayList<>();
+    /** Of each StartFrom that followed a logon with defersStart: its time of day, or else its clock. */
+    final List<Long> starts = new ArrayList<>();
+
+    private boolean defersStart;
 
     final List<List<String>> subscriptions = new ArrayList<>();
     final List<Long> queries = new ArrayList<>();
@@ -98,7 +103,7 @@ final class ScriptedGateway implements Duty {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
     private final List<Link> links = new ArrayList<>();
-    private Loop loop;
+    Loop loop;
     private Link session;
     private Runnable heldLogon;
     private long nextHeartbeatNs;
@@ -387,6 +392,12 @@ final class ScriptedGateway implements Duty {
             switch (headerIn.wrap(frame, 0).templateId()) {
                 case LogonDecoder.TEMPLATE_ID ->
                     onLogon(link, new LogonDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+                case StartFromDecoder.TEMPLATE_ID -> {
+                    var in = new StartFromDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    if (defersStart) {
+                        starts.add(in.timeMicros() == 0 ? in.clockNs() : in.timeMicros());
+                    }
+                }
                 case SubmitDecoder.TEMPLATE_ID -> {
                     var in = new SubmitDecoder().wrapAndApplyHeader(frame, 0, headerIn);
                     attempts.add(new Attempt(
@@ -441,6 +452,7 @@ final class ScriptedGateway implements Duty {
         }
 
         private void onLogon(Link link, LogonDecoder in) {
+            defersStart |= in.defersStart() == Bool.YES;
             var cursors = new ArrayList<String>();
             for (var cursor : in.cursors()) {
                 cursors.add(cursor.shard() + ":" + cursor.position() + ":" + cursor.reportNumber());

@@ -99,6 +99,37 @@ class FromNowTest {
         assertThat(client.reportNumbers).containsExactly(4L, 5L);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void orFromAnEarlierLogonThatItNames(boolean byTimeOfDay) {
+        venue.restElsewhere(1, "before", 3);
+        venue.run(100);
+        long firstNs = venue.gateway.nanoTime();
+        venue.shard.timeMicros = venue.gateway.wallMicros();
+        venue.restElsewhere(1, "after", 2);
+        venue.run(100);
+
+        RawClient client = venue.connect();
+        client.defersStart = true;
+        client.logOn(TestVenue.KEY, 1);
+        venue.run(200);
+        assertThat(client.reportCursor.position()).isNegative();
+        client.startFrom(byTimeOfDay ? 0 : firstNs, byTimeOfDay ? venue.shard.timeMicros : 0);
+        venue.run(500);
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void theTimeThatReleasedLibrariesCutByIsNotTheGatewaysOwn() {
+        GatewayCore core = venue.startCore();
+        ScriptedReplica slow = venue.secondShard.in(Site.SOUTH);
+        slow.loop.jumpWallClock(-5_000_000);
+        venue.run(100);
+
+        assertThat(slow.loop.wallMicros() - core.venueMicros()).isBetween(0L, 10_000L);
+    }
+
     @Test
     void whileItsNumberIsBeingClaimed() {
         int number = 64_001;

@@ -134,6 +134,7 @@ final class GatewayBenchmark implements Loop {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
+                    .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
             logon.cursorsCount(0);
             client.hear(frame, logon.key(TestVenue.KEY).limit());

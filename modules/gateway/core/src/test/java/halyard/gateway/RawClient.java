@@ -33,6 +33,7 @@ import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.StartFromEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
@@ -92,6 +93,7 @@ final class RawClient implements LinkHandler {
     long feedPosition = -1;
     boolean reachable;
     long startedMicros;
+    boolean defersStart;
     int earlierReports;
     boolean pinging = true;
     /** Of the last ack. */
@@ -122,6 +124,14 @@ final class RawClient implements LinkHandler {
         send(logon(key, session, cursors));
     }
 
+    void startFrom(long momentNs, long timeMicros) {
+        send(encode(frame -> new StartFromEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .clockNs(momentNs)
+                .timeMicros(timeMicros)
+                .limit()));
+    }
+
     void submit(Action action) {
         send(submission(action, false));
     }
@@ -150,7 +160,8 @@ final class RawClient implements LinkHandler {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .session(session)
-                    .startedMicros(startedMicros);
+                    .startedMicros(startedMicros)
+                    .defersStart(defersStart ? Bool.YES : Bool.NO);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()

@@ -56,6 +56,7 @@ final class PlainClient implements LinkHandler {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .startedMicros(0)
+                    .defersStart(Bool.NO)
                     .session(session);
             logon.cursorsCount(0);
             return logon.key(SimulatedVenue.KEY).limit();

@@ -234,6 +234,11 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public boolean defersStart() {
+        return Objects.requireNonNull(logon).defersStart();
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         server.reports.massCancelled(link, request, result);
     }
@@ -383,7 +388,7 @@ final class Connection implements LinkHandler, Client {
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             if (moved == null) {
-                server.sessions.accept(link, version, login);
+                server.sessions.accept(link, server.core.venueMicros(), version, login);
             } else {
                 onListed(server.core.instruments().all());
             }

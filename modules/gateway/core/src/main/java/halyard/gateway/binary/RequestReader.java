@@ -11,12 +11,14 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
+import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Moment;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -33,7 +35,13 @@ import org.jspecify.annotations.Nullable;
 /** Checks and decodes what clients send. */
 final class RequestReader {
 
-    record Logon(int session, long startedMicros, List<Cursor> cursors, String key, ClientVersion version) {}
+    record Logon(
+            int session,
+            long startedMicros,
+            List<Cursor> cursors,
+            boolean defersStart,
+            String key,
+            ClientVersion version) {}
 
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
@@ -65,6 +73,7 @@ final class RequestReader {
             new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CANCEL_ON_DISCONNECT =
             new Layout("CancelOnDisconnect", CancelOnDisconnectDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout START_FROM = new Layout("StartFrom", StartFromDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -97,6 +106,7 @@ final class RequestReader {
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
             case MassCancelDecoder.TEMPLATE_ID -> MASS_CANCEL;
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
+            case StartFromDecoder.TEMPLATE_ID -> START_FROM;
             default -> null;
         };
         return layout == null
@@ -115,8 +125,13 @@ final class RequestReader {
             cursors.add(
                     new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
-        long startedMicros = header.blockLength() < LogonDecoder.BLOCK_LENGTH ? 0 : Math.max(0, logon.startedMicros());
-        return new Logon(logon.session(), startedMicros, cursors, logon.key(), new ClientVersion(header.version()));
+        long startedMicros = header.blockLength() < LogonDecoder.defersStartEncodingOffset()
+                ? 0
+                : Math.max(0, logon.startedMicros());
+        boolean defersStart = header.blockLength() > LogonDecoder.defersStartEncodingOffset()
+                && logon.defersStartRaw() == Bool.YES.value();
+        return new Logon(
+                logon.session(), startedMicros, cursors, defersStart, logon.key(), new ClientVersion(header.version()));
     }
 
     void dispatch(Session session, Connection connection) {
@@ -133,6 +148,10 @@ final class RequestReader {
             }
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
+            case StartFromDecoder.TEMPLATE_ID -> {
+                var start = new StartFromDecoder().wrapAndApplyHeader(frame, 0, header);
+                session.startFrom(new Moment(start.clockNs(), start.timeMicros()));
+            }
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> {
                 String problem = session.cancelOnDisconnect(new CancelOnDisconnectDecoder()

@@ -50,7 +50,7 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, ClientVersion version, Login login) {
+    void accept(Link link, long venueMicros, ClientVersion version, Login login) {
         Firm firm = login.firm();
         if (listedVersion != instruments.version()) {
             listedVersion = instruments.version();
@@ -69,7 +69,7 @@ final class SessionWriter {
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
                 .clockNs(loop.nanoTime())
-                .timeMicros(loop.wallMicros())
+                .timeMicros(venueMicros)
                 .limit());
     }
 

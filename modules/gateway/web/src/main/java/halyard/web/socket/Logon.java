@@ -15,7 +15,14 @@ import java.util.List;
  * @param graceMs for cancel-on-disconnect, or 0
  * @param startedMicros when its client started, or 0
  */
-record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, long graceMs, long startedMicros) {
+record Logon(
+        String key,
+        int session,
+        List<Cursor> cursors,
+        boolean defersStart,
+        boolean sameVenue,
+        long graceMs,
+        long startedMicros) {
     /** Throws {@link BadRequest}. */
     static Logon read(Fields fields, long venueId) {
         if (!fields.text(Field.TYPE).equals("logon")) {
@@ -25,6 +32,7 @@ record Logon(String key, int session, List<Cursor> cursors, boolean sameVenue, l
                 fields.text(Field.KEY),
                 (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
                 Requests.cursors(fields),
+                fields.flag(Field.DEFERS_START, false),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
                 fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0));

@@ -239,7 +239,7 @@ final class SocketConnection implements Peer.Protocol {
         send(Reports.welcome("logon_accepted", venue, server.host.site(), login)
                 .integer("session", logon.session())
                 .wide("clock_ns", peer.clockNs())
-                .wide("time_micros", core.wallMicros()));
+                .wide("time_micros", core.venueMicros()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
         session.onInput(logonSinceNs);

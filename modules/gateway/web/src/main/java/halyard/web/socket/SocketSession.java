@@ -15,6 +15,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Moment;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.ActionKind;
 import halyard.orders.InstrumentStatus;
@@ -57,6 +58,7 @@ final class SocketSession implements Client {
     private final Session session;
     private final Login login;
     private final boolean saysItsStart;
+    private final boolean defersStart;
     private final LateActions lateActions = new LateActions();
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
@@ -73,6 +75,7 @@ final class SocketSession implements Client {
         this.core = core;
         this.login = login;
         saysItsStart = logon.startedMicros() != 0;
+        defersStart = logon.defersStart();
         session = core.open(login, logon.session(), logon.cursors(), this);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
@@ -154,6 +157,11 @@ final class SocketSession implements Client {
     @Override
     public boolean keepsCursors() {
         return true;
+    }
+
+    @Override
+    public boolean defersStart() {
+        return defersStart;
     }
 
     /** The client's own number for a request that is being answered, or null if it has been already. */
@@ -318,6 +326,13 @@ final class SocketSession implements Client {
             case "unsubscribe" -> {
                 fields.requireAllRead();
                 session.unsubscribe();
+            }
+            case "start_from" -> {
+                var start = new Moment(
+                        fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE),
+                        fields.number(Field.TIME_MICROS, 1, Long.MAX_VALUE, 0));
+                fields.requireAllRead();
+                session.startFrom(start);
             }
             case "ping" -> {} // It has done its work by arriving.
             case "logon" -> throw new BadRequest("this connection has logged on already");

@@ -29,6 +29,8 @@ final class SocketConversation extends Line implements Conversation {
     private final Translator translator;
     private final FeedTranslator feed;
     private final WebSocketClientHandshaker handshake;
+    /** The gateway's clock less the loop's, at the least. */
+    private long clockOffsetNs;
 
     SocketConversation(Dialect.Logon logon, Answers answers, Translator.Listing listing) {
         super(logon, answers);
@@ -62,6 +64,11 @@ final class SocketConversation extends Line implements Conversation {
     }
 
     @Override
+    public void startFrom(long loopNs) {
+        send(JsonOut.of("start_from").wide("clock_ns", loopNs + clockOffsetNs));
+    }
+
+    @Override
     public void ping() {
         send(JsonOut.of("ping"));
     }
@@ -79,7 +86,10 @@ final class SocketConversation extends Line implements Conversation {
         } else if (message instanceof FullHttpResponse response
                 && response.decoderResult().isSuccess()) {
             handshake.finishHandshake(channel(), response);
-            JsonOut out = JsonOut.of("logon").text("key", logon.key()).integer("session", logon.session());
+            JsonOut out = JsonOut.of("logon")
+                    .text("key", logon.key())
+                    .integer("session", logon.session())
+                    .flag("defers_start", logon.defersStart());
             // The handshake takes its HTTP codec out in a task of its own, which must come first.
             channel().eventLoop().execute(() -> {
                 send(withCursors(out, logon.cursors()));
@@ -97,7 +107,11 @@ final class SocketConversation extends Line implements Conversation {
             case "feed_heartbeat" -> feed.onIdle(message);
             case "snapshot" -> feed.onSnapshot(message);
             case "subscribed" -> feed.onSubscribed(request(message));
-            case "logon_accepted" -> answers.accepted();
+            case "logon_accepted" -> {
+                clockOffsetNs =
+                        Translator.wide(message, "clock_ns") - logon.loop().nanoTime();
+                answers.accepted();
+            }
             case "close" ->
                 answers.ended(
                         Translator.choice(message, "cause", CloseCode.class),

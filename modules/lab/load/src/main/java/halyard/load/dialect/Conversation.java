@@ -14,6 +14,9 @@ public interface Conversation {
         throw new UnsupportedOperationException("this interface has no public feed");
     }
 
+    /** Follows a logon that deferred its start, with a time on the loop's clock. Only a dialect with streams needs it. */
+    default void startFrom(long loopNs) {}
+
     /** Comes four times a second. */
     void ping();
 

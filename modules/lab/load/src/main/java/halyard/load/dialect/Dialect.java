@@ -15,7 +15,14 @@ import java.util.stream.Collectors;
  */
 public interface Dialect {
     /** One connection to make, at the gateway's address for {@link #service}. Session 0 sends no actions. */
-    record Logon(NettyLoop loop, Venue venue, Address address, String key, int session, List<Cursors.Shard> cursors) {}
+    record Logon(
+            NettyLoop loop,
+            Venue venue,
+            Address address,
+            String key,
+            int session,
+            List<Cursors.Shard> cursors,
+            boolean defersStart) {}
 
     static Dialect named(String name) {
         List<Dialect> all = ServiceLoader.load(Dialect.class).stream()

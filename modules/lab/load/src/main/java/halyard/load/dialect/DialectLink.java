@@ -5,6 +5,7 @@ import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
+import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.orders.Action;
@@ -116,6 +117,7 @@ final class DialectLink implements Link {
     private void logOn(int length) {
         var in = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         int session = in.session();
+        boolean defersStart = in.defersStart() == Bool.YES;
         if (session == 0 && !view.dialect().hasStreams()) {
             connectBinary(length);
             return;
@@ -128,7 +130,7 @@ final class DialectLink implements Link {
         Address address = Objects.requireNonNull(
                 gateway.services().get(view.dialect().service()),
                 () -> gateway.name() + " has no " + view.dialect().service() + " address");
-        var logon = new Dialect.Logon(view.loop(), view.venue(), address, in.key(), session, cursors);
+        var logon = new Dialect.Logon(view.loop(), view.venue(), address, in.key(), session, cursors, defersStart);
         conversation = view.dialect().open(logon, new Answers(this, logon, gateway.site()));
     }
 
@@ -156,6 +158,10 @@ final class DialectLink implements Link {
         switch (header.wrap(frame, 0).templateId()) {
             case SubmitDecoder.TEMPLATE_ID -> submit(to);
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(to);
+            case StartFromDecoder.TEMPLATE_ID ->
+                to.startFrom(new StartFromDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .clockNs());
             case PingDecoder.TEMPLATE_ID -> to.ping();
             default -> throw new IllegalStateException("a load sends no message " + header.templateId());
         }
