@@ -73,6 +73,7 @@
     <field name="request" id="1" type="int64"/>
     <field name="firstAccount" id="2" type="int32" description="Only orders of accounts in this range. An empty range gives just the sequences."/>
     <field name="lastAccount" id="3" type="int32"/>
+    <field name="session" id="6" type="int32" description="If not 0, the view has this session's orders instead, and no sequences or statuses."/>
     <group name="instruments" id="4" description="None means all.">
       <field name="instrument" id="5" type="int32"/>
     </group>

@@ -21,6 +21,13 @@ public final class OpenOrder {
     public long filledQuantity;
     public final Trail trail = new Trail();
 
+    public TimeInForce timeInForce() {
+        if (forTheDay) {
+            return postOnly ? TimeInForce.DAY_POST : TimeInForce.DAY;
+        }
+        return postOnly ? TimeInForce.POST : TimeInForce.GTC;
+    }
+
     public void write(ByteWriter out) {
         out.writeByte(side.ordinal() | (postOnly ? 2 : 0) | (forTheDay ? 4 : 0) | (trail.exists ? 8 : 0));
         out.writeVarLong(instrument);

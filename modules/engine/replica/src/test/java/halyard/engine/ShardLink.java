@@ -391,7 +391,11 @@ public final class ShardLink implements LinkHandler {
         orders.clear();
         send(frame -> {
             var query = new QueryOrdersEncoder().wrapAndApplyHeader(frame, 0, out);
-            query.request(0).firstAccount(1).lastAccount(Integer.MAX_VALUE).instrumentsCount(0);
+            query.request(0)
+                    .firstAccount(1)
+                    .lastAccount(Integer.MAX_VALUE)
+                    .session(0)
+                    .instrumentsCount(0);
             return query.limit();
         });
     }

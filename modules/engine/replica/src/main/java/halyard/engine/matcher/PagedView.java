@@ -10,6 +10,7 @@ import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntHashSet;
@@ -40,21 +41,23 @@ final class PagedView {
         MatchedState state = parts.matcher().state();
         books = state.books;
         pageBytes = parts.settings().chunkBytes();
+        int session = query.session();
         var wanted = new IntHashSet();
         query.instruments().forEach(each -> wanted.add(each.instrument()));
         int[] instruments = wanted.stream().mapToInt(Integer::intValue).sorted().toArray();
-        books.forEachSequence((instrument, sequence) -> {
-            if (wanted.isEmpty() || wanted.contains(instrument)) {
-                out.writeVarLong(instrument);
-                out.writeVarLong(sequence);
-            }
-        });
+        if (session == 0) {
+            writeSequences(wanted);
+        }
         replies.viewStart(request, state, filling, out.offset());
         out.wrap(filling, 0);
-        sendStatuses(instruments);
-        var filter = new OrderFilter(query.firstAccount(), query.lastAccount(), instruments);
+        if (session == 0) {
+            sendStatuses(instruments);
+        }
+        var filter = session == 0
+                ? new OrderFilter(query.firstAccount(), query.lastAccount(), instruments)
+                : new OrderFilter(List.of(), List.of(session), List.of(), instruments);
         view = parts.matcher().queryScans().pace(books.view(filter, this::add));
-        scanned = query.firstAccount() > query.lastAccount();
+        scanned = session == 0 && query.firstAccount() > query.lastAccount();
     }
 
     void wantPage() {
@@ -87,6 +90,15 @@ final class PagedView {
 
     void close() {
         view.close();
+    }
+
+    private void writeSequences(IntHashSet wanted) {
+        books.forEachSequence((instrument, sequence) -> {
+            if (wanted.isEmpty() || wanted.contains(instrument)) {
+                out.writeVarLong(instrument);
+                out.writeVarLong(sequence);
+            }
+        });
     }
 
     private void sendStatuses(int[] instruments) {

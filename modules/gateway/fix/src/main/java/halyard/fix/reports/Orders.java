@@ -6,6 +6,7 @@ import halyard.fix.session.SharedCaches;
 import halyard.gateway.core.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -13,7 +14,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The open orders that one session has seen in its reports, oldest first for each shard. */
+/** The open orders that one session had at its logon or has seen in its reports, oldest first for each shard. */
 public final class Orders {
     /** Beside the first, however short of memory the gateway is. */
     private static final int MIN_LATER_IDS = 4;
@@ -56,10 +57,33 @@ public final class Orders {
         order.byFirstId = openIds.add(order.name.id, order.name, order);
     }
 
+    /**
+     * Takes on an order that was open at the logon, so that its IDs are known to be in use. The reports may still be behind
+     * that, so they get its latest ID and price from their own events.
+     */
+    public void inherit(OpenOrder open, long position) {
+        Name name = sharedCaches.name(open.account, open.instrument, open.clientId.copy());
+        Order seen = anyNamed(name);
+        if (open(name) != null || (seen != null && seen.open == 0)) {
+            return;
+        }
+        var order = new Order(name, open.orderId, open.side, position);
+        order.timeInForce = open.timeInForce();
+        order.setQuantities(open.filledQuantity, open.openQuantity);
+        add(order);
+        if (!open.trail.latestId.isEmpty()) {
+            addLaterId(order, open.trail.latestId.copy());
+        }
+    }
+
     /** For an open order whose latest ID has changed. */
     void rename(Order order) {
+        addLaterId(order, order.latestId);
+    }
+
+    private void addLaterId(Order order, ClientId id) {
         sharedCaches.remember(
-                sharedCaches.name(order.name.account, order.name.instrument, order.latestId), order, eraOf(order.name));
+                sharedCaches.name(order.name.account, order.name.instrument, id), order, eraOf(order.name));
         if (order.byLaterIds == null) {
             order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
         } else if (order.byLaterIds.size() >= MIN_LATER_IDS && sharedCaches.hasTooManyLaterIds()) {
@@ -67,7 +91,7 @@ public final class Orders {
             sharedCaches.addLaterIds(-1);
         }
         sharedCaches.addLaterIds(1);
-        order.byLaterIds.add(openIds.add(order.latestId, order.name, order));
+        order.byLaterIds.add(openIds.add(id, order.name, order));
     }
 
     void finish(Order order) {

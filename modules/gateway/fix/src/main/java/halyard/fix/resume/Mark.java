@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * How far a session has got on one shard. It is stored in the session's record, as text.
  *
  * @param position the client has confirmed every report up to here
- * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}
+ * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}; it is
+ *     earlier only in a mark of an earlier release, or one that was made during a replay
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so

@@ -30,7 +30,6 @@ public final class Marks {
     private static final long ASK_AGAIN_NS = 5_000_000_000L;
 
     private final SessionContext context;
-    private final Orders orders;
     private final List<ShardCursor> shards;
     private final long openedNs;
     private long searchEndsNs = NEVER;
@@ -50,9 +49,8 @@ public final class Marks {
 
     public Marks(SessionContext context, Session session, Orders orders) {
         this.context = context;
-        this.orders = orders;
         shards = IntStream.range(0, context.shardCount())
-                .mapToObj(shard -> new ShardCursor(context, session, shard))
+                .mapToObj(shard -> new ShardCursor(context, session, orders, shard))
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
@@ -154,7 +152,7 @@ public final class Marks {
         }
         if (!awaitsReceipt) {
             for (int i = 0; i < shards.size(); i++) {
-                awaitsReceipt |= shards.get(i).prepareMark(orders.oldestPosition(i), firstWithoutAnswer);
+                awaitsReceipt |= shards.get(i).prepareMark(firstWithoutAnswer);
             }
         }
         if (awaitsReceipt) {

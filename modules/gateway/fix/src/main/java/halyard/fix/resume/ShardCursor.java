@@ -1,6 +1,8 @@
 package halyard.fix.resume;
 
+import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
+import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.SessionRecord;
@@ -16,13 +18,14 @@ public final class ShardCursor {
     /** What only all the shards' marks together can tell. */
     private record Origin(boolean isNew, long firstUnanswered, long replays) {}
 
-    /** The furthest back that a logon reads for the sake of open orders. Also how stale an idle session's mark gets. */
+    /** The furthest back that a broken replay goes for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
 
     private static final long REPLAY_WAIT_NS = 400_000_000;
 
     private final SessionContext context;
     private final Session session;
+    private final Orders orders;
     private final int shard;
     private final MarkStore store;
 
@@ -31,6 +34,8 @@ public final class ShardCursor {
     private @Nullable Origin origin;
 
     private @Nullable Mark atLogon;
+    private boolean askedForOrders;
+    private boolean hasOrders;
     private boolean started;
     /** Reports up to here only rebuild the orders. */
     private long confirmedAtLogon;
@@ -51,7 +56,8 @@ public final class ShardCursor {
     private boolean unwritten;
     private long firstNumber;
 
-    ShardCursor(SessionContext context, Session session, int shard) {
+    ShardCursor(SessionContext context, Session session, Orders orders, int shard) {
+        this.orders = orders;
         this.context = context;
         this.session = session;
         this.shard = shard;
@@ -125,7 +131,9 @@ public final class ShardCursor {
                 writeAgain(origin);
             }
         } else if (!started && loggedOn) {
-            start(found, store.writtenAt());
+            if (!awaitsOrders(found)) {
+                start(found, store.writtenAt());
+            }
         } else if (unwritten && earned != null) {
             Mark stored = Objects.requireNonNull(store.latest()).mark();
             // A connection that has been left must not cut short the ReplayAll of its successor.
@@ -187,11 +195,13 @@ public final class ShardCursor {
     }
 
     /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
-    boolean prepareMark(long oldestOpenOrder, long firstUnanswered) {
+    boolean prepareMark(long firstUnanswered) {
         long position = Math.min(session.reportPosition(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
         if (!needsMark() || position < askedUpTo) {
             return false;
         }
+        // Only a replay can have events of earlier formats ahead of it, which don't describe their orders.
+        long oldestOpenOrder = isReplaying() ? orders.oldestPosition(shard) : Long.MAX_VALUE;
         long rebuildFrom = Math.max(position - REBUILD_POSITIONS, Math.min(position, oldestOpenOrder - 1));
         asked = new Mark(
                 position,
@@ -257,12 +267,34 @@ public final class ShardCursor {
         store.write(atLogon);
     }
 
+    /** A refusal must not pass for the end of one of the session's open orders. But a long list must not stop trading. */
+    private boolean awaitsOrders(Mark mark) {
+        if (!askedForOrders) {
+            askedForOrders = true;
+            startedNs = context.core().awakeNs();
+            hasOrders = context.logon().dropCopy() || store.record().reportNumber() == 0;
+            if (!hasOrders) {
+                SessionOrdersQuery.start(
+                        session,
+                        context.core().shards[shard],
+                        mark.position(),
+                        open -> orders.inherit(open, mark.position()),
+                        this::onOrdersRead);
+            }
+        }
+        return !hasOrders && context.core().awakeNs() - startedNs <= REPLAY_WAIT_NS;
+    }
+
+    private void onOrdersRead() {
+        hasOrders = true;
+        context.stir().run();
+    }
+
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */
     private void start(Mark mark, long writtenAt) {
         long from = mark.rebuildFrom();
         started = true;
         earned = mark;
-        startedNs = context.core().awakeNs();
         confirmedAtLogon = mark.position();
         askedUpTo = mark.position();
         caughtUpAt = writtenAt;

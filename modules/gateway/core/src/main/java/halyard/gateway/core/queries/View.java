@@ -9,11 +9,21 @@ public abstract class View extends Query {
         final int firstAccount;
         final int lastAccount;
         final int[] instruments;
+        final int session;
 
         public Scope(int firstAccount, int lastAccount, int[] instruments) {
+            this(firstAccount, lastAccount, instruments, 0);
+        }
+
+        private Scope(int firstAccount, int lastAccount, int[] instruments, int session) {
+            this.session = session;
             this.firstAccount = firstAccount;
             this.lastAccount = lastAccount;
             this.instruments = instruments;
+        }
+
+        static Scope ofSession(int key) {
+            return new Scope(1, 0, new int[0], key);
         }
 
         public static Scope noOrders(int... instruments) {
@@ -29,7 +39,7 @@ public abstract class View extends Query {
 
     @Override
     public final void ask(ReplicaRequests replica, long id) {
-        replica.queryOrders(id, scope.firstAccount, scope.lastAccount, scope.instruments);
+        replica.queryOrders(id, scope.firstAccount, scope.lastAccount, scope.session, scope.instruments);
     }
 
     @Override

@@ -314,12 +314,13 @@ public final class ReplicaRequests {
         commit(endWritten(frame, query.limit()));
     }
 
-    public void queryOrders(long request, int firstAccount, int lastAccount, int[] instruments) {
+    public void queryOrders(long request, int firstAccount, int lastAccount, int session, int[] instruments) {
         var query = new QueryOrdersEncoder()
                 .wrapAndApplyHeader(claim(ROOM + instruments.length * Integer.BYTES), 0, header)
                 .request(request)
                 .firstAccount(firstAccount)
-                .lastAccount(lastAccount);
+                .lastAccount(lastAccount)
+                .session(session);
         var group = query.instrumentsCount(instruments.length);
         for (int instrument : instruments) {
             group.next().instrument(instrument);
