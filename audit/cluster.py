@@ -84,6 +84,7 @@ class Cluster:
                 f'key_digests = ["{hashlib.sha256(self.key.encode()).hexdigest()}"]\n'
             )
         await self.halyard("up")
+        await run_command(ROOT / "halyard", "venue", "apply", self.folder / "venue.toml")
         gateways = []
         for node in (await self.status())["nodes"]:
             if node["kind"] == "gateway":

@@ -33,6 +33,7 @@ class CommandProcessTest {
     void aCommandWhoseOutputIsLostFails() throws IOException, InterruptedException {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
                         Halyard.class.getName(),
