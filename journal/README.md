@@ -50,6 +50,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
 | [caveats](caveats.md) | Where the manual promised less than the brief, and what became of each place. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
+| [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |
 | [check](check.md) | Recording and checking what clients saw. |
 | [audit](audit.md) | Checking FIX and cancel-on-disconnect from outside, and what that found. |
 | [reference-data](reference-data.md) | Why symbols, ticks and accounts are journaled, and who seeds them. |

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 abstract class Connection implements LinkHandler {
     private static final long ANSWER_LIMIT_NS = 2000 * MS;
 
+    private static final long DIAL_LIMIT_NS = 1000 * MS;
+
     final TextVenue venue;
     final Port port;
     final FakeLoop loop;
@@ -24,6 +26,7 @@ abstract class Connection implements LinkHandler {
 
     private final String client;
     private final Link link;
+    private final long dialledNs;
     private final List<Request> unanswered = new ArrayList<>();
     private int messagesToLive = Integer.MAX_VALUE;
     private boolean closed;
@@ -40,6 +43,7 @@ abstract class Connection implements LinkHandler {
                         ? venue.random.nextInt(Site.COUNT)
                         : port.thread().zone());
         link = loop.connect(port.address(), Integer.MAX_VALUE, this);
+        dialledNs = venue.world.nowNs();
         log("dials " + port + " from " + Site.at(loop.zone()));
     }
 
@@ -57,6 +61,11 @@ abstract class Connection implements LinkHandler {
 
     final boolean isReady() {
         return !closed && link.isOpen() && isLoggedOn();
+    }
+
+    /** A cut can swallow a refusal. */
+    final boolean hasDialledInVain() {
+        return !link.isOpen() && venue.world.nowNs() - dialledNs > DIAL_LIMIT_NS;
     }
 
     final boolean isClosed() {

@@ -73,7 +73,7 @@ abstract class TextClient implements AuditedClient {
 
     private void tend(Connection open) {
         open.requireAnswersInTime();
-        if (!open.port.thread().isAlive() && venue.oneIn(10)) {
+        if (open.hasDialledInVain() || (!open.port.thread().isAlive() && venue.oneIn(10))) {
             open.close();
         } else if (restless && venue.oneIn(meanTicksToLive)) {
             if (open.isReady() && venue.oneIn(3)) {
