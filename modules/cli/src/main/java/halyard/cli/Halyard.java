@@ -78,6 +78,8 @@ public final class Halyard {
     private static final Set<String> CHANGING =
             Set.of("init", "credentials", "key", "venue", "handover", "resume", "instrument", "firm", "end-of-day");
 
+    private static final Set<String> READING = Set.of("key list", "instrument show", "firm show");
+
     public static void main(String[] args) {
         int status = CommandLine.ExitCode.SOFTWARE;
         try {
@@ -88,7 +90,7 @@ public final class Halyard {
             // The stream keeps a full disk or a closed pipe to itself.
             if (status == CommandLine.ExitCode.OK && System.out.checkError()) {
                 System.err.println("halyard: the command was carried out, but its output could not be written");
-                status = CHANGING.contains(args[0]) ? UnfinishedException.EXIT_STATUS : CommandLine.ExitCode.SOFTWARE;
+                status = changesAVenue(args) ? UnfinishedException.EXIT_STATUS : CommandLine.ExitCode.SOFTWARE;
             }
         } catch (Error failure) {
             System.err.println("halyard: " + failure);
@@ -97,6 +99,10 @@ public final class Halyard {
             // Threads that the command has started would otherwise keep a dead node looking alive.
             System.exit(status);
         }
+    }
+
+    private static boolean changesAVenue(String[] args) {
+        return CHANGING.contains(args[0]) && !(args.length > 1 && READING.contains(args[0] + " " + args[1]));
     }
 
     static CommandLine commandLine() {
