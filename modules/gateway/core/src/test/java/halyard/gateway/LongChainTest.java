@@ -275,6 +275,19 @@ class LongChainTest {
     }
 
     @Test
+    void norIsOneWhoseRequestGetsThatOrdersAckAsARepeat() {
+        RequestNote replace = client.read(replace("b", "other"));
+        RequestNote cancel = client.read(cancel("b"));
+        sequence(order("b"));
+        client.send(replace("b", "other"), replace);
+        venue.run(100);
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("b acked", "cancel invalid");
+    }
+
+    @Test
     void aPrimaryWhoseClockIsBehindFollowsNoReuseOfAnIdThatFailedElsewhere() {
         shed("head", "failed");
         venue.run(100);

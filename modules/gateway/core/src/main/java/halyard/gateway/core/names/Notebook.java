@@ -100,7 +100,7 @@ public final class Notebook {
         if (note == null) {
             return;
         }
-        if (note.isUnanswered(nowNs(core))) {
+        if (isOriginal && note.isUnanswered(nowNs(core))) {
             ofFirm.take(id);
         } else {
             ofFirm.retire(id);

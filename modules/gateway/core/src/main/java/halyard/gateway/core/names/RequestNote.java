@@ -44,6 +44,8 @@ public final class RequestNote {
     private boolean namesFirstId;
     /** The note that {@link #named} had when this request came. */
     private @Nullable RequestNote via;
+    /** That one had failed by then, so the client may have given its ID to another order. */
+    private boolean namedAFailure;
     /** The ID that its chain of notes began with. */
     private ClientId root;
 
@@ -59,8 +61,6 @@ public final class RequestNote {
     private boolean isReuse;
 
     private State state = State.UNANSWERED;
-    /** Its ack may be that of another request with its ID, for another order. */
-    private boolean isAckForeign;
     /** How many requests that are bound to it would suffer if its ID were sequenced for another order. */
     private int holders;
 
@@ -128,17 +128,13 @@ public final class RequestNote {
             names.add(named());
         } else {
             names.root.set(root);
-            addNamed(names, cameMicros, nowNs);
+            addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, nowNs);
         }
         ClientId checkedOrder = null;
         for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
-                // A failed request's ID is free, so no clock may say that its next use was meant.
-                note.addNamed(
-                        names,
-                        note.meantTheNote() || (note.via != null && note.via.hasFailed(nowNs)) ? 0 : note.cameMicros,
-                        nowNs);
+                note.addNamed(names, !isRootFirstId && !note.namedAFailure && !note.meantTheNote(), nowNs);
             }
             if (note.checkedFirstId != null) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
@@ -185,6 +181,7 @@ public final class RequestNote {
     void name(ClientId id, @Nullable RequestNote meaning) {
         named = id.copy();
         via = meaning;
+        namedAFailure = meaning != null && meaning.hasFailed(cameNs);
         root = meaning == null ? named : meaning.root;
         isRootFirstId = meaning != null && meaning.isRootFirstId;
     }
@@ -206,12 +203,11 @@ public final class RequestNote {
         }
     }
 
-    /** Its ID has been sequenced. That answers every request with it, but says nothing of those that had failed. */
+    /** Its ID has been sequenced. A request that gets another order's ack as a repeat will count as failed. */
     void onAck(ClientId firstId, boolean isOriginal) {
         for (RequestNote note = this; note != null; note = note.earlier) {
-            if (note.state == State.UNANSWERED) {
+            if (note.state == State.UNANSWERED && (isOriginal || note.root.equals(firstId))) {
                 note.state = State.ACKED;
-                note.isAckForeign = !isOriginal && !note.root.equals(firstId);
                 note.unlink();
             }
         }
@@ -291,9 +287,10 @@ public final class RequestNote {
         return isChecked && checkedFirstId == null;
     }
 
-    private void addNamed(NameList names, long byMicros, long nowNs) {
-        if (via == null || !via.isAcked(nowNs) || via.isAckForeign) {
-            names.add(named(), camePosition, byMicros);
+    /** Positions lag, so a name is dated too where its client may have just used that ID at another gateway. */
+    private void addNamed(NameList names, boolean isDated, long nowNs) {
+        if (via == null || !via.isAcked(nowNs)) {
+            names.add(named(), camePosition, isDated ? cameMicros : 0);
         } else {
             names.add(named());
         }
@@ -303,7 +300,6 @@ public final class RequestNote {
         while (earlier != null && !earlier.isBusy(nowNs)) {
             if (earlier.state == State.ACKED) {
                 state = State.ACKED; // It came as a duplicate.
-                isAckForeign = earlier.isAckForeign;
                 drop();
             } else {
                 earlier = earlier.earlier;
