@@ -21,7 +21,7 @@ first ID. So no format changed, and older chains are read from the events that t
 | A name that was sequenced later must lead to the same order. Otherwise the answer is `Invalid`, and nothing is touched. | primary |
 | A journaled amendment that met no order leads on only to a new, or to an amendment from before it. | primary |
 | A request that gives an ID to another order waits for the answers of earlier requests that have or name that ID. | gateway |
-| When a failed request names an unacked amendment, that ID is looked up once at a fresh position. A miss leaves it out of all later lists. An invalid request is answered only then. | gateway |
+| When a failed request names an unacked amendment or an unheard ID, that ID is looked up once at a fresh position. A miss leaves it out of all later lists. An invalid request is answered only then. | gateway |
 | A list has 8 names. A cancel or reduce with more waits for acks or lookups to shorten it. | gateway |
 
 A text replace or reduce keeps its first ID beside its own in the sequencer's ring, so a pipeline needs no matcher. Anything else is one question to the matcher, as an old binary cancel is.
@@ -46,5 +46,5 @@ In the simulator, the old search reached a wrong order in 8 of 400 runs.
 - A text replace or reduce takes one more place in the ring. A binary attempt pays for a few tests of a null. Neither has been timed.
 - An amendment that goes to a primary which has just gone silent is in doubt, as a binary one is. It used to wait in the gateway, and get a reject.
 - A gateway that both lags and has a slow clock may answer `Invalid` for a sound chain with a failed request in it.
-- A gateway's clock that is ahead of the primary's lets two reuses through, if they come within the difference. One is of a failed ID, at another port, while a request that names it is unanswered.
-  The other is of an ID that failed at another port, and that a failed request here named. Dating requests by the primary's clock would narrow both; that is not built.
+- Two races are left, and both need an ID to go to another order, at another port, while a request that names it is unanswered. A gateway whose clock is ahead of the primary's takes that use for an earlier one.
+  And a web replace that is over 8 deep in a pipeline, whose first reference the port had not heard of, follows it. Dating requests by the primary's clock would narrow the first; that is not built.

@@ -29,6 +29,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The Python client cancelled the wrong order once an invalid replace's ID was used again](python-invalid-id-cancels-wrong-order.md) †
 - [A Python cancel that waited for a gateway followed its `ref_id` to another order](python-resend-follows-reused-id.md) †
 - [The Python client could rewrite a `ref_id` to another order's ID](python-first-id-names-another-order.md) †
+- [A chain that was shortened too soon lost its order](shortened-chain-loses-order.md) †
+- [A cancel took an order that was placed after it was sent](pipelined-cancel-hits-reused-id.md) †
 - [While a backup rebuilt its ID index, its site rejected cancels that needed a lookup](rebuilding-backup-rejects-cancels.md)
 - [A reduce was shed when it came right behind the repeat of its order](reduce-shed-behind-repeat.md)
 - [A resent FIX replace kept the cancel that named it waiting](resent-replace-holds-cancel.md) †

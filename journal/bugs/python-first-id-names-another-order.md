@@ -1,13 +1,15 @@
 # The Python client could rewrite a `ref_id` to another order's ID
 
-**Found by** a model that read the code. It was shown against a scripted gateway.
+**Found by** a model that read the code, and then the model tester of names.
 
 **How it showed.** A new A and its replace B were rejected, and A was then used for a replace of Z. A cancel of B was sent as a cancel of A. And while a replace B of A was open, an invalid B of Z turned a cancel of B into one of Z.
+The tester showed the like where the ID was used again over HTTP, which the library never sees.
 
-**Cause.** The client names a failed action's order by its first ID. It withdrew that ID only from the calls that were open when it was used again, and it forgot that an earlier use of an ID may still be sequenced.
+**Cause.** The client named a failed action's order by its first ID, which is a guess about what the venue has.
 
-**Fix.** All uses that go back to one share a flag, which says whether their first ID still holds. Without it the `ref_id` goes as it was given, and [the venue](../order-names.md) decides.
+**Fix.** A first one withdrew that ID after any reuse that the client saw. It missed the others, and lost an order after a move.
+Now `ref_id` always goes as it was given, with `earlier_ids` and `first_id` behind it, and [the primary](../order-names.md) decides.
 
-**Cost.** None. A reuse no longer takes a pass over the open calls.
+**Cost.** The library needs a gateway of 0.3.0. Of a run of over 30 failed actions, the older ones aren't checked for a reuse.
 
-**Test.** `test_resends.py`, `test_a_later_call_is_not_given_a_first_id_that_has_gone_to_another_order` and the one after it.
+**Test.** `test_resends.py`, and the web's `ChainsTest.aRequestCanTellOfActionsThatFailedAtAnotherGateway` and the one after it.
