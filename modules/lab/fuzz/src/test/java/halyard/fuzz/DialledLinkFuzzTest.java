@@ -130,6 +130,8 @@ class DialledLinkFuzzTest {
 
     @Test
     void eachTargetHearsAllThatItsSeedsChange() {
+        shared = null;
+        runGateway(new byte[0]); // A session reads history only once it has some.
         assertThat(IntStream.of(TO_A_GATEWAY)).allMatch(runGateway(new byte[0])::hasHeard);
         assertThat(runNumberClaim(new byte[0]).hasHeard(SessionsDecoder.TEMPLATE_ID))
                 .isTrue();

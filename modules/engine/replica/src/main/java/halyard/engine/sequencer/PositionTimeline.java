@@ -17,14 +17,19 @@ public final class PositionTimeline {
     private static final long SPAN_NS = 4_000_000;
     /** Over eight minutes of a busy shard, in 2 MB. */
     private static final int MAX_SAMPLES = 1 << 17;
+    /** A replica that was cut off has few samples, and must not be the only one to remember a moment. */
+    private static final long MAX_AGE_NS = (MAX_SAMPLES - 2) * SPAN_NS;
 
     private final LongArrayList timesNs = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
     /** The lists are a ring once they are full. */
     private long count;
 
+    private long notedNs;
+
     /** {@code nowNs} must have been read after the position was. */
     public void note(long position, long nowNs) {
+        notedNs = nowNs;
         if (count > 0 && position == positions.getLong(indexOf(count - 1))) {
             return;
         }
@@ -63,7 +68,7 @@ public final class PositionTimeline {
                 high = middle;
             }
         }
-        return found;
+        return clockNs < notedNs - MAX_AGE_NS ? UNKNOWN : found;
     }
 
     private static int indexOf(long sample) {

@@ -27,8 +27,7 @@ final class Findings {
     }
 
     /** The README's known issues break these. The property halyard.audit.all shows them. */
-    private static final Set<Promise> KNOWN_ISSUES = EnumSet.of(
-            Promise.NOTHING_PASSES_A_REPLAY, Promise.WHOLE_REPLAY, Promise.NO_EARLY_START, Promise.NO_LATE_START);
+    private static final Set<Promise> KNOWN_ISSUES = EnumSet.of(Promise.NO_EARLY_START);
 
     private final Map<Promise, String> breaches = new EnumMap<>(Promise.class);
 

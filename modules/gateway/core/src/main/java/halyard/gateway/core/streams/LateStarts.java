@@ -12,6 +12,7 @@ import halyard.orders.SessionRecord;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -21,7 +22,7 @@ import java.util.function.ToLongFunction;
 /**
  * Finds where a shard stood at moments when this gateway wasn't following it. Of any two replicas that were serving
  * then, one was in touch with the primary, so the higher of their words counts. That compares no two clocks' times of day.
- * Only if two can't say is the moment left to the {@link StartSearch}.
+ * One word alone may be early, which loses nothing. With none, the moment is left to the {@link StartSearch}.
  */
 final class LateStarts {
     private static final int QUORUM = 2;
@@ -45,6 +46,10 @@ final class LateStarts {
     }
 
     void add(Reader reader) {
+        long clockNs = Objects.requireNonNull(reader.startsAt).clockNs();
+        reader.startMicrosBySite = Arrays.stream(Site.values())
+                .mapToLong(site -> shard.replicas.microsAt(site, clockNs))
+                .toArray();
         waiting.add(reader);
         if (waiting.size() % ADDED_BETWEEN_PURGES == 0) {
             waiting.removeIf(each -> each.ended);
@@ -93,13 +98,16 @@ final class LateStarts {
                 .summaryStatistics();
         if (answers.size() < QUORUM) {
             waiting.add(reader);
-        } else if (words.getCount() >= QUORUM) {
+        } else if (words.getCount() > 0) {
             reader.place = Place.after(words.getMax());
             onPlaced.accept(reader);
         } else {
-            ToLongFunction<Site> micros = site ->
-                    moment.isTimeOfDay() ? moment.timeMicros() : shard.replicas.microsAt(site, moment.clockNs());
-            shard.fresh.await(reader, fresh -> search.add(reader, micros, Math.max(0, words.getMax()), fresh));
+            ToLongFunction<Site> micros = site -> moment.isTimeOfDay()
+                    ? moment.timeMicros()
+                    : Math.min(
+                            Objects.requireNonNull(reader.startMicrosBySite)[site.ordinal()],
+                            shard.replicas.microsAt(site, moment.clockNs()));
+            shard.fresh.await(reader, fresh -> search.add(reader, micros, fresh));
         }
     }
 

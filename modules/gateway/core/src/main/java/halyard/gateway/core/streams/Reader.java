@@ -32,6 +32,8 @@ public final class Reader {
     /** With no place, when it must start from, unless any "now" will do. */
     @Nullable
     Moment startsAt;
+    /** That moment by each site's clock as it was known at the logon, in case one is set forward afterwards. */
+    long @Nullable [] startMicrosBySite;
     /** Its client has yet to say when. */
     boolean isDeferred;
     /** Its session's record has been asked for, which may show that it has nothing to replay. */

@@ -24,10 +24,10 @@ final class StartSearch {
         long low;
         long high;
 
-        Sought(Reader reader, ToLongFunction<Site> micros, long low, long high) {
+        Sought(Reader reader, ToLongFunction<Site> micros, long high) {
             this.reader = reader;
             this.micros = micros;
-            this.low = low;
+
             this.high = high;
         }
 
@@ -59,8 +59,8 @@ final class StartSearch {
         this.onPlaced = onPlaced;
     }
 
-    void add(Reader reader, ToLongFunction<Site> micros, long low, long high) {
-        waiting.add(new Sought(reader, micros, low, high));
+    void add(Reader reader, ToLongFunction<Site> micros, long high) {
+        waiting.add(new Sought(reader, micros, high));
     }
 
     void work() {
