@@ -14,7 +14,7 @@ Message numbers depend on how one gateway happened to interleave shards, rejects
 | Replay a fixed window at each logon | Silently loses the reports of a session that was away for longer. |
 | Replay the whole session | Reads the shard's whole history at each logon. It remains as `ReplayAll`. |
 | Make MsgSeqNum encode a time, and read it back from the Logon | 31 bits hold six days at 4,096 messages a second, and a faster session would run ahead of the clock and lose reports. |
-| A new kind of journal entry | Cleanest, but a new stored format, in checkpoints too. |
+| A new kind of journal entry | Cleanest, but a new stored format, in checkpoints too. [Release 0.3.0 took it](session-records.md). |
 | A cancel of nothing, with the cursor as the ID that it names | Chosen. It is durable in two sites and idempotent, and every release can read it. |
 
 IDs can't be overwritten, so a session's marks are numbered, and the last is found by 16 lookups at a time: about six rounds for a million marks.

@@ -161,12 +161,18 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A library that logged on again before it had heard a shard lost that shard's fills](library-move-loses-unheard-shard.md) †
 - [Some of 400 numbered names could not log on in West](name-cannot-log-on-far-away.md)
 - [A listing gave a FIX name another session number](name-changes-number.md)
-- [Open: a new order's reports pass a long FIX replay](new-order-passes-fix-replay.md)
+- [A new order's reports passed a long FIX replay](new-order-passes-fix-replay.md)
 - [Other ends of a FIX connection kept a receipt that had been taken back](other-logouts-keep-false-receipt.md) †
 - [A cancel passed the replay, and the firm held its order for live](replay-revives-cancelled-order.md)
 - [The Logout for too many ResendRequests did not wait for a false receipt to be taken back](resend-flood-logout-keeps-false-receipt.md) †
 - [A restart from cursors that lacked a shard missed its reports](saved-cursors-lack-a-shard.md)
-- [Open: a session with no cursor can be given one from before its logon](shared-start-gives-early-cursor.md) †
+- [An interrupted ReplayAll lost the rest of its reports](replay-all-interrupted.md)
+- [A gateway's fast clock made the libraries drop fills](fast-clock-loses-fills.md)
+- [After a second logon, a new fill waited behind the session's whole history](second-logon-delays-fills.md)
+- [At a cut-off gateway, "from now" meant from the start of the cut](cut-off-gateway-starts-early.md)
+- [A session numbered from 64,001 lost its orders though it was back in time](high-session-loses-grace.md)
+- [Open: "from now" can include reports from just before the logon](from-now-trails.md)
+- [A session with no cursor could be given one from before its logon](shared-start-gives-early-cursor.md) †
 - [After a heal, a crowd's searches for their starts held a gateway up for 10 s](start-searches-hold-cancels.md) †
 
 ## Deadlines and late answers

@@ -1,4 +1,4 @@
-# Open: a new order's reports pass a long FIX replay
+# A new order's reports passed a long FIX replay
 
 **Found by** a model that held [the manual's caveats](../caveats.md) against the promises.
 
@@ -7,9 +7,8 @@ A client that drops repeated ExecIDs thus sees that sequence out of order, again
 
 **Cause.** So that a long replay doesn't stop trading, requests are carried out after 0.4 s, and a new order is answered at once as a repeat.
 
-**Fix to try.** Report it only in its place, [as an amendment is](replay-revives-cancelled-order.md): drop `hasRef()` from `Desk.wouldPassItsOrder`. The test below and the module's others then pass.
-But every order that is sent over 1.6 s before a replay's end would be live and get only `IN_DOUBT`, which released programs don't expect, and a `ReplayAll` can take hours. That has not been tried under load, and was not landed.
+**Fix.** It is reported only in its place, [as an amendment is](replay-revives-cancelled-order.md). That alone would leave an order live with only `IN_DOUBT` for as long as the replay takes, so a new order gets a retryable `OVERLOAD` until then.
 
-**Cost.** None, since nothing was changed.
+**Cost.** A session places no new orders on a shard during a long replay of it.
 
-**Test.** `OrderStateTest.soIsANewOrder`, which is expected to fail.
+**Test.** `OrderStateTest.soIsANewOrder`, and the simulator's `NOTHING_PASSES_A_REPLAY`.

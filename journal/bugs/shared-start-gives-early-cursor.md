@@ -1,4 +1,4 @@
-# Open: a session with no cursor can be given one from before its logon
+# A session with no cursor could be given one from before its logon
 
 **Found by** two model testers of the last fixes, each by itself. [Sharing one search](start-searches-hold-cancels.md) caused it.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Every reader starts at the earliest place, and only the gateway knows to skip what is from before its logon.
 
-**Fix.** None; it was found too late for a tested change. To try: give no position until the reader has passed `skipsUpTo` or has had a report. The search was kept, since without it such sessions lost fills, and without sharing it a crowd held cancels up.
+**Fix.** Each reader gets its own position, [from the replicas](../session-records.md#from-now) or from a search whose pages serve all that wait. Nothing is skipped afterwards.
 
-**Cost.** None, since nothing was changed.
+**Cost.** Logons that lie far apart in a busy history need pages of their own.
 
-**Test.** `FromNowTest.noneOfACrowdIsGivenACursorFromBeforeItsLogon`, which is expected to fail.
+**Test.** `FromNowTest.noneOfACrowdIsGivenACursorFromBeforeItsLogon`.

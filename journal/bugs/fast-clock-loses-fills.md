@@ -1,0 +1,13 @@
+# A gateway's fast clock made the libraries drop fills
+
+**Found by** a model tester, on real processes.
+
+**How it showed.** A Java client first connected at a gateway whose clock was 5 s ahead, while a shard was away, and then moved. It heard one of four fills.
+
+**Cause.** It replayed the shard, and left out what the primary had stamped before the first gateway's time of day.
+
+**Fix.** The libraries name [the moment of their first logon](../session-records.md#from-now) on a monotonic clock, and drop nothing. For released ones, `LogonAccepted` has the earliest of the engines' times, not the gateway's.
+
+**Cost.** A field and a message. Released libraries, and cursors that were saved before a shard was heard, still need an unheard shard's clocks not to be behind all the others.
+
+**Test.** `ReportStreamTest.aSecondLogonBeforeAShardWasHeardResumesItFromTheFirstWhateverTheTimeOfDay`, its like in `test_session.py`, `FromNowTest`, and the simulator's `NO_LATE_START`.
