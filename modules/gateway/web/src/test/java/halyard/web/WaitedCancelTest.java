@@ -9,6 +9,9 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.Gateway;
+import halyard.gateway.binary.FeedDesk;
+import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
@@ -80,6 +83,8 @@ class WaitedCancelTest implements LinkHandler {
             });
         }
         var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {});
+        gateway.start(loop -> new Gateway(
+                venue, venue.gateways().get(0), loop, host.settings(), host.logins(), new Meters(), FeedDesk.NONE));
         FakeChannelLoop.spawn(gateway, loop -> new WebServer(host, loop, PORT, Peers.Limits.DEFAULT));
         world.runFor(1000 * MS);
         Link socket = world.newLoop("client", 0).connect(PORT, Integer.MAX_VALUE, this);
