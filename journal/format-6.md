@@ -21,7 +21,7 @@ The room that decides where a block of events ends was computed from `Action.MAX
 | for | where |
 | --- | --- |
 | order terms | An action's prefix starts with the bits 110. With 111, a length, a bitmap and the terms will follow the action. |
-| more outcomes; further steps of a group | Bits 0x40 and 0x80 of a result's prefix, and the event tags 0x46 to 0x4F. |
+| more outcomes; further steps of a group | A result's first byte with the low bits 0xE, which no outcome has, and the event tags 0x46 to 0x4F. |
 | raising the level; splitting a shard; the market's controls | Control tags 0x6D; 0x6E; 0x70 to 0x7F. |
 
 Readers refuse all of these until they are built.

@@ -90,6 +90,7 @@ class Ack:
     filled_quantity: Decimal
     repeat: bool
     fills: tuple[Fill, ...]
+    attempt_tag: int | None = None
 
 
 @dataclass(frozen=True)

@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import secrets
 import time
+from dataclasses import replace
 
 from .errors import Invalid, Rejected, Unanswered
 from .messages import Ack, Json
@@ -17,13 +19,15 @@ _MAX_UNSENT_BYTES = 4 << 20
 _LONGEST_MOVE_S = 1.0
 # Whatever the patience, the ack of an action that is not sent again is awaited no longer.
 _ANSWER_LIMIT_S = 2.0
+_MAX_ATTEMPT_TAG = (1 << 29) - 1
 
 
 class Submission:
     def __init__(self, session: Session, request: Json, place: Place, patience_s: float, retry_rejected: bool) -> None:
         self._place = place
         self._session = session
-        self._request = request
+        self._tag = 1 + secrets.randbelow(_MAX_ATTEMPT_TAG)
+        self._request = request | {"attempt_tag": self._tag}
         self._name: ActionName = (int(request["account"]), request["instrument"].upper(), request["client_id"])
         self._is_cancel = request["type"] == "cancel"
         self._retry_rejected = retry_rejected
@@ -37,6 +41,11 @@ class Submission:
 
     async def run(self, shard: int) -> Ack:
         """Goes on until it is cancelled, if the action is in doubt or is one that is retried."""
+        ack = await self._get_ack(shard)
+        repeat = ack.repeat if ack.attempt_tag is None else ack.attempt_tag != self._tag
+        return ack if ack.repeat == repeat else replace(ack, repeat=repeat)
+
+    async def _get_ack(self, shard: int) -> Ack:
         pause, overtaking = pauses(), self._session.overtaking
         while self._deadline_ns is None or time.monotonic_ns() < self._deadline_ns:
             if overtaking.is_overtaken(self._place):

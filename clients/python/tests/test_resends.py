@@ -143,6 +143,16 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual([ack.repeat for ack in await ends], [False, True])
 
+    async def test_a_call_in_doubt_is_a_repeat_only_if_anothers_attempt_was_sequenced(self) -> None:
+        ends = await self.send(self.new("own"), self.new("used", account=2))
+        own_tag = self.gateway.requests[0]["attempt_tag"]
+        self.refuse(0, "unknown")
+        self.refuse(1, "unknown")
+        self.gateway.report("ack", client_id="own", fill_count=0, repeat=True, attempt_tag=own_tag)
+        self.gateway.report("ack", client_id="used", account=2, fill_count=0, earlier=True, attempt_tag=own_tag)
+
+        self.assertEqual([ack.repeat for ack in await ends], [False, True])
+
     async def test_only_one_call_is_the_first_with_its_id(self) -> None:
         ends = await self.send(self.new("a"), self.new("a"), self.new("a"))
         self.refuse(0, "reject")

@@ -147,6 +147,7 @@
     <field name="timeInForce" id="8" type="TimeInForceCode"/>
     <field name="resubmission" id="9" type="Bool" description="An earlier attempt with this ID may have been sequenced."/>
     <field name="deadlineNs" id="12" type="int64" sinceVersion="3" description="By the gateway's clock, or 0 for none. A NEW or REPLACE is not sequenced after it."/>
+    <field name="attemptTag" id="13" type="int32" sinceVersion="4" description="Below 2^29. It is journaled with the action. With 0 the gateway picks one."/>
     <data name="clientId" id="10" type="Id"/>
     <data name="refId" id="11" type="Id"/>
   </sbe:message>
@@ -254,6 +255,7 @@
     <field name="cancelCause" id="17" type="CancelCauseCode" description="If clientId is empty: why the venue cancelled the order that refId names."/>
     <field name="request" id="18" type="int64" sinceVersion="4" description="Of the Submit that this answers, or the lowest int64."/>
     <field name="shard" id="19" type="uint16" sinceVersion="4"/>
+    <field name="attemptTag" id="20" type="int32" sinceVersion="4" description="Of the attempt that was sequenced, or 0."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>

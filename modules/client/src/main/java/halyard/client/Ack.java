@@ -43,6 +43,9 @@ public final class Ack {
     /** Of the attempt that it answers, if it names one. */
     long request;
 
+    /** Of the attempt that was sequenced, if it had one. */
+    int attemptTag;
+
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
 
@@ -67,6 +70,7 @@ public final class Ack {
         fillCount = in.fillCount();
         repeat = in.repeatRaw() != 0;
         request = in.request();
+        attemptTag = in.attemptTag();
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
         cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
         fillsHeld = 0;

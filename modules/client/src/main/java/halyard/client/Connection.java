@@ -68,7 +68,7 @@ final class Connection implements LinkHandler {
 
     private static final int MAX_FRAME_LENGTH = 1 << 20;
     /** Enough for any request's fixed fields and two IDs. */
-    private static final int FIXED_ROOM = 128;
+    private static final int FIXED_ROOM = 192;
 
     private static final long LOGON_TIMEOUT_NS = 2_000_000_000L;
     /** The protocol promises each attempt an answer within this. */
@@ -208,6 +208,7 @@ final class Connection implements LinkHandler {
                 .side(SideCode.get((short) action.side.ordinal()))
                 .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
                 .resubmission(Wire.bool(resubmission))
+                .attemptTag(action.attemptTag)
                 .deadlineNs(actionDeadlineNs == Long.MAX_VALUE ? 0 : inGatewayTime(actionDeadlineNs));
         if (!action.hasRef()) {
             action.refId.clear();

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.AttemptTags;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
@@ -39,6 +40,7 @@ final class Submissions {
                     .thenComparingLong(submission -> submission.serial));
     private final Doubted doubted = new Doubted();
     private final Overtaking overtaking;
+    private final AttemptTags attemptTags;
 
     private @Nullable Connection connection;
     /** When a move will have taken too long, if the client is in the middle of one. */
@@ -61,6 +63,7 @@ final class Submissions {
         this.maySendFor = maySendFor;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
+        attemptTags = new AttemptTags(seed);
         overtaking = new Overtaking(seed, settings.session(), table);
         strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
     }
@@ -84,6 +87,7 @@ final class Submissions {
         }
         Submission submission = table.open(action);
         submission.tag = tag;
+        submission.action.attemptTag = attemptTags.next();
         overtaking.open(submission);
         submission.submittedNs = submittedNs;
         submission.deadlineNs = switch (action.kind) {
@@ -128,20 +132,21 @@ final class Submissions {
     /** One ack answers every submission with its ID, but for those that are sure of an answer of their own. */
     void onAck(Ack ack) {
         long lastSerial = overtaking.lastSerial();
-        boolean wasUsed = ack.repeat;
-        boolean isAwaited = table.inFlight(ack.request) != null;
+        boolean wasUsed = ack.repeat || ack.isEarlier;
         for (Submission answered = table.answeredBy(ack, Long.MIN_VALUE, lastSerial); answered != null; ) {
             long tag = answered.tag;
             long serial = answered.serial;
             boolean mayHaveTwin = answered.reused;
-            boolean isAnothers = ack.namesAnother(answered.request);
-            boolean awaitsItsOwn = isAnothers && !answered.inDoubt && answered.state == Submission.State.IN_FLIGHT;
+            boolean awaitsItsOwn = ack.namesAnother(answered.request)
+                    && !answered.inDoubt
+                    && answered.state == Submission.State.IN_FLIGHT;
             if (!awaitsItsOwn && !dropIfOverdue(answered)) {
+                ack.repeat =
+                        ack.attemptTag == Action.NO_ATTEMPT ? wasUsed : ack.attemptTag != answered.action.attemptTag;
+                wasUsed = true;
                 if (close(answered)) {
                     table.recycle(answered);
                 }
-                ack.repeat = wasUsed || (isAnothers && isAwaited);
-                wasUsed |= !ack.repeat;
                 listener.onAcked(tag, ack);
             }
             answered = mayHaveTwin ? table.answeredBy(ack, serial, lastSerial) : null;

@@ -65,7 +65,11 @@ final class ScriptedGateway implements Duty {
             KindCode kind,
             String clientId,
             boolean resubmission,
-            long deadlineNs) {}
+            long deadlineNs,
+            int tag) {}
+
+    /** If set, acks are of the attempt with this tag. */
+    int sequencedTag;
 
     final List<Attempt> attempts = new ArrayList<>();
     /** The cursors of each logon but a probe's, as "shard:position:number". */
@@ -183,6 +187,7 @@ final class ScriptedGateway implements Duty {
                 .repeat(Wire.bool(repeat))
                 .request(attempt.request)
                 .shard(shard)
+                .attemptTag(sequencedTag != 0 ? sequencedTag : repeat ? 0 : attempt.tag)
                 .clientId(attempt.clientId)
                 .refId("")
                 .limit());
@@ -408,7 +413,8 @@ final class ScriptedGateway implements Duty {
                             in.kind(),
                             in.clientId(),
                             in.resubmission() == Bool.YES,
-                            in.deadlineNs()));
+                            in.deadlineNs(),
+                            in.attemptTag()));
                     onAttempt.accept(last());
                 }
                 case SubscribeDecoder.TEMPLATE_ID ->

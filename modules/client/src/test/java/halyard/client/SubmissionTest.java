@@ -377,6 +377,23 @@ class SubmissionTest {
     }
 
     @Test
+    void oneInDoubtIsARepeatOnlyIfAnothersAttemptWasSequenced() {
+        scene.start().order("own");
+        scene.order("used");
+        scene.run(1);
+        var first = List.copyOf(north.attempts);
+        first.forEach(north::unknown);
+        scene.run(100);
+
+        north.sequencedTag = first.get(0).tag();
+        north.ack(first.get(0), 0, true);
+        north.ack(first.get(1), 0, false);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 own acked", "2 used repeat");
+    }
+
+    @Test
     void closingTellsWhatWasSentFromWhatWasNot() {
         north.positions[1] = -1;
         scene.start().order("sent");

@@ -65,7 +65,7 @@ public final class Action {
     public boolean guessesRef;
 
     /**
-     * Tells the attempt that was sequenced from others with its ID. A gateway gives it, and keeps it across its own
+     * Tells the attempt that was sequenced from others with its ID. The client or else its gateway gives it, and keeps it across its own
      * resends. Actions from before format 6 have {@link #NO_ATTEMPT}.
      */
     public int attemptTag;

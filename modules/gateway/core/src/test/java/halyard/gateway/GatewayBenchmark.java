@@ -83,8 +83,6 @@ final class GatewayBenchmark implements Loop {
     private Function<Link, LinkHandler> acceptor = link -> {
         throw new IllegalStateException();
     };
-    /** The events are made before the attempts are sent, so their tags must be foreseen. */
-    private final int tagBeforeFirst = (int) random().nextLong() & Action.MAX_ATTEMPT_TAG;
 
     private int blocksLength;
     private long historyOffset;
@@ -208,11 +206,12 @@ final class GatewayBenchmark implements Loop {
         writer.begin(position + 1, 3, 0);
         for (int i = 0; i < BATCH; i++) {
             action.session = SessionKey.of(1, (int) (actions++ % sessions.size()) + 1);
-            action.attemptTag = tagBeforeFirst + (int) actions;
+            action.attemptTag = (int) actions;
             action.instrument = (int) (actions * 7 % INSTRUMENTS) + 1;
             int idLength = 2 + id.putNaturalLongAscii(2, actions);
             action.clientId.setText(id, 0, idLength);
             submitLengths[i] = submit.wrapAndApplyHeader(submits[i], 0, header)
+                    .attemptTag(action.attemptTag)
                     .price(action.price)
                     .quantity(action.quantity)
                     .account(action.account)

@@ -187,6 +187,7 @@ final class RawClient implements LinkHandler {
                 .side(SideCode.valueOf(action.side.name()))
                 .timeInForce(TimeInForceCode.valueOf(action.timeInForce.name()))
                 .resubmission(again ? Bool.YES : Bool.NO)
+                .attemptTag(action.attemptTag)
                 .deadlineNs(deadlineNs)
                 .clientId(action.clientId.toString())
                 .refId(action.refId.toString())

@@ -60,6 +60,7 @@ final class Trader {
                 .side(SideCode.valueOf(action.side.name()))
                 .timeInForce(TimeInForceCode.valueOf(action.timeInForce.name()))
                 .resubmission(Bool.YES)
+                .attemptTag(0)
                 .clientId(action.clientId.toString())
                 .refId(action.refId.toString())
                 .limit());

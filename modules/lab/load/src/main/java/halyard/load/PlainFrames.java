@@ -45,6 +45,7 @@ final class PlainFrames {
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.IOC)
                 .resubmission(Bool.NO)
+                .attemptTag(0)
                 .deadlineNs(0);
         int end = putId(frame, submit.limit(), stem, 'a', request);
         if (cancel) {

@@ -222,6 +222,7 @@ final class StandInGateway implements Duty {
                     .outcome(OutcomeCode.RESTED)
                     .repeat(submit.resubmission())
                     .request(submit.request())
+                    .attemptTag(submit.attemptTag())
                     .putClientId(clientId, 0, clientId.capacity())
                     .putRefId(refId, 0, refId.capacity())
                     .limit());

@@ -168,7 +168,7 @@ final class PlainClient implements LinkHandler {
                 .kind(kind)
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.GTC)
-                .resubmission(Bool.NO)
+                .resubmission(Bool.NO).attemptTag(0)
                 .deadlineNs(deadlineNs)
                 .clientId(id)
                 .refId(order)

@@ -79,6 +79,7 @@ final class ReportWriter {
                 .repeat(Frames.bool(repeat))
                 .cancelCause(CancelCauseCode.get((short) cause.ordinal()))
                 .request(request)
+                .attemptTag(action.attemptTag)
                 .shard(Sharding.shardOf(action.instrument, shardCount));
         version.endBlock(ack, AckEncoder.requestEncodingOffset());
         int refId = Frames.putId(frame, ack.limit(), action.clientId);

@@ -56,6 +56,7 @@ final class RequestReader {
             LogonDecoder.keyHeaderLength());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
+    private static final Layout SUBMIT_WITHOUT_TAG = submitLayout(SubmitDecoder.attemptTagEncodingOffset());
     private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
     private static final Layout ORDER_STATUS =
             new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
@@ -97,7 +98,8 @@ final class RequestReader {
             return "the protocol's version must be " + ClientVersion.OLDEST + " or later, not " + header.version();
         }
         Layout layout = switch (header.templateId()) {
-            case SubmitDecoder.TEMPLATE_ID -> hasDeadlines() ? SUBMIT : SUBMIT_WITHOUT_DEADLINE;
+            case SubmitDecoder.TEMPLATE_ID ->
+                hasTags() ? SUBMIT : hasDeadlines() ? SUBMIT_WITHOUT_TAG : SUBMIT_WITHOUT_DEADLINE;
             case PingDecoder.TEMPLATE_ID -> PING;
             case LogonDecoder.TEMPLATE_ID -> LOGON;
             case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
@@ -188,6 +190,7 @@ final class RequestReader {
         action.instrument = submit.instrument();
         action.price = submit.price();
         action.quantity = submit.quantity();
+        action.attemptTag = hasTags() ? submit.attemptTag() : Action.NO_ATTEMPT;
         int refId = readId(submit.limit(), action.clientId);
         if (!isNew) {
             readId(refId, action.refId);
@@ -209,6 +212,9 @@ final class RequestReader {
     }
 
     private @Nullable String codeProblem() {
+        if (hasTags() && (submit.attemptTag() & ~Action.MAX_ATTEMPT_TAG) != 0) {
+            return "the attempt tag must be 0 to " + Action.MAX_ATTEMPT_TAG;
+        }
         if (submit.kindRaw() >= KINDS.length) {
             return "the kind must be 0 to 3";
         }
@@ -243,6 +249,10 @@ final class RequestReader {
             session.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
             connection.sendHeartbeat();
         }
+    }
+
+    private boolean hasTags() {
+        return header.version() >= SubmitDecoder.attemptTagSinceVersion();
     }
 
     private boolean hasDeadlines() {

@@ -16,6 +16,7 @@ public enum Field {
     QUANTITY,
     RESUBMISSION,
     DEADLINE_NS,
+    ATTEMPT_TAG,
     SESSION,
     SCOPE,
     CANCEL_ON_DISCONNECT_MS,

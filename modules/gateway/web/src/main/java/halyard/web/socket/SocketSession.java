@@ -17,6 +17,7 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Moment;
 import halyard.gateway.core.streams.Sequences;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
@@ -173,7 +174,8 @@ final class SocketSession implements Client {
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
             JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
-                    .wide("report_number", repeat ? 0 : event.reportNumber);
+                    .wide("report_number", repeat ? 0 : event.reportNumber)
+                    .integer("attempt_tag", event.action.attemptTag);
             if (request != NO_REQUEST) {
                 ack.wide("request", request);
             }
@@ -343,6 +345,8 @@ final class SocketSession implements Client {
     private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
         server.chains.take(kind, fields, core, login, null, new Answer(request), (attempt, note) -> {
             long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
+            attempt.action().attemptTag =
+                    (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
             fields.requireAllRead();
             boolean sheds = Expiry.isShed(expiresNs);
             long waitedNs = waitedNs(expiresNs);

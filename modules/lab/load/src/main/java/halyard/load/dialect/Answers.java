@@ -106,6 +106,7 @@ public final class Answers {
                 .outcome(OutcomeCode.get((short) ack.outcome.ordinal()))
                 .repeat(code(ack.repeat))
                 .request(AckEncoder.requestNullValue())
+                .attemptTag(0)
                 .cancelCause(CancelCauseCode.get((short) ack.cancelCause.ordinal()));
         deliver(putId(putId(ackOut.limit(), ack.clientId), ack.refId));
     }

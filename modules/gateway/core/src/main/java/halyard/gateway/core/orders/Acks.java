@@ -127,7 +127,9 @@ public final class Acks {
             }
             if (!attempt.owner().isOpen()) {
                 dispatch.forget(attempt);
-            } else if (reportIsAnswer && attempt.action.attemptTag == event.action.attemptTag) {
+            } else if (reportIsAnswer && attempt.made(event.action)) {
+                reportIsAnswer = false; // A client's resends share a tag.
+
                 leaveToReport(attempt, streams.sentLiveAck());
             } else {
                 awaitCopy(attempt, event);

@@ -86,7 +86,7 @@ public final class Attempt extends Submission {
     }
 
     boolean made(Action sequenced) {
-        return action.attemptTag == sequenced.attemptTag && isFor(sequenced);
+        return mayBeSequenced() && action.attemptTag == sequenced.attemptTag && isFor(sequenced);
     }
 
     boolean isFor(Action other) {

@@ -2,6 +2,7 @@ package halyard.gateway.core.orders;
 
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
+import halyard.orders.AttemptTags;
 import halyard.orders.SessionKey;
 import halyard.runtime.HashChains;
 import halyard.runtime.Slots;
@@ -43,8 +44,7 @@ public final class AttemptTable {
     private final Slots places = new Slots();
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
-    /** It starts at random, so that tables that get one ID at the same moment give it different tags. */
-    private int lastTag;
+    private final AttemptTags tags;
 
     AttemptTable(int shard, int capacity, long seed) {
         if (capacity < 8 || capacity > 1 << SLOT_BITS) {
@@ -53,7 +53,7 @@ public final class AttemptTable {
         this.shard = shard;
         this.capacity = capacity;
         this.seed = seed;
-        lastTag = (int) seed & Action.MAX_ATTEMPT_TAG;
+        tags = new AttemptTags(seed);
     }
 
     /**
@@ -91,8 +91,9 @@ public final class AttemptTable {
         shareOf(session).count(action, 1);
         all.count(action, 1);
         attempt.action.set(action);
-        lastTag = lastTag == Action.MAX_ATTEMPT_TAG ? 1 : lastTag + 1;
-        attempt.action.attemptTag = lastTag;
+        if (action.attemptTag == Action.NO_ATTEMPT) {
+            attempt.action.attemptTag = tags.next();
+        }
         chains.add(hash, slot);
         attempt.older = newest;
         attempt.newer = null;
