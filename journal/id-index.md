@@ -164,6 +164,19 @@ On a new venue, against 0.2.0, three alternating runs each on an idle machine of
 So the order path costs the same within the noise, but the indexer's thread took twice as long, and the ranges take all their memory at once. The filter is smaller too, so random IDs
 need the disk after about 7 hours, where before they came to need it bit by bit from the twelfth.
 
+The guess was that pools 4 KB apart competed for the cache. Staggering them, together with letting a range grow downwards, gained little: a rebuild took 16.1 to 16.9 s against 9.0 to 9.4, and a history that is catching up took 1.6 to 1.8 million
+actions a second against 2.7 to 2.8. A profile puts a third of the indexer's samples on two dependent misses, for a pool's first line and the account's highest range. A fixed place for that range would save one.
+
+The bug's own scene is a real shard of 8 million actions, restarted with 16 MB for IDs, which makes about ten generations. It gets 25,000 random IDs a second, with the index in the page cache.
+
+| | rejected | cancels' p99, ms |
+| --- | --- | --- |
+| idle machine, three runs | 0 | 6, 6, 78 |
+| the same on 0.2.0, one run | 0 | 16 |
+| machine shared with other work, one run | 12.8% | 1,727 |
+
+So on an idle machine this scene doesn't tell the two apart, and on a crowded one the fix still fails it; the cause of that was not traced. Only the counts of reads show the fix.
+
 ### Not done
 
 - The full sizes: five billion real IDs, a trillion computed ones, and a whole venue with a year's number of generations under the spike, with a site's loss.
