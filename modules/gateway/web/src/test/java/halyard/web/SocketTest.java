@@ -34,6 +34,18 @@ class SocketTest extends VenueTest {
     }
 
     @Test
+    void aDeferredStartIsFromTheMomentThatItNames() {
+        try (Stream first = north.stream("'session':178")) {
+            first.ask(with(order(178, "I17", "missed", "buy", "1", "1"), NEW));
+        }
+        try (Stream second = north.stream("'session':178,'defers_start':true")) {
+            second.send("{'type':'start_from','time_micros':'1'}");
+
+            assertHas(second.next(), "{'client_id':'missed','report_number':'1'}");
+        }
+    }
+
+    @Test
     void aCancelMayHaveADeadlineWhichIsIgnored() {
         north.place(177, "I17", "dated", "buy", "1", "1");
         try (Stream stream = north.session(177)) {
