@@ -27,12 +27,15 @@ public final class NameList {
         boolean hasLimits;
         long byPosition;
         long byMicros;
+        /** The request that was named is an amendment, so the time counts only for an amendment. */
+        boolean isOfAmendment;
 
         private void set(ClientId newId, boolean limited, long position, long micros) {
             id.set(newId);
             hasLimits = limited;
             byPosition = position;
             byMicros = micros;
+            isOfAmendment = false;
         }
     }
 
@@ -71,10 +74,17 @@ public final class NameList {
         add(id, true, byPosition, byMicros);
     }
 
-    /** Leaves a cut list only its first name, which then counts whenever it was sequenced. */
+    /** Says of the name that was just added that a new order with it is in time only by its position. */
+    public void dateOnlyAmendment() {
+        if (!isCut) {
+            get(size - 1).isOfAmendment = true;
+        }
+    }
+
+    /** Leaves a cut list only its first name, which then has no limit of time. */
     public void relyOnFirst() {
         size = 1;
-        get(0).hasLimits = false;
+        get(0).byMicros = Long.MAX_VALUE;
     }
 
     public void set(NameList other) {
@@ -82,6 +92,7 @@ public final class NameList {
         for (int i = 0; i < other.size; i++) {
             Name name = other.get(i);
             add(name.id, name.hasLimits, name.byPosition, name.byMicros);
+            get(i).isOfAmendment = name.isOfAmendment;
         }
         isCut = other.isCut;
         expected.set(other.expected);
@@ -104,6 +115,7 @@ public final class NameList {
             if (name.hasLimits) {
                 out.writeWord(name.byPosition, Long.BYTES);
                 out.writeWord(name.byMicros, Long.BYTES);
+                out.writeByte(name.isOfAmendment ? 1 : 0);
             }
         }
     }
@@ -132,6 +144,7 @@ public final class NameList {
             name.hasLimits = in.readByte() != 0;
             name.byPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
             name.byMicros = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            name.isOfAmendment = name.hasLimits && in.readByte() != 0;
         }
     }
 

@@ -44,7 +44,7 @@ public final class NameResolver {
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
             boolean isSure = (isLast && (!isAmendment || isFirstSequenced)) || (i == 0 && firstId.equals(names.root));
-            Resolution verdict = isSure ? found : ifInTime(name, uses, found);
+            Resolution verdict = isSure ? found : ifInTime(name, isAmendment, uses, found);
             if (verdict.hasFirstId()) {
                 return verdict;
             }
@@ -86,7 +86,7 @@ public final class NameResolver {
         return Resolution.AMBIGUOUS;
     }
 
-    private static Resolution ifInTime(Name name, IdUses uses, Resolution found) {
+    private static Resolution ifInTime(Name name, boolean isAmendment, IdUses uses, Resolution found) {
         if (!name.hasLimits) {
             return found;
         }
@@ -95,6 +95,7 @@ public final class NameResolver {
         if (position == IdUses.NOT_KNOWN || timeMicros == IdUses.NOT_KNOWN) {
             return Resolution.PENDING;
         }
-        return position <= name.byPosition || timeMicros <= name.byMicros ? found : Resolution.UNDECIDED;
+        boolean isDated = isAmendment || !name.isOfAmendment;
+        return position <= name.byPosition || (isDated && timeMicros <= name.byMicros) ? found : Resolution.UNDECIDED;
     }
 }

@@ -300,6 +300,16 @@ class LongChainTest {
     }
 
     @Test
+    void anOrderThatTookTheIdOfAReplaceOnItsWayIsNotTakenForThatOnesResend() {
+        sequence(replace("unheard", "other"));
+        sequenceUnheard(order("b"));
+        client.send(replace("b", "unheard"));
+        client.send(cancel("b"));
+
+        assertThat(endedOrders()).isEmpty();
+    }
+
+    @Test
     void aPrimaryWhoseClockIsAheadStillFindsTheOrder() {
         Action elsewhere = replace("elsewhere", "other");
         elsewhere.session = SessionKey.of(1, 2);

@@ -291,6 +291,9 @@ public final class RequestNote {
     private void addNamed(NameList names, boolean isDated, long nowNs) {
         if (via == null || !via.isAcked(nowNs)) {
             names.add(named(), camePosition, isDated ? cameMicros : 0);
+            if (via != null && via.isAmendment() && !namedAFailure) {
+                names.dateOnlyAmendment();
+            }
         } else {
             names.add(named());
         }
