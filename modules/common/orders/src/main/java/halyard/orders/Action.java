@@ -26,8 +26,6 @@ public final class Action {
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final int RESERVATION_BIT = 0x20;
-    /** Where a new order has its side. */
-    private static final int GUESS_BIT = 0x04;
     /** Where a new order's time in force begins. */
     private static final int TELLS_OWNER_BIT = 0x08;
     /** Stands for the third bit of the time in force. */
@@ -59,12 +57,6 @@ public final class Action {
     public boolean tellsOwner;
 
     /**
-     * Only on the way to the primary, and never journaled: the gateway could not prove that {@link #refId} is no
-     * amendment's ID. Unless the primary can, it rejects the attempt.
-     */
-    public boolean guessesRef;
-
-    /**
      * Tells the attempt that was sequenced from others with its ID. The client or else its gateway gives it, and keeps it across its own
      * resends. Actions from before format 6 have {@link #NO_ATTEMPT}.
      */
@@ -82,11 +74,6 @@ public final class Action {
 
     public boolean hasRef() {
         return kind != ActionKind.NEW;
-    }
-
-    /** Whether the primary must know what became of {@link #refId} before it sequences this. */
-    public boolean dependsOnRef() {
-        return kind == ActionKind.CANCEL || guessesRef;
     }
 
     public boolean hasPrice() {
@@ -134,7 +121,6 @@ public final class Action {
         reservation = other.reservation;
         tellsOwner = other.tellsOwner;
         attemptTag = other.attemptTag;
-        guessesRef = other.guessesRef;
     }
 
     public void write(ByteWriter out) {
@@ -145,8 +131,7 @@ public final class Action {
         int time = timeInForce.ordinal();
         int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         terms |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
-        int guess = guessesRef && hasRef() ? GUESS_BIT : 0;
-        out.writeByte(kind.ordinal() | terms | guess | (reservation ? RESERVATION_BIT : 0));
+        out.writeByte(kind.ordinal() | terms | (reservation ? RESERVATION_BIT : 0));
         out.writeVarLong(session);
         out.writeVarLong(account);
         out.writeVarLong(instrument);
@@ -171,7 +156,6 @@ public final class Action {
             throw new MalformedDataException("unknown record " + flags);
         }
         kind = KINDS[flags & 3];
-        guessesRef = hasRef() && (flags & GUESS_BIT) != 0;
         side = hasRef() ? Side.BUY : SIDES[flags >> 2 & 1];
         tellsOwner = kind == ActionKind.REPLACE && (flags & TELLS_OWNER_BIT) != 0;
         timeInForce = tellsOwner ? TimeInForce.GTC : TIMES_IN_FORCE[time];

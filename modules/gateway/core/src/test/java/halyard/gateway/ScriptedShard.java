@@ -109,13 +109,7 @@ final class ScriptedShard {
         return new NameResolver().resolve(names, uses, firstId);
     }
 
-    /** A primary rejects such an attempt. */
-    boolean guessesWrongly(Action action) {
-        return action.guessesRef && amendments.containsKey(new Key(action.account, action.instrument, action.refId));
-    }
-
     void sequence(Action action) {
-        action.guessesRef = false;
         var result = new Result();
         var fills = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(fills, 0);
