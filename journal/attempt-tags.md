@@ -23,6 +23,17 @@ Since the gateway now knows which request an ack answers, it says so. That remov
 That was not enough, as a model tester showed. A library's call that was in doubt after a move took any report with its ID for its own, since the tag of its first attempt had died with the gateway.
 So a client may give the tag itself, and every ack returns it. Both libraries keep one tag for a call, and `repeat` is whether the ack has another. They compare it with any older use of the ID too, which matches once in 500 million reuses.
 
+## What it gains in time
+
+`GatewayBenchmark` on an idle machine, in ns an action. 379a8912 and 734cb82d ran alternately.
+
+| sessions | before | with tags |
+| ---: | --- | --- |
+| 1,000 | 641, 651, 679 | 647, 637, 628 |
+| 5,000 | 805, 785, 842 | 749, 739, 712 |
+
+That is 15 to 65 ns, where we had hoped for much of the 500 that 0.2.0 had added. The benchmark never sent the primary's list, so what that cost is not in these figures. An ack still looks its ID up twice.
+
 ## Cost
 
 Four bytes for each action in the journal and in the history. A client that races its own ID now gets a report and a repeat, where it sometimes got only the report.

@@ -152,14 +152,14 @@ final class ArchiveTest {
     }
 
     @Test
-    void theIndexOfArchivedEventsTakesUnderTwoThirdsOfTheSpace() {
+    void theIndexOfArchivedEventsTakesAboutHalfTheSpace() {
         var whole = new Replica(12, Replica.NEVER_AGEING);
         var thinned = new Replica(12, Replica.NEVER_AGEING.keepingRecent(CAP));
         for (Replica replica : List.of(whole, thinned)) {
             replica.trade(20_000);
             replica.world.runFor(60 * SECOND);
         }
-        assertThat(indexBytes(thinned)).isLessThan(indexBytes(whole) * 2 / 3);
+        assertThat(indexBytes(thinned)).isLessThan(indexBytes(whole) * 55 / 100);
         thinned.repairs = false;
         thinned.restart();
         thinned.checkSome(2000);

@@ -110,6 +110,18 @@ class EarlierReportTest {
         assertShownToHaveBeenUsed();
     }
 
+    @Test
+    void aReportThatHasPassedTheGatewayIsNoAnswerThoughThePrimaryIsLost() {
+        north().loop.pause();
+        venue.restElsewhere(1, "used", 1);
+        venue.run(1);
+        client.submit(sell("used1", 1, 100));
+        venue.run(1900);
+
+        assertThat(client.earlierReports).isOne();
+        assertThat(client.answers).containsExactly("used1 RESTED #2", "unknown 2");
+    }
+
     private ScriptedReplica north() {
         return venue.shard.in(Site.NORTH);
     }
