@@ -28,6 +28,7 @@ past. So an entry is its own compare-and-set, anybody may carry it to any shard 
 
 - A session's end looked like enough for a revoked key. But a closed session's held cancels are still sent, on purpose, so those of a cut-off gateway landed as it came back. `DirectoryTest` showed it.
 - `instrument halt` lists an instrument that only the file has, halted from its first moment. Gateways would have carried the listing first and opened it, so that command only reserves the ID until the shard has both.
+- Gateways carried only from shards in touch, lest they spread changes that a resume had lost. That [left a returning shard behind](bugs/returned-shard-keeps-old-directory.md). Now they carry shard 0's copy in any case, and a new era is first journaled on the other shards as a fence.
 
 ## Costs
 

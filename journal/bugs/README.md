@@ -75,6 +75,10 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A firm still read the fills, and cancelled the orders, of accounts that it had lost](removed-accounts-still-reachable.md)
 - [After a restore, `journal` used the backup's venue file for ever](restored-venue-file.md)
 - [A revoked key still traded at a gateway whose venue file was missed](revoked-key-at-missed-gateway.md)
+- [A shard that had been away went by its old copy of the directory](returned-shard-keeps-old-directory.md)
+- [`venue apply` removed a key that `key add` had just made](apply-removes-key-just-added.md)
+- [`venue apply` revoked a key without saying so](apply-revokes-in-silence.md)
+- [`key add` gave a firm that had been left out a key with no accounts](key-add-for-returning-firm.md)
 - [A gateway with an outdated venue file hid the fills of a firm's new accounts for good](stale-file-drops-fills-for-good.md) †
 - [A gateway with an outdated venue file spared a firm's new accounts in its mass cancel](stale-file-narrows-mass-cancel.md) †
 - [A gateway that had been cut off listed a symbol a second time](symbol-listed-on-two-shards.md)

@@ -28,6 +28,7 @@ final class ControlCodec {
     private static final int TRAILS_RESTORED = FIRST_TAG + 20;
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
+    private static final int DIRECTORY_FENCE = FIRST_TAG + 26;
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -75,6 +76,7 @@ final class ControlCodec {
                 case LISTING -> readListing(in);
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);
+                case DIRECTORY_FENCE -> new DirectoryFence(in.readVarInt());
                 case REVOCATION -> new Revocation(in.readWord(Long.BYTES));
                 case ACCESS ->
                     new Setting.Access(
@@ -137,6 +139,8 @@ final class ControlCodec {
         } else if (setting instanceof DirectoryChange change) {
             out.writeByte(DIRECTORY_CHANGE);
             change.writeFields(out);
+        } else if (setting instanceof DirectoryFence fence) {
+            write(out, DIRECTORY_FENCE, fence.era());
         } else if (setting instanceof Revocation revocation) {
             out.writeByte(REVOCATION);
             out.writeWord(revocation.digestStart(), Long.BYTES);

@@ -25,6 +25,9 @@ public final class Definitions extends Catalogue {
         if (definition instanceof DirectoryChange change) {
             return directory.admits(change);
         }
+        if (definition instanceof DirectoryFence fence) {
+            return fence.era() > directory.fencedEra();
+        }
         if (definition instanceof Revocation revocation) {
             return !directory.revocations().contains(revocation);
         }
@@ -48,6 +51,8 @@ public final class Definitions extends Catalogue {
             directory.add(change);
         } else if (definition instanceof Revocation revocation) {
             directory.add(revocation);
+        } else if (definition instanceof DirectoryFence fence) {
+            directory.add(fence);
         } else if (definition instanceof Setting.Accounts range) {
             record(range);
             access.add(range);

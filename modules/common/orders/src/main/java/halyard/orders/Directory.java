@@ -36,6 +36,7 @@ public final class Directory extends Catalogue {
     private final Int2ObjectHashMap<List<Setting.Listing>> listingsByShard = new Int2ObjectHashMap<>();
     private final Set<Setting.Listing> reserved = new HashSet<>();
     private long hash;
+    private int fencedEra;
     private int completeInEra = NEVER;
 
     /** An empty one if there are none. */
@@ -61,6 +62,11 @@ public final class Directory extends Catalogue {
     /** If not, shard 0 may have lost changes that another shard holds, and must not give their numbers out again. */
     public boolean isCompleteIn(int era) {
         return completeInEra == era;
+    }
+
+    /** See {@link DirectoryFence}. */
+    public int fencedEra() {
+        return fencedEra;
     }
 
     /** Those that the firm may use now. */
@@ -150,6 +156,10 @@ public final class Directory extends Catalogue {
         return !(change.edit() instanceof Listed listed)
                 || isFree(listed.listing())
                 || (!listed.onlyReserved() && reserved.contains(listed.listing()));
+    }
+
+    void add(DirectoryFence fence) {
+        fencedEra = fence.era();
     }
 
     void add(DirectoryChange change) {

@@ -30,7 +30,8 @@ public sealed interface Setting extends Control {
     }
 
     /** Gives stored numbers their meaning, and so is for good: see {@link Definitions}. */
-    sealed interface Definition extends Setting permits Listing, Accounts, Access, Seeded, DirectoryChange, Revocation {
+    sealed interface Definition extends Setting
+            permits Listing, Accounts, Access, Seeded, DirectoryChange, DirectoryFence, Revocation {
         @Override
         default boolean isDefault() {
             return false;

@@ -21,19 +21,22 @@ import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that bring the directory to what a venue file says. A file that can't be obeyed throws {@link InvalidVenueException}. */
 public final class DirectoryPlan {
     private final Venue venue;
     private final Directory draft;
+    private final List<Revocation> revocations;
     private int firstNumber;
 
     public DirectoryPlan(Venue venue, Directory present) {
         this.venue = venue;
         draft = present.draft();
         firstNumber = present.number();
-        venue.revokedKeys().forEach(draft::add);
+        revocations = present.lacking(venue.revokedKeys());
+        revocations.forEach(draft::add);
     }
 
     /** The directory of a new venue. */
@@ -59,6 +62,15 @@ public final class DirectoryPlan {
         }
         plan.firstNumber = plan.draft.number();
         return plan;
+    }
+
+    /** Its changes, and the file's revocations that are new. */
+    public List<EditText> inWords() {
+        return Stream.concat(
+                        changes().stream()
+                                .map(change -> EditText.of(change.edit(), firm -> String.valueOf(draft.nameOf(firm)))),
+                        revocations.stream().map(EditText::of))
+                .toList();
     }
 
     public Directory result() {
@@ -95,9 +107,9 @@ public final class DirectoryPlan {
         return this;
     }
 
-    /** Adds one key, and its firm if that is new. */
+    /** Adds one key, and its firm if that is new or was left out. */
     public DirectoryPlan addKey(Firm firm, String digest, KeyRole role) {
-        if (draft.nameOf(firm.id()) == null) {
+        if (draft.accountsOf(firm.id()).equals(AccountRanges.NONE)) {
             grant(firm);
         }
         add(new AddKey(firm.id(), digest, role));

@@ -7,6 +7,10 @@ import java.util.function.IntFunction;
 
 /** A change to the directory in words, as the commands print it and the journal tool exports it. */
 public record EditText(String kind, String subject, String detail) {
+    public static EditText of(Revocation revocation) {
+        return new EditText("key_revoked", "", "key=" + revocation);
+    }
+
     public static EditText of(DirectoryChange.Edit edit, IntFunction<String> firmNames) {
         if (edit instanceof DirectoryChange.Grant grant) {
             Setting.Accounts given = grant.accounts();

@@ -101,6 +101,27 @@ class DirectoryPlanTest {
     }
 
     @Test
+    void aRevocationThatOnlyTheFileHasIsShown() {
+        AccessKeys.revoke(files.file, firstKey);
+
+        assertThat(plan(files.read()).inWords())
+                .containsExactly(new EditText("key_revoked", "", "key=" + firstKey.substring(0, 16)));
+    }
+
+    @Test
+    void aKeyForAFirmThatWasLeftOutBringsItsAccountsBack() {
+        Venue withIt = withFirm("alpha", "'3000001'");
+        journal(plan(withIt).changes());
+        journal(plan(original).changes());
+
+        journal(new DirectoryPlan(withIt, directory)
+                .addKey(withIt.firms().get(8), Firm.digestOf("k"), KeyRole.TRADING)
+                .changes());
+
+        assertThat(directory.accountsOf(9)).hasToString("3000001-3000001");
+    }
+
+    @Test
     void itBeginsWithWhatEarlierReleasesJournaled() {
         var old = new Definitions();
         var zinc = new Setting.Listing(2402, "ZINC", "0.5", "1");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
+import halyard.orders.DirectoryFence;
 import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import halyard.orders.Side;
@@ -18,6 +19,7 @@ import halyard.venue.Venue;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class SeedCheckTest {
@@ -54,6 +56,16 @@ class SeedCheckTest {
 
         assertThat(replica.position()).isEqualTo(position + 1);
         assertThat(primary.rules()).endsWith(new Revocation(5));
+    }
+
+    @Test
+    void aGatewayThatHasMissedAResumeIsHeardOnlyOnRevocations() {
+        primary.define(List.of(new DirectoryFence(1)));
+
+        primary.define(Stream.concat(Stream.of(new Revocation(5), new DirectoryFence(0)), seedWith(GOLD).stream())
+                .toList());
+
+        assertThat(primary.rules()).containsExactly(new DirectoryFence(1), new Revocation(5));
     }
 
     @Test

@@ -11,6 +11,7 @@ import halyard.gateway.core.session.Session;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.Directory;
+import halyard.orders.DirectoryFence;
 import halyard.orders.Era;
 import halyard.orders.KeyRole;
 import halyard.orders.MassCancel;
@@ -101,6 +102,24 @@ class DirectoryTest {
     }
 
     @Test
+    void aShardThatWasAwayGetsTheChangesBeforeAMassCancelThoughTheFirstIsAwayNow() {
+        become(Phase.SEEKING, second);
+        venue.apply(venue.withFirms(new Firm(1, "first", 1, 50, List.of(Firm.digestOf(KEY)))));
+        become(Phase.SEEKING, first);
+        logOn(KEY).massCancel(1, MassCancel.ofFirm(2, sell("all", 1, 1).clientId));
+
+        second.replicas.forEach(replica -> replica.ignoresDefinitions = true);
+        second.lead(Site.NORTH);
+        venue.run(200);
+        assertThat(second.in(Site.NORTH).attempts).as("only a lookup").containsExactly("mass cancel@0");
+        second.replicas.forEach(replica -> replica.ignoresDefinitions = false);
+        venue.run(200);
+
+        assertThat(copyOf(second).accountsOf(1)).isEqualTo(AccountRanges.of(1, 50));
+        assertThat(second.in(Site.NORTH).attempts).endsWith("mass cancel@" + second.epoch);
+    }
+
+    @Test
     void aRoleBoundsWhatItsKeyMayDo() {
         venue.apply(venue.withFirms(new Firm(
                 1,
@@ -146,7 +165,7 @@ class DirectoryTest {
         startOn(venue.withFirms(new Firm(1, "spelt-otherwise", 1, 100, List.of())));
         resumeWithOnly(first, List.of());
         resumeWithOnly(second, List.of());
-        assertThat(second.books.rules().definitions().all()).isEmpty();
+        assertThat(second.books.rules().definitions().all()).containsExactly(new DirectoryFence(1));
 
         first.replicas.forEach(replica -> replica.ignoresDefinitions = false);
         venue.run(500);

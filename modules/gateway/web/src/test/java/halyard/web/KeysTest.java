@@ -4,10 +4,14 @@ import static halyard.web.Caller.assertHas;
 import static halyard.web.Caller.order;
 import static halyard.web.RawSocket.get;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.admin.VenueOperator;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.Firm;
+import halyard.venue.Venue;
+import halyard.venue.VenueFile;
 import halyard.web.net.Peers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -86,6 +90,19 @@ class KeysTest extends VenueTest {
         third.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}").ok();
 
         assertThat(third.get("/v1/depth?instrument=I3").ok().get("asks")).hasSize(1);
+    }
+
+    @Test
+    void anApplyThatReadTheFileBeforeAKeyWasAddedDoesNotRemoveIt() throws IOException {
+        Venue earlier = VenueFile.read(venue.watch.file());
+        venue.edit(Firm.digestOf("key-3"), Firm.digestOf("key-3") + "\", \"" + Firm.digestOf("added"));
+
+        assertThatThrownBy(() ->
+                        new VenueOperator(earlier).directory().apply(false, () -> VenueFile.read(venue.watch.file())))
+                .hasMessageContaining("has just changed");
+
+        TestVenue.await(() ->
+                new Caller(venue.address(Site.NORTH), "added").get("/v1/venue").status() == 200);
     }
 
     @Test

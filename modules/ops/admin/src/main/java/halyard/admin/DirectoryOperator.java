@@ -3,6 +3,7 @@ package halyard.admin;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
+import halyard.orders.DirectoryFence;
 import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import halyard.venue.DirectoryPlan;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +35,17 @@ public final class DirectoryOperator {
 
     /** Makes the directory say what the venue file does. Returns the plan that did so. */
     public DirectoryPlan apply(boolean restoresKeys) {
-        DirectoryPlan done = change(plan -> plan.requireNoOldKeys(restoresKeys).follow());
+        return apply(restoresKeys, () -> venue);
+    }
+
+    /** 'key add' changes the file and then the directory, so a file that is read after the directory has all its keys. */
+    public DirectoryPlan apply(boolean restoresKeys, Supplier<Venue> fileNow) {
+        DirectoryPlan done = change(plan -> {
+            if (fileNow.get().fingerprint() != venue.fingerprint()) {
+                throw new ClusterException("the venue file has just changed; run the command again");
+            }
+            return plan.requireNoOldKeys(restoresKeys).follow();
+        });
         if (!venue.revokedKeys().isEmpty()) {
             revoke(venue.revokedKeys());
         }
@@ -108,8 +120,13 @@ public final class DirectoryOperator {
             return new DirectoryPlan(venue, present);
         }
         var copies = new ConcurrentSkipListMap<Integer, ReplicaLink.Reading>();
-        SortedMap<Integer, String> failures =
-                ShardJobs.run(shards(), shard -> copies.put(shard, shard(shard).reading()));
+        SortedMap<Integer, String> failures = ShardJobs.run(shards(), shard -> {
+            var fence = new DirectoryFence(era);
+            // It changes nothing that anyone can see, so it is none of the command's effects.
+            new ShardRules(venue, shard, new Effects())
+                    .change(rules -> shard != 0 && rules.definitions().admits(fence) ? List.of(fence) : List.of());
+            copies.put(shard, shard(shard).reading());
+        });
         if (!failures.isEmpty()) {
             throw new ClusterException(
                     "shard 0 is new or was resumed, so it first needs every shard's copy of the directory: "

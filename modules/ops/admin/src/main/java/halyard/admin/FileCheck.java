@@ -40,11 +40,10 @@ public record FileCheck(Venue venue, List<ShardState> shards) {
     private Optional<String> differenceFrom(Directory directory) {
         try {
             int changes = new DirectoryPlan(venue, directory)
-                            .requireNoOldKeys(false)
-                            .follow()
-                            .changes()
-                            .size()
-                    + directory.lacking(venue.revokedKeys()).size();
+                    .requireNoOldKeys(false)
+                    .follow()
+                    .inWords()
+                    .size();
             return changes == 0
                     ? Optional.empty()
                     : Optional.of("changes in this venue file that are not in force: " + changes

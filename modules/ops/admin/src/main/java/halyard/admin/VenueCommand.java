@@ -1,7 +1,6 @@
 package halyard.admin;
 
 import halyard.venue.DirectoryPlan;
-import halyard.venue.EditText;
 import halyard.venue.VenueFile;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -39,15 +38,16 @@ public final class VenueCommand {
             var effects = new Effects();
             var operator = new DirectoryOperator(VenueFile.read(file), effects);
             effects.run(
-                    () -> show(dryRun ? operator.rehearse(restoresKeys) : operator.apply(restoresKeys)),
+                    () -> show(
+                            dryRun
+                                    ? operator.rehearse(restoresKeys)
+                                    : operator.apply(restoresKeys, () -> VenueFile.read(file))),
                     "it is safe to run again");
         }
 
         private void show(DirectoryPlan plan) {
             PrintWriter out = spec.commandLine().getOut();
-            List<List<String>> rows = plan.changes().stream()
-                    .map(change -> EditText.of(
-                            change.edit(), firm -> String.valueOf(plan.result().nameOf(firm))))
+            List<List<String>> rows = plan.inWords().stream()
                     .map(text -> List.of(text.kind().replace('_', ' '), text.subject(), text.detail()))
                     .toList();
             if (rows.isEmpty()) {

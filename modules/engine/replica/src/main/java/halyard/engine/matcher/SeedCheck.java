@@ -3,6 +3,7 @@ package halyard.engine.matcher;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
+import halyard.orders.DirectoryFence;
 import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
@@ -69,6 +70,10 @@ public final class SeedCheck {
         var news = new ArrayList<Setting>();
         boolean continuesCopy = false;
         for (Setting setting : offered) {
+            if (setting instanceof DirectoryFence fence
+                    && fence.era() < journal().directory().fencedEra()) {
+                break;
+            }
             boolean isChange = setting instanceof DirectoryChange;
             if ((isChange && continuesCopy) || journal().admits((Setting.Definition) setting)) {
                 continuesCopy |= isChange;

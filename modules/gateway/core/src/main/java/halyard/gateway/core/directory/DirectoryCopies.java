@@ -6,6 +6,7 @@ import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
+import halyard.orders.DirectoryFence;
 import halyard.orders.Setting;
 import halyard.venue.DirectoryPlan;
 import halyard.venue.Firm;
@@ -124,15 +125,21 @@ public final class DirectoryCopies {
 
     /** Returns whether any shard may still lack something. */
     private boolean carry() {
-        // The copy of a shard that is out of touch may hold what a resume has since lost.
         List<Shard> inTouch = Arrays.stream(shards).filter(Shard::knowsRules).toList();
-        Directory source = Directory.longestOf(inTouch.stream().map(shard -> shard.rules.directory()));
-        boolean hearsAll = inTouch.size() == shards.length;
+        // Shard 0's counts while it is away too, since it may be the only one with the latest changes.
+        Directory source = Directory.longestOf(
+                Stream.concat(inTouch.stream(), Stream.of(shards[0])).map(shard -> shard.rules.directory()));
+        var fence = new DirectoryFence(Math.max(shards[0].era(), source.fencedEra()));
+        boolean hearsAll = inTouch.size() == shards.length && inTouch.stream().noneMatch(shard -> lacks(shard, fence));
         completed = hearsAll ? completed : null;
         boolean lacking = !hearsAll;
         for (Shard shard : inTouch) {
             var missing = new ArrayList<Setting>(shard.rules.directory().lacking(logins.revocations()));
-            missing.addAll(new Seed(file).missingFrom(shard.rules.definitions, shard.index, source));
+            List<Setting> changes = new Seed(file).missingFrom(shard.rules.definitions, shard.index, source);
+            if (lacks(shard, fence) || (shard.index != 0 && !changes.isEmpty())) {
+                missing.add(fence);
+            }
+            missing.addAll(changes);
             if (shard.index == 0 && hearsAll && missing.isEmpty()) {
                 missing.addAll(completion());
             }
@@ -140,6 +147,10 @@ public final class DirectoryCopies {
             lacking |= !missing.isEmpty();
         }
         return lacking;
+    }
+
+    private static boolean lacks(Shard shard, DirectoryFence fence) {
+        return shard.index != 0 && shard.rules.definitions.admits(fence);
     }
 
     /** See {@link DirectoryPlan#completing}. Of gateways whose files differ, shard 0 takes the first. */

@@ -32,8 +32,7 @@ public final class Permissions {
         if (!admitAccount(request, action.account) || !admitInstrument(request, action.instrument)) {
             return false;
         }
-        // The shard's mass cancels go by its own copy, so it must have no order on an account that it has yet to hear
-        // of.
+        // Its mass cancels go by its own copy, so they would miss an order on an account that the copy lacks.
         Shard shard = core.shardOf(action.instrument);
         Directory copy = shard.rules.directory();
         if (copy.number() < loginNumber && !copy.accountsOf(firm.id()).contains(action.account)) {
@@ -41,6 +40,12 @@ public final class Permissions {
             return false;
         }
         return true;
+    }
+
+    /** Whether the shard has heard of the last change to the firm's accounts, by which it judges a mass cancel. */
+    public boolean areKnownTo(ShardRules shard) {
+        Directory copy = shard.directory();
+        return copy.number() >= loginNumber || copy.accountsOf(firm.id()).equals(firm.accounts());
     }
 
     /** For a query of the firm's orders. */

@@ -3,6 +3,7 @@ package halyard.gateway.core.orders;
 import halyard.events.EventReader;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.ReplicaLink;
@@ -88,6 +89,7 @@ public final class MassCancels {
     private final int shard;
     private final Replicas replicas;
     private final Router router;
+    private final ShardRules rules;
     private final SessionOrderQueue sessionOrderQueue;
     private final ConnectionFence connectionFence;
     private final Action startedStandIn = new Action();
@@ -101,6 +103,7 @@ public final class MassCancels {
         shard = owner.index;
         replicas = owner.replicas;
         router = owner.router;
+        rules = owner.rules;
         sessionOrderQueue = owner.sessionOrderQueue;
         connectionFence = owner.connectionFence;
     }
@@ -216,6 +219,7 @@ public final class MassCancels {
                 || (to.equals(part.link) && to.generation == part.generation && epoch == part.epoch)
                 || context.clock().nowNs() < part.notBeforeNs
                 || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
+                || (primary != null && !part.session().permissions.areKnownTo(rules))
                 || part.call.isRejected()) {
             return;
         }

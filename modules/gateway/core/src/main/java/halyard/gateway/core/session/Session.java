@@ -44,6 +44,7 @@ public final class Session {
 
     public final GuardedClient client;
     public final Login login;
+    public final Permissions permissions;
     public final int key;
     /** By shard. */
     public final int[] pendingAttempts;
@@ -70,7 +71,7 @@ public final class Session {
 
     private final GatewayCore core;
     private final Firm firm;
-    private final Permissions permissions;
+
     private final SessionQueries queries;
     private final RetryAdvice advice = new RetryAdvice();
     private final Reader[] reports;
