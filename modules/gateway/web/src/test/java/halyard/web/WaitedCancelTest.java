@@ -29,6 +29,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.agrona.DirectBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,9 +60,26 @@ class WaitedCancelTest implements LinkHandler {
 
         world.runFor(1000 * MS);
         assertThat(heard).doesNotContain("\"request\":\"7\"");
-        world.runFor(350 * MS);
+        world.runFor(200 * MS);
         assertThat(heard).contains("\"request\":\"7\"");
         world.runFor(500 * MS);
+        assertThat(heard).containsOnlyOnce("\"request\":\"7\"");
+    }
+
+    @Test
+    void anOrderThatHasWaitedIsAnsweredInTimeThoughThePrimaryGoesSilent() {
+        Link socket = logOn();
+        gateway.pause();
+        send(
+                socket,
+                RawSocket.framed("{'type':'new','request':7,'client_id':'n','account':1,'instrument':'A',"
+                        + "'side':'buy','price':1,'quantity':1}"));
+        world.runFor(450 * MS);
+        engines.forEach(FakeLoop::pause);
+        gateway.resume();
+
+        world.runFor(1350 * MS);
+
         assertThat(heard).containsOnlyOnce("\"request\":\"7\"");
     }
 

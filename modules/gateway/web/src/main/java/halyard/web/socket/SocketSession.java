@@ -353,6 +353,7 @@ final class SocketSession implements Client {
             long number = waitedNs > LateActions.WAIT_NS && (kind.isUrgent() || !sheds)
                     ? lateActions.add(request, core.awakeNs() - waitedNs)
                     : request;
+            note.waitedNs = waitedNs;
             session.submit(
                     number,
                     attempt.action(),

@@ -92,7 +92,7 @@ public final class Router {
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
-        attempt.arrivedNs = context.clock().busyNs();
+        attempt.arrivedNs = context.clock().busyNs() - (note != null && urgent ? note.waitedNs : 0);
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
         attempt.isShared = !session.livenessProof.hasBegun();
