@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,27 @@ class ReleasedVenueTest {
         run("down").succeeds();
         JournalCommandTest.journal("verify", "--dir", folder).succeeds();
         JournalCommandTest.journal("compare", "--dir", folder).succeeds();
+    }
+
+    @Test
+    void aNewSymbolDoesNotGetTheBookOfOneThatTheFirstReleaseDelisted() throws IOException {
+        unzip(Path.of("src/test/releases/0.1.0.zip"));
+        moveToFreePorts();
+        Path file = folder.resolve("venue.toml");
+        String delisted = Files.readString(file)
+                .replace("id = 1\nsymbol = \"I0001\"", "id = 2\nsymbol = \"I0002\"")
+                .replace("count = 2400", "count = 2399");
+        Files.writeString(file, delisted);
+        run("up").succeeds();
+
+        Files.writeString(file, Files.readString(file) + "\n[[instrument]]\nid = 1\nsymbol = \"LOW\"\n");
+
+        Run.of("venue", "apply", file).failsWith("may have used the ID of LOW");
+        run("instrument list LOW --tick 1 --lot 1").failsWith("may have used the ID of LOW");
+        assertThat(run("instrument halt LOW I0005").err()).contains("may have used the ID of LOW");
+        assertThat(run("instrument show LOW I0005").succeeds())
+                .containsPattern("LOW .* unlisted")
+                .containsPattern("I0005 .* halted");
     }
 
     /** Credentials name their node's address, so {@code up} is left to make new ones. */
