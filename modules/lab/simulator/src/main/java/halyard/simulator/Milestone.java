@@ -77,6 +77,11 @@ public enum Milestone {
         return wording;
     }
 
+    /** Whose runs must reach it by themselves. */
+    Clients owner() {
+        return compareTo(FIX_REPORT) < 0 ? Clients.BINARY : Clients.TEXT;
+    }
+
     boolean isShownBy(String logText) {
         return logged != null && logText.contains(logged);
     }

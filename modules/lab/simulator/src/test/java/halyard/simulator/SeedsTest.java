@@ -13,15 +13,14 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class SeedsTest {
     @Test
     void aFixedSetOfSeedsPassesAndReachesEveryMilestone() {
-        var totals = new Tally();
-
-        run(
+        requireAllToPass(
                 Clients.BINARY,
-                LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 19_418, 48_503, 64_258)),
-                totals);
-        run(Clients.TEXT, LongStream.rangeClosed(1, 300), totals);
+                LongStream.concat(LongStream.rangeClosed(1, 1000), LongStream.of(15_832, 19_418, 48_503, 64_258)));
+    }
 
-        assertThat(Milestone.values()).allMatch(milestone -> totals.of(milestone) >= 5, "is reached once in 200 seeds");
+    @Test
+    void soDoesOneWithTextClients() {
+        requireAllToPass(Clients.TEXT, LongStream.rangeClosed(1, 300));
     }
 
     @ParameterizedTest
@@ -34,7 +33,8 @@ final class SeedsTest {
         }
     }
 
-    private static void run(Clients clients, LongStream seeds, Tally totals) {
+    private static void requireAllToPass(Clients clients, LongStream seeds) {
+        var totals = new Tally();
         seeds.parallel().forEach(seed -> {
             try {
                 totals.addAll(clients.run(seed, line -> {}));
@@ -43,6 +43,10 @@ final class SeedsTest {
                         "replay it with: halyard simulate --clients " + clients + " --seed " + seed, e);
             }
         });
+
+        assertThat(Milestone.values())
+                .filteredOn(milestone -> milestone.owner() == clients)
+                .allMatch(milestone -> totals.of(milestone) >= 5, "is reached five times");
     }
 
     /** Log lines carry their time to the nanosecond, so any difference in scheduling shows. */

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * meant. Where none did, and the manual says that the gateway knows each ID of the chain, "none" is wrong too.
  */
 final class ChainAudit {
+    /** A running gateway has read a nearby client's request by then. */
+    private static final long READ_LIMIT_NS = 2 * TextVenue.MS;
+
     private final TextVenue venue;
     private final SentRequests sent;
     private final TrueHistory history;
@@ -49,12 +52,7 @@ final class ChainAudit {
 
     private void requireNoOtherOrder(Sequenced entry, List<Request> sources) {
         if (isOrderBefore(entry.firstId(), entry)) {
-            Set<String> meant = new TreeSet<>();
-            sources.forEach(source -> addMeanings(source, meant, new HashSet<>()));
-            venue.findings.require(
-                    meant.contains(entry.firstId()),
-                    Promise.NO_OTHER_ORDER,
-                    () -> sources + " meant " + meant + ", but became " + entry);
+            requireMeant(entry.firstId(), sources, entry);
             venue.tally.add(Milestone.CHAIN_WITH_REUSED_ID, passesAReusedId(sources.get(0)) ? 1 : 0);
         }
     }
@@ -74,12 +72,9 @@ final class ChainAudit {
     private void requireItsStatus(Request question, FixMessage report) {
         String told = report.text(Tag.FIRST_CL_ORD_ID);
         long position = report.number(Tag.POSITION);
-        Set<String> meant = new TreeSet<>();
-        addMeanings(question, meant, new HashSet<>());
-        venue.findings.require(
-                history.orderAt(told, position) == null || meant.contains(told),
-                Promise.NO_OTHER_ORDER,
-                () -> question + " meant " + meant + ", but got " + report);
+        if (history.orderAt(told, position) != null) {
+            requireMeant(told, List.of(question), report);
+        }
         String promised = passesAReusedId(question) ? null : promisedOrder(question);
         venue.findings.require(
                 promised == null || history.orderAt(promised, position) == null || told.equals(promised),
@@ -87,23 +82,34 @@ final class ChainAudit {
                 () -> question + " meant " + promised + ", but got " + report);
     }
 
+    /** A rival is a reuse of one of its chain's IDs that was sent after the request had come, and before its answer. */
+    private void requireMeant(String firstId, List<Request> sources, Object outcome) {
+        for (boolean allowsRivals : List.of(true, false)) {
+            Set<String> meant = new TreeSet<>();
+            sources.forEach(source -> addMeanings(source, allowsRivals ? source : null, meant, new HashSet<>()));
+            venue.findings.require(
+                    meant.contains(firstId),
+                    allowsRivals ? Promise.NO_OTHER_ORDER : Promise.NO_RIVAL_ORDER,
+                    () -> sources + " meant " + meant + ", but ended in " + outcome);
+        }
+    }
+
     private boolean isOrderBefore(String id, Sequenced amendment) {
         Sequenced order = history.entry(id);
         return order != null && !order.action().hasRef() && order.position() < amendment.position();
     }
 
-    /** Adds the first ID of each order that the request may have meant. */
-    private void addMeanings(Request request, Set<String> meant, Set<Request> visited) {
+    /** Adds the first ID of each order that the request may have meant, and of any rival of {@code raced}. */
+    private void addMeanings(Request request, @Nullable Request raced, Set<String> meant, Set<Request> visited) {
         if (!request.action.hasRef()) {
             meant.add(request.id);
         } else if (visited.add(request)) {
-            List<Request> uses = usesNamedBy(request);
-            uses.forEach(use -> addMeanings(use, meant, visited));
+            List<Request> uses = usesNamedBy(request, raced);
+            uses.forEach(use -> addMeanings(use, raced, meant, visited));
             Sequenced named = history.entry(request.namedId);
             if (named != null
                     && !named.action().hasRef()
-                    && sent.usesOf(request.namedId).stream()
-                            .noneMatch(use -> cameBefore(use, request) || isKnownTo(request, use))) {
+                    && sent.usesOf(request.namedId).stream().noneMatch(use -> isKnownTo(request, use))) {
                 meant.add(request.namedId); // For all that its gateway knew, that order was on its way.
             }
             if (named != null
@@ -117,16 +123,22 @@ final class ChainAudit {
     }
 
     /** An acked ID has one meaning for ever. Any other means what it did when the request came. */
-    private List<Request> usesNamedBy(Request request) {
+    private List<Request> usesNamedBy(Request request, @Nullable Request raced) {
         Sequenced named = history.entry(request.namedId);
         if (named != null && sent.wasAckedBefore(request.namedId, request.sentNs)) {
             return sent.sourcesOf(named);
         }
         List<Request> uses = sent.usesOf(request.namedId);
+        boolean isKnown = uses.stream().anyMatch(use -> isKnownTo(request, use));
+        boolean isBound = raced == null && isKnown && request.isTimed && request.followsAnAnswer;
+        boolean asksAboutAFreeId = request.isQuestion && !isKnown;
         return uses.stream()
-                .filter(use -> use.connection.equals(request.connection)
+                .filter(use -> !isBound || use.sentNs < request.sentNs + READ_LIMIT_NS)
+                .filter(use -> (use.connection.equals(request.connection) && !asksAboutAFreeId)
                         ? use.number < request.number || (!use.action.hasRef() && use.sentNs < request.answeredNs)
-                        : use.sentNs < request.answeredNs || request.answer == Answer.IN_DOUBT)
+                        : use.sentNs < request.answeredNs
+                                || (raced != null && raced.sentNs <= use.sentNs && use.sentNs < raced.answeredNs)
+                                || request.answer == Answer.IN_DOUBT)
                 .filter(use -> uses.stream().noneMatch(later -> displaces(later, use, request)))
                 .toList();
     }
@@ -207,8 +219,11 @@ final class ChainAudit {
     }
 
     private static boolean isKnownTo(Request request, Request link) {
+        if (link.mayBeUnauthenticated && link.answer == Answer.REJECTED) {
+            return false;
+        }
         if (cameBefore(link, request)) {
-            return link.flaw == Flaw.NONE || link.connection instanceof FixConnection;
+            return true;
         }
         return link.connection.port.equals(request.connection.port)
                 && link.flaw == Flaw.NONE

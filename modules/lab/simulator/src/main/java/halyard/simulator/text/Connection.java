@@ -29,6 +29,7 @@ abstract class Connection implements LinkHandler {
     private final long dialledNs;
     private final List<Request> unanswered = new ArrayList<>();
     private int messagesToLive = Integer.MAX_VALUE;
+    private boolean hasHadAnAnswer;
     private boolean closed;
 
     /** One in five comes from any site, so that its bytes are slow, and can be held by a cut. */
@@ -83,6 +84,7 @@ abstract class Connection implements LinkHandler {
 
     final void submit(Request request) {
         request.isTimed = loop.zone() == port.thread().zone() && port.isServing();
+        request.followsAnAnswer = hasHadAnAnswer;
         venue.sent.add(request);
         unanswered.add(request);
         write(request);
@@ -111,6 +113,7 @@ abstract class Connection implements LinkHandler {
                 Promise.ONE_ANSWER_IN_TIME,
                 () -> request + " had a second answer, " + answer);
         unanswered.remove(request);
+        hasHadAnAnswer = true;
         request.answer = answer;
         request.answeredNs = venue.world.nowNs();
     }

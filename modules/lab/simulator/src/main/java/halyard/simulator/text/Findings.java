@@ -15,6 +15,7 @@ final class Findings {
         TRUE_REJECTS,
         EXACT_REPEATS,
         NO_OTHER_ORDER,
+        NO_RIVAL_ORDER,
         CHAINS_ARE_FOLLOWED,
         TRUE_REPORTS,
         TRUE_FIX_REPORTS,
@@ -23,11 +24,13 @@ final class Findings {
         NO_REPORT_LOST,
         WHOLE_REPLAY,
         NO_EARLY_START,
-        NO_LATE_START
+        NO_LATE_START,
+        NO_START_BY_A_SET_CLOCK
     }
 
     /** The README's known issues break these. The property halyard.audit.all shows them. */
-    private static final Set<Promise> KNOWN_ISSUES = EnumSet.of(Promise.NO_EARLY_START);
+    private static final Set<Promise> KNOWN_ISSUES =
+            EnumSet.of(Promise.NO_RIVAL_ORDER, Promise.NO_EARLY_START, Promise.NO_START_BY_A_SET_CLOCK);
 
     private final Map<Promise, String> breaches = new EnumMap<>(Promise.class);
 

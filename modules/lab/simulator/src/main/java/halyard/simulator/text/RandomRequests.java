@@ -7,6 +7,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.simulator.text.Request.Flaw;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -28,6 +29,7 @@ final class RandomRequests {
     private final long meanGapNs;
     private final int flawPercent;
     private final int reusePercent;
+    private final int runPercent;
     private int ids;
     private boolean stopped;
 
@@ -39,21 +41,22 @@ final class RandomRequests {
         meanGapNs = random.nextLong(8, 50) * MS;
         flawPercent = venue.pick(List.of(0, 5, 30));
         reusePercent = venue.pick(List.of(0, 5, 30));
+        runPercent = venue.pick(List.of(0, 3, 15));
     }
 
     void start() {
         if (stopped) {
             return;
         }
-        List<Connection> ready = traders.stream()
-                .map(TextClient::readyConnection)
-                .filter(Objects::nonNull)
-                .toList();
+        List<Connection> ready = readyConnections();
         if (!ready.isEmpty()) {
             Connection chosen = venue.pick(ready);
             boolean isRace = venue.oneIn(3);
             for (int burst = venue.oneIn(6) ? random.nextInt(2, venue.oneIn(5) ? 40 : 8) : 1; burst > 0; burst--) {
                 act(isRace ? venue.pick(ready) : chosen);
+            }
+            if (random.nextInt(100) < runPercent) {
+                pipelineARun(chosen);
             }
             if (chosen instanceof HttpPipeline http && venue.oneIn(30)) {
                 massCancel(http);
@@ -76,21 +79,77 @@ final class RandomRequests {
             boolean prefersFailed = venue.oneIn(2);
             action.set(recent(each -> !prefersFailed || !isAcked(each)).action);
         } else if (pick >= 30) {
-            Request named = recent(each -> !keepsToItsOwn || each.connection.equals(connection));
-            action.kind = venue.pick(AMENDMENTS);
-            action.account = named.action.account;
-            action.instrument = named.action.instrument;
-            action.refId.set(named.action.clientId);
-            action.price = random.nextInt(96, 105);
-            action.quantity = action.kind == ActionKind.REDUCE ? random.nextInt(1, 10) : action.quantity;
+            action = amendmentOf(recent(each -> !keepsToItsOwn || each.connection.equals(connection)).action);
         }
         if (pick > 0 && pick < 85 && random.nextInt(100) < reusePercent) {
             reuseAnId(action);
         }
+        submit(connection, action, flawPercent);
+    }
+
+    private void submit(Connection connection, Action action, int percentFlawed) {
         boolean isUsed = !venue.sent.usesOf(action.clientId.toString()).isEmpty();
         // Over HTTP, a client may say that an ID is new only if it surely is.
         boolean isResubmission = isUsed ? connection instanceof HttpPipeline || !venue.oneIn(3) : venue.oneIn(5);
-        connection.submit(new Request(action, drawFlaw(action), isResubmission, connection, venue.world.nowNs()));
+        connection.submit(
+                new Request(action, drawFlaw(action, percentFlawed), isResubmission, connection, venue.world.nowNs()));
+    }
+
+    /** Each names the last, and many may be invalid. Soon afterwards one ID goes to another order, and the last is named. */
+    private void pipelineARun(Connection connection) {
+        List<Action> run = new ArrayList<>();
+        int percentFlawed = venue.pick(List.of(0, 50, 90));
+        Action last = recent(this::isAcked).action;
+        for (int length = random.nextInt(2, venue.oneIn(4) ? 24 : 6); run.size() < length; ) {
+            last = amendmentOf(last);
+            run.add(last);
+            submit(connection, last, percentFlawed);
+        }
+        Action follower = amendmentOf(last);
+        soon(() -> {
+            if (connection.isReady()) {
+                submit(connection, follower, 0);
+            }
+        });
+        if (reusePercent > 0) {
+            Action reuse = venue.oneIn(2)
+                    ? newOrder()
+                    : amendmentOf(recent(each -> shareAScope(each.action, follower)).action);
+            reuse.account = last.account;
+            reuse.instrument = last.instrument;
+            reuse.clientId.set(venue.pick(run).clientId);
+            soon(() -> submit(venue.pick(readyConnections()), reuse, 0));
+        }
+    }
+
+    private void soon(Runnable step) {
+        venue.world.after(random.nextLong(1L << random.nextInt(20, 29)), () -> {
+            if (!stopped && !readyConnections().isEmpty()) {
+                step.run();
+            }
+        });
+    }
+
+    private List<Connection> readyConnections() {
+        return traders.stream()
+                .map(TextClient::readyConnection)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    private static boolean shareAScope(Action one, Action other) {
+        return one.account == other.account && one.instrument == other.instrument;
+    }
+
+    private Action amendmentOf(Action named) {
+        Action action = newOrder();
+        action.kind = venue.pick(AMENDMENTS);
+        action.account = named.account;
+        action.instrument = named.instrument;
+        action.refId.set(named.clientId);
+        action.price = random.nextInt(96, 105);
+        action.quantity = action.kind == ActionKind.REDUCE ? random.nextInt(1, 10) : action.quantity;
+        return action;
     }
 
     private void askStatus(Connection fix) {
@@ -131,17 +190,15 @@ final class RandomRequests {
     /** Mostly one that is still free. */
     private void reuseAnId(Action action) {
         boolean mayBeAcked = venue.oneIn(4);
-        Predicate<Request> fits = each -> each.action.account == action.account
-                && each.action.instrument == action.instrument
-                && (mayBeAcked || !isAcked(each));
+        Predicate<Request> fits = each -> shareAScope(each.action, action) && (mayBeAcked || !isAcked(each));
         Request earlier = recent(fits);
         if (fits.test(earlier)) {
             action.clientId.set(earlier.action.clientId);
         }
     }
 
-    private Flaw drawFlaw(Action action) {
-        if (random.nextInt(100) >= flawPercent) {
+    private Flaw drawFlaw(Action action, int percent) {
+        if (random.nextInt(100) >= percent) {
             return Flaw.NONE;
         }
         return action.hasQuantity() && !venue.oneIn(3) ? Flaw.OFF_THE_LOT : Flaw.UNKNOWN_FIELD;
