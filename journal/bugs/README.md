@@ -20,6 +20,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel followed its `ref_id` to another order, inside the gateway](gateway-search-follows-reused-id.md)
 - [A cancel whose guess was wrong followed only one link of its chain](guessed-cancel-follows-one-link.md)
 - [An ID that was used again at another port could lead a request to the wrong order](id-reused-elsewhere-redirects-request.md) †
+- [Open: an ID that another port takes while an amendment is on its way can redirect it](rival-takes-id-in-flight.md)
 - [An invalid replace's ID could turn a cancel to the wrong order](invalid-replace-misleads-cancel.md) †
 - [A request that changed nothing sent a cancel of a live order's ID to another order](outdated-duplicate-overrules-venue.md) †
 - [The Python client cancelled the wrong order](python-cancel-hits-wrong-order.md) †
@@ -84,6 +85,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A gateway that had been cut off listed a symbol a second time](symbol-listed-on-two-shards.md)
 - [`key revoke` failed on a file with a tab before `=`](tabs-stop-key-revoke.md)
 - [Accounts that were given back stayed hidden, if the first gateway to know had been down](unjournaled-regrant-drops-fills.md) †
+- [A gateway that knew no key yet called a good request invalid](unknown-key-ends-pipeline.md)
 - [One instrument that could not be listed kept its shard's others from their halt](unlisted-name-stops-halt.md)
 - [A venue file that arrived unreadable was never read again](unreadable-file-never-reread.md)
 - [After the upgrade, a firm whose range had been shifted and put back could not list its open orders](upgrade-blocks-open-orders.md) †
@@ -166,6 +168,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Some of 400 numbered names could not log on in West](name-cannot-log-on-far-away.md)
 - [A listing gave a FIX name another session number](name-changes-number.md)
 - [A new order's reports passed a long FIX replay](new-order-passes-fix-replay.md)
+- [The repeat of another session's action passed older FIX reports](others-repeat-passes-fix-reports.md)
 - [Other ends of a FIX connection kept a receipt that had been taken back](other-logouts-keep-false-receipt.md) †
 - [A cancel passed the replay, and the firm held its order for live](replay-revives-cancelled-order.md)
 - [The Logout for too many ResendRequests did not wait for a false receipt to be taken back](resend-flood-logout-keeps-false-receipt.md) †
@@ -186,6 +189,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A reduce that was already past its deadline could be sequenced](expired-reduce-is-sequenced.md)
 - [On a link whose first trips were slow, an order could pass its deadline](first-trip-inflates-deadlines.md)
 - [A cancel that had waited for a primary was rejected as overload](held-cancel-called-overload.md)
+- [An HTTP cancel that had waited was answered after more than 2 s](http-waits-were-not-counted.md)
 - [A FIX order could enter the market seconds late](known-26-late-order.md)
 - [A resubmission of an acked ID was rejected on a lagging backup's word](lagging-lookup-misses-acked-id.md)
 - [A marked resubmission was rejected with no lookup at a takeover](marked-resubmission-dies-with-epoch.md)
