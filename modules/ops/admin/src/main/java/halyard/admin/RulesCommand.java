@@ -64,8 +64,9 @@ abstract class RulesCommand implements Runnable {
         int[] widths = new int[rows.get(0).size()];
         rows.forEach(row ->
                 Arrays.setAll(widths, i -> Math.max(widths[i], row.get(i).length())));
-        String layout =
-                Arrays.stream(widths).mapToObj(width -> "%-" + width + "s").collect(Collectors.joining("  "));
+        String layout = Arrays.stream(widths)
+                .mapToObj(width -> "%-" + Math.max(1, width) + "s")
+                .collect(Collectors.joining("  "));
         rows.forEach(row -> out.println(layout.formatted(row.toArray()).stripTrailing()));
     }
 }
