@@ -81,12 +81,6 @@ public final class NameList {
         }
     }
 
-    /** Leaves a cut list only its first name, which then has no limit of time. */
-    public void relyOnFirst() {
-        size = 1;
-        get(0).byMicros = Long.MAX_VALUE;
-    }
-
     public void set(NameList other) {
         size = 0;
         for (int i = 0; i < other.size; i++) {

@@ -15,6 +15,7 @@ public final class NameResolver {
     private final ClientId named = new ClientId();
     private final ClientId naming = new ClientId();
     private final ClientId lateFirstId = new ClientId();
+    private final ClientId rootsFirstId = new ClientId();
 
     /** The list must have a name. */
     public Resolution resolve(NameList names, IdUses uses, ClientId firstId) {
@@ -44,6 +45,14 @@ public final class NameResolver {
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
             boolean isSure = (isLast && (!isAmendment || isFirstSequenced)) || (i == 0 && firstId.equals(names.root));
+            if (!isSure && i == 0 && names.isCut && !names.root.isEmpty()) {
+                // A long pipeline has no last name to agree with, so its root stands in.
+                Resolution ofRoot = follow(names.root, uses, rootsFirstId);
+                if (ofRoot == Resolution.PENDING) {
+                    return ofRoot;
+                }
+                isSure = ofRoot.hasFirstId() && rootsFirstId.equals(firstId);
+            }
             Resolution verdict = isSure ? found : ifInTime(name, isAmendment, uses, found);
             if (verdict.hasFirstId()) {
                 return verdict;

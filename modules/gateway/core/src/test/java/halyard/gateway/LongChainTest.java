@@ -300,6 +300,69 @@ class LongChainTest {
     }
 
     @Test
+    void aGatewayWhoseClockIsAheadFollowsNoLaterReuse() {
+        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(-3_000_000));
+        venue.run(200);
+        client.read(order("b"));
+        RequestNote cancel = client.read(cancel("b"));
+        venue.run(5);
+        sequence(replace("b", "other"));
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits() {
+        RequestNote cancel = client.read(cancel("r200"));
+        venue.shard.in(NORTH).loop.jumpWallClock(-3_000_000);
+        venue.run(100);
+        sequence(replace("r200", "other"));
+        client.send(cancel("r200"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void aReplaceDeepInAPipelineFollowsNoLaterReuse() {
+        sequence(replace("p0", "r0"));
+        IntStream.rangeClosed(1, 12).forEach(i -> client.read(replace("p" + i, "p" + (i - 1))));
+        RequestNote deep = client.read(replace("deep", "p12"));
+        venue.run(5);
+        sequence(replace("p12", "other"));
+        client.send(replace("deep", "p12"), deep);
+        venue.run(400);
+
+        assertThat(client.answers).containsExactly("deep OVERLOAD");
+    }
+
+    @Test
+    void aPipelineThatBeginsWithAnotherPortsReplaceTakesOneRoundTrip() {
+        sequence(replace("p0", "r0"));
+        stampFromNowOn();
+        IntStream.rangeClosed(1, 100).forEach(i -> client.send(replace("p" + i, "p" + (i - 1))));
+        venue.run(100);
+
+        assertThat(client.answers).hasSize(100).allMatch(answer -> answer.endsWith("acked"));
+    }
+
+    @Test
+    void aPipelineMayBeginWithAFailedIdThatHasJustBeenResentElsewhere() {
+        venue.shard.in(WEST).holdingEvents = true;
+        shed("resent", "failed-elsewhere");
+        sequenceUnheard(replace("resent", "other"));
+        venue.run(5);
+        stampFromNowOn();
+        client.send(replace("b", "resent"));
+        client.send(cancel("b"));
+        venue.shard.in(WEST).holdingEvents = false;
+
+        assertThat(endedOrders()).containsExactly("other");
+    }
+
+    @Test
     void anOrderThatTookTheIdOfAReplaceOnItsWayIsNotTakenForThatOnesResend() {
         sequence(replace("unheard", "other"));
         sequenceUnheard(order("b"));
@@ -400,6 +463,10 @@ class LongChainTest {
         assertThat(client.answers).containsExactly("cancel OVERLOAD");
     }
 
+    private void stampFromNowOn() {
+        venue.shard.timeMicros = core.wallMicros();
+    }
+
     private void loseThePrimary() {
         venue.shard.replicas.forEach(replica -> replica.become(Phase.SEEKING, venue.shard.epoch));
         venue.run(100);
@@ -430,7 +497,7 @@ class LongChainTest {
     /** As if it had come through another port. */
     private void sequenceUnheard(Action action) {
         action.session = SessionKey.of(1, 2);
-        venue.shard.timeMicros = core.wallMicros() - venue.shard.position;
+        venue.shard.timeMicros = venue.shard.in(NORTH).loop.wallMicros() - venue.shard.position;
         venue.shard.sequence(action);
         if (!action.hasRef()) {
             orders.add(action);

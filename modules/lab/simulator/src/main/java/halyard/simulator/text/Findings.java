@@ -30,7 +30,7 @@ final class Findings {
 
     /** The README's known issues break these. The property halyard.audit.all shows them. */
     private static final Set<Promise> KNOWN_ISSUES =
-            EnumSet.of(Promise.NO_RIVAL_ORDER, Promise.NO_EARLY_START, Promise.NO_START_BY_A_SET_CLOCK);
+            EnumSet.of(Promise.NO_EARLY_START, Promise.NO_START_BY_A_SET_CLOCK);
 
     private final Map<Promise, String> breaches = new EnumMap<>(Promise.class);
 

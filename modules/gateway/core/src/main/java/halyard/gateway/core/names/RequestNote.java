@@ -1,6 +1,7 @@
 package halyard.gateway.core.names;
 
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ClientId;
 import halyard.shardprotocol.NameList;
 import java.util.Objects;
@@ -116,8 +117,7 @@ public final class RequestNote {
         return named != null;
     }
 
-    /** Lists the names of an amendment's order. The list stays empty if {@link #named()} is known to be the first ID. */
-    public void listNames(NameList names, long nowNs) {
+    void listNames(NameList names, Replicas replicas, long nowNs) {
         names.clear();
         if (namesFirstId) {
             return;
@@ -131,13 +131,14 @@ public final class RequestNote {
             names.add(named());
         } else {
             names.root.set(root);
-            addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, nowNs);
+            addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, replicas, nowNs);
         }
         ClientId checkedOrder = null;
         for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
-                note.addNamed(names, !isRootFirstId && !note.namedAFailure && !note.meantTheNote(), nowNs);
+                boolean mayMeanUnheardUse = note.namedAFailure ? note.next(nowNs) != null : !isRootFirstId;
+                note.addNamed(names, mayMeanUnheardUse && !note.meantTheNote(), replicas, nowNs);
             }
             if (note.checkedFirstId != null) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
@@ -145,9 +146,6 @@ public final class RequestNote {
                 }
                 checkedOrder = note.checkedFirstId;
             }
-        }
-        if (names.isCut && followsUnanswered(nowNs) && !isRootFirstId) {
-            names.relyOnFirst(); // A long pipeline has nothing else to go by.
         }
     }
 
@@ -291,9 +289,9 @@ public final class RequestNote {
     }
 
     /** Positions lag, so a name is dated too where its client may have just used that ID at another gateway. */
-    private void addNamed(NameList names, boolean isDated, long nowNs) {
+    private void addNamed(NameList names, boolean isDated, Replicas replicas, long nowNs) {
         if (via == null || !via.isAcked(nowNs)) {
-            names.add(named(), camePosition, isDated ? cameMicros : 0);
+            names.add(named(), camePosition, isDated ? replicas.limitMicros(cameMicros, cameNs) : 0);
             if (via != null && via.isAmendment() && !namedAFailure) {
                 names.dateOnlyAmendment();
             }

@@ -46,7 +46,7 @@ public final class Dispatch {
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
         attempt.names = null;
         if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {
-            attempt.note.listNames(names, nowNs);
+            nameChecks.list(attempt.note, names);
             attempt.names = names;
         }
         to.requests.submit(attempt, nowNs);

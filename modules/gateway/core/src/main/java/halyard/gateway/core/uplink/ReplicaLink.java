@@ -39,7 +39,7 @@ public final class ReplicaLink implements LinkHandler {
     private static final int MAX_FRAME_LENGTH = 80 << 20;
     private static final long MAX_PING_INTERVAL_NS = 300_000_000;
     /** Two clocks drift apart by less than one part in this many. */
-    private static final long DRIFT_PARTS = 1000;
+    static final long DRIFT_PARTS = 1000;
 
     private static final RejectCause[] CAUSES = RejectCause.values();
     private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
@@ -72,6 +72,8 @@ public final class ReplicaLink implements LinkHandler {
     /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
     public long fencesPosition;
 
+    final ReplicaClock timeOfDay = new ReplicaClock();
+
     private final Context context;
     private final AwakeClock clock;
     private final int shard;
@@ -90,6 +92,8 @@ public final class ReplicaLink implements LinkHandler {
     private long answeredNs;
     /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
     private long pingedNs;
+
+    private long greetedNs;
 
     /** Its last status said that this gateway's pings are overdue. */
     private boolean isUnheard;
@@ -220,6 +224,7 @@ public final class ReplicaLink implements LinkHandler {
             link = opened;
             heardNs = clock.nowNs();
             requests.use(opened);
+            greetedNs = context.loop().nanoTime();
             requests.hello(context.venue(), shard);
             requests.identify(dialer, generation);
             ping(); // By it, the replica can tell whether the first attempt was held up.
@@ -321,8 +326,10 @@ public final class ReplicaLink implements LinkHandler {
         timeReadNs = context.loop().nanoTime();
         aheadNs = status.clockNs() - timeReadNs;
         if (isFirst) {
+            timeOfDay.onLinked(Math.min(timeReadNs - greetedNs, clock.timeoutNs()));
             ping(); // Ahead of any attempt, whose deadline it makes true.
         }
+        timeOfDay.onStatus(status.clockNs(), timeMicros, timeReadNs);
         directoryVersion = status.directoryVersion();
         lacksIndex = status.lacksIndex() == Bool.YES;
         refusing = false;
