@@ -46,6 +46,9 @@ final class Scout {
     /** How long a nearer gateway must work. It grows while returns follow each other closely. */
     private long trialNs = MIN_TRIAL_NS;
 
+    /** How long a gateway may take to start the session's streams, which a probe doesn't need. It grows with each one left for that. */
+    private long startPatienceNs;
+
     private long lastReturnNs = -FORGIVEN_AFTER_NS;
 
     Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred) {
@@ -99,6 +102,7 @@ final class Scout {
         if (current.reach() >= current.listing().shardCount()) {
             suggested = current.heartbeatNs() == judgedNs ? suggested : null;
             shortSinceNs = NEVER;
+            startPatienceNs = 0;
         } else if (current.reach() < lastReach) {
             // Those that were no better a moment ago may be now.
             shortSinceNs = Math.min(shortSinceNs, nowNs);
@@ -116,6 +120,8 @@ final class Scout {
         if (best != null && !best.rescues(current, nowNs)) {
             trialNs = Math.min(2 * trialNs, MAX_TRIAL_NS);
             lastReturnNs = nowNs;
+        } else if (best != null && !current.isCutOff()) {
+            startPatienceNs = Math.min(2 * startPatienceNs + TROUBLE_NS / 2, MAX_TRIAL_NS);
         }
         return best;
     }
@@ -127,6 +133,7 @@ final class Scout {
 
     private boolean isTroubled(Connection current, long nowNs) {
         return shortSinceNs != NEVER
+                && (current.isCutOff() || nowNs - shortSinceNs >= startPatienceNs)
                 && (suggested != null
                         || current.reach() == 0
                         || (hurried && current.isCutOff())

@@ -84,6 +84,16 @@ class GatewayChoiceTest {
     }
 
     @Test
+    void gatewaysThatAreAllSlowToStartASessionAreNotLeftForEver() {
+        scene.north.startTakesNs = 450_000_000;
+        scene.south.startTakesNs = 450_000_000;
+        scene.west.startTakesNs = 450_000_000;
+        scene.start().run(4000);
+
+        assertThat(scene.visits).hasSizeLessThan(5);
+    }
+
+    @Test
     void aRejectsSiteIsFollowed() {
         scene.north.onAttempt = attempt -> scene.north.reject(attempt.request(), 20, SiteCode.WEST);
         scene.west.onAttempt = scene.west::ack;

@@ -99,6 +99,10 @@ final class ScriptedGateway implements Duty {
     String key = KEY;
     /** How old a heartbeat's clock is by the time that the client reads it. */
     long staleNs;
+    /** How long the session's heartbeats leave every shard out. A probe's never do. */
+    long startTakesNs;
+
+    private long startedNs;
 
     boolean confirmsSubscriptions = true;
     boolean holdsNextLogon;
@@ -375,10 +379,15 @@ final class ScriptedGateway implements Duty {
                 .wrapAndApplyHeader(link.claim(256), 0, header)
                 .silenceMs(silenceMs)
                 .clockNs(loop.nanoTime() - staleNs);
+        boolean isStarting = link.equals(session) && loop.nanoTime() < startedNs;
         var shards = out.shardsCount(
-                (int) Arrays.stream(positions).filter(position -> position >= 0).count());
+                isStarting
+                        ? 0
+                        : (int) Arrays.stream(positions)
+                                .filter(position -> position >= 0)
+                                .count());
         for (int shard = 0; shard < SHARDS; shard++) {
-            if (positions[shard] >= 0) {
+            if (!isStarting && positions[shard] >= 0) {
                 shards.next()
                         .shard(shard)
                         .reportPosition(positions[shard])
@@ -478,6 +487,7 @@ final class ScriptedGateway implements Duty {
         private void accept(Link link, boolean isProbe, List<String> cursors) {
             if (!isProbe) {
                 session = link;
+                startedNs = loop.nanoTime() + startTakesNs;
                 logons.add(cursors);
             }
             sendListing(link, symbols);
