@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
@@ -323,6 +324,18 @@ class LongChainTest {
 
         assertThat(endedOrders()).isEmpty();
         assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    @KnownBug("rival-takes-id-in-flight")
+    void evenIfNoStatusHasToldOfThatYet() {
+        RequestNote cancel = client.read(cancel("r200"));
+        venue.run(5);
+        venue.shard.in(NORTH).loop.jumpWallClock(-3_000_000);
+        sequenceUnheard(replace("r200", "other"));
+        client.send(cancel("r200"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
     }
 
     @Test
