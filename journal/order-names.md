@@ -45,6 +45,5 @@ In the simulator, the old search reached a wrong order in 8 of 400 runs.
 
 - A text replace or reduce takes one more place in the ring. A binary attempt pays for a few tests of a null. Neither has been timed.
 - An amendment that goes to a primary which has just gone silent is in doubt, as a binary one is. It used to wait in the gateway, and get a reject.
-- A gateway that both lags and has a slow clock may answer `Invalid` for a sound chain with a failed request in it.
-- Two races are left, and both need an ID to go to another order, at another port, while a request that names it is unanswered. A gateway whose clock is ahead of the primary's takes that use for an earlier one.
-  And a web replace that is over 8 deep in a pipeline, whose first reference the port had not heard of, follows it. Dating requests by the primary's clock would narrow the first; that is not built.
+- A gateway that lags, while its clock or a replica's is slow, may answer `Invalid` for a sound chain with a failed request in it.
+- The first version followed a later reuse if the gateway's clock was ahead, or deep in a pipeline. Dates are now held to the replicas' clocks, and [two narrow cases are left](bugs/rival-takes-id-in-flight.md).
