@@ -131,6 +131,20 @@ class FromNowTest {
     }
 
     @Test
+    void atAGatewayWhoseStreamTrails() {
+        ScriptedReplica followed = venue.shard.in(Site.NORTH);
+        followed.holdingEvents = true;
+        venue.restElsewhere(1, "before", 3);
+
+        RawClient client = venue.logOn(1);
+        venue.restElsewhere(1, "after", 2);
+        followed.holdingEvents = false;
+        venue.run(100);
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
     void whileItsNumberIsBeingClaimed() {
         int number = 64_001;
         assertThat(SessionKey.mayBeGivenToAName(number)).isTrue();

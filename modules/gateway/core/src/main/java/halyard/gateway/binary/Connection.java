@@ -8,6 +8,7 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
@@ -50,6 +51,9 @@ final class Connection implements LinkHandler, Client {
     private final SocketQueue queue = new SocketQueue();
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
+    /** One that waits for a fresh start. */
+    private RequestReader.@Nullable Logon heldLogon;
+
     private @Nullable Session session;
     private long heardNs;
     /** Its logon may be held before it is acted on. */
@@ -139,6 +143,7 @@ final class Connection implements LinkHandler, Client {
             heardNs = server.core.awakeNs();
             return;
         }
+        releaseLogon(); // No request waits for a fresh start.
         if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
             return;
         }
@@ -153,7 +158,7 @@ final class Connection implements LinkHandler, Client {
         } else if (requests.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            logOn(requests.logon());
+            onLogon(requests.logon());
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
@@ -365,6 +370,25 @@ final class Connection implements LinkHandler, Client {
     /** A closed session's positions mean nothing in a later era. */
     private int[] eras() {
         return IntStream.range(0, server.shardCount).map(server.core::era).toArray();
+    }
+
+    private void onLogon(RequestReader.Logon asked) {
+        if (FreshStarts.areNeededBy(asked.session(), asked.cursors(), asked.defersStart(), server.shardCount)
+                && server.core.authenticate(asked.key()) != null) {
+            heldLogon = asked;
+            server.forgetStranger(this);
+            server.core.freshStarts.await(this::releaseLogon);
+        } else {
+            logOn(asked);
+        }
+    }
+
+    private void releaseLogon() {
+        RequestReader.Logon held = heldLogon;
+        if (held != null && !closed) {
+            heldLogon = null;
+            logOn(held);
+        }
     }
 
     /** Returns whether a session has opened. */

@@ -7,6 +7,7 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
+import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.FairPlaces;
@@ -44,6 +45,7 @@ public final class GatewayCore implements Duty {
     public final Context context;
     public final Shard[] shards;
     public final Presence presence;
+    public final FreshStarts freshStarts;
     public final Repeats repeats;
     private final DirectoryCopies directory;
 
@@ -82,6 +84,7 @@ public final class GatewayCore implements Duty {
         sessions = new FairPlaces(settings.sessions());
         repeats = new Repeats(clock);
         presence = new Presence(context);
+        freshStarts = new FreshStarts(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules));
@@ -274,6 +277,7 @@ public final class GatewayCore implements Duty {
         context.clock().onTurn(nowNs);
         reviewSessions();
         long waitNs = context.clock().tickNs();
+        freshStarts.work(shards);
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
             if (!claim.work()) {

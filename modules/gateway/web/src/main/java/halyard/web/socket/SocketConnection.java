@@ -3,6 +3,7 @@ package halyard.web.socket;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
@@ -216,10 +217,20 @@ final class SocketConnection implements Peer.Protocol {
             accepted = logon;
             logonSinceNs = peer.inputSinceNs();
             if (logon.graceMs() == 0) {
-                server.cores.usePatiently(this::finishLogon);
+                server.cores.usePatiently(this::awaitStart);
             } else {
-                server.cores.use(this::finishLogon); // Its grace period is running on the shards that are in reach.
+                server.cores.use(this::awaitStart); // Its grace period is running on the shards that are in reach.
             }
+        }
+    }
+
+    /** A request that comes meanwhile ends the wait. */
+    private void awaitStart(GatewayCore core) {
+        Logon logon = Objects.requireNonNull(accepted);
+        if (FreshStarts.areNeededBy(logon.session(), logon.cursors(), logon.defersStart(), server.shardCount)) {
+            core.freshStarts.await(() -> server.cores.later(() -> finishLogon(core)));
+        } else {
+            finishLogon(core);
         }
     }
 

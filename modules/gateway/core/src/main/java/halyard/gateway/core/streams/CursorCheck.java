@@ -5,6 +5,7 @@ import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
 import halyard.runtime.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -55,6 +56,9 @@ public final class CursorCheck {
     private final Set<Claim> claims = new LinkedHashSet<>();
 
     private long nextLookNs;
+    // The highest that FreshStarts has been given, and whether its last question failed.
+    private long freshStart;
+    private boolean lacksFreshStart;
 
     public CursorCheck(Context context, Shard shard, Queries queries) {
         this.clock = context.clock();
@@ -69,11 +73,18 @@ public final class CursorCheck {
         shard.streams.expect(reader);
         if (isDeferred) {
             reader.isDeferred = true;
-        } else if (shard.replicas.isCurrent() && !shard.replicas.isStreamBehind()) {
-            reader.place = shard.streams.now();
-        } else {
+            return;
+        }
+        reader.place = Place.after(freshStart).orLater(shard.streams.now());
+        if (lacksFreshStart || !shard.replicas.isCurrent() || shard.replicas.isStreamBehind()) {
             reader.startsAt = Moment.ofClock(loop.nanoTime());
         }
+    }
+
+    /** Takes a position that covers all that was acked before the logons that wait, or {@link Session#NO_POSITION}. */
+    public void onFreshStart(long position) {
+        freshStart = Math.max(freshStart, position);
+        lacksFreshStart = position == Session.NO_POSITION;
     }
 
     /** Gives a deferred reader its start, after which it must be admitted again. Returns false for any other. */

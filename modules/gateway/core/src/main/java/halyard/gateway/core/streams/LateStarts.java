@@ -99,7 +99,7 @@ final class LateStarts {
         if (answers.size() < QUORUM) {
             waiting.add(reader);
         } else if (words.getCount() > 0) {
-            reader.place = Place.after(words.getMax());
+            reader.startNoEarlierThan(words.getMax());
             onPlaced.accept(reader);
         } else {
             ToLongFunction<Site> micros = site -> moment.isTimeOfDay()

@@ -29,7 +29,7 @@ public final class Reader {
     @Nullable
     Place place;
 
-    /** With no place, when it must start from, unless any "now" will do. */
+    /** When it must start from, if its place may lie before that. */
     @Nullable
     Moment startsAt;
     /** That moment by each site's clock as it was known at the logon, in case one is set forward afterwards. */
@@ -124,6 +124,10 @@ public final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
+    }
+
+    void startNoEarlierThan(long position) {
+        place = place == null ? Place.after(position) : place.orLater(Place.after(position));
     }
 
     /** Whether it has all the reports that the record knows of. A report's cursor names the position before it. */

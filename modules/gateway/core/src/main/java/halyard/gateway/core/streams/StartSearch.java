@@ -83,7 +83,7 @@ final class StartSearch {
         if (sought.low < sought.high) {
             return false;
         }
-        sought.reader.place = Place.after(sought.high);
+        sought.reader.startNoEarlierThan(sought.high);
         onPlaced.accept(sought.reader);
         return true;
     }

@@ -125,7 +125,7 @@ public final class Streams {
         return coverage.onEcho(version, live);
     }
 
-    /** Where a reader starts that wants nothing from before. The stream must have started. */
+    /** Where a reader starts that wants nothing from before.  It lies before all others until the stream has started. */
     Place now() {
         return Place.after(live.position() + (live.isInsideGroup() ? 1 : 0));
     }
