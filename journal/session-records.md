@@ -30,7 +30,7 @@ A checkpoint before format 6 has no positions, so its own stands in. That is onl
 
 ## From now
 
-A gateway that follows a shard takes its stream's position. One that doesn't has no position to take, and must later find where the shard stood.
+A logon without a cursor is answered once each shard has given a fresh position. If one gives none, the gateway must later find where it stood.
 
 | option | verdict |
 | --- | --- |

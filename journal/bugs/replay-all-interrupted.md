@@ -6,7 +6,7 @@
 
 **Cause.** ReplayAll lasted for one connection, and the mark stayed where it was.
 
-**Fix.** The Logon moves the mark itself to the start. Marks also count the ReplayAlls, so a shard that was away at one starts over at the next Logon, and an older connection's receipts can't cut it short.
+**Fix.** The Logon moves the mark itself to the start. Marks also number the ReplayAlls, so a shard that was away at one starts over at the next Logon, and an older connection's receipts can't cut it short. A plain count failed a model tester, whose two ReplayAlls reached no shard in common. The number is now at least the engines' time of day.
 
 **Cost.** A ReplayAll can't be called off by logging on again.
 

@@ -3,6 +3,7 @@ package halyard.gateway;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
@@ -137,6 +138,10 @@ final class GatewayBenchmark implements Loop {
             logon.cursorsCount(0);
             client.hear(frame, logon.key(TestVenue.KEY).limit());
             if (i < sessionCount) {
+                // A Ping ends the wait for a fresh position, which nobody here would give.
+                client.hear(
+                        frame,
+                        new PingEncoder().wrapAndApplyHeader(frame, 0, header).limit());
                 sessions.add(client);
             } else {
                 var subscribe = new SubscribeEncoder()

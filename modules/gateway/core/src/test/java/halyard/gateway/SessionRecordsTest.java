@@ -6,6 +6,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
@@ -88,6 +89,20 @@ class SessionRecordsTest {
         venue.run(1000);
 
         assertThat(client.reportNumbers).containsExactly(1L);
+    }
+
+    @Test
+    void aShardThatWasAwayAtTheLogonGetsItsCopyLater() {
+        venue.secondShard.replicas.forEach(each -> each.become(Phase.RECOVERING, venue.secondShard.epoch));
+        venue.run(100);
+        venue.logOn(HIGH_NUMBER);
+        venue.run(500);
+
+        venue.secondShard.lead(Site.NORTH);
+        venue.run(500);
+
+        assertThat(venue.secondShard.recordOf(SessionKey.of(1, HIGH_NUMBER)).values())
+                .hasSize(1);
     }
 
     private void loseFirstShard() {

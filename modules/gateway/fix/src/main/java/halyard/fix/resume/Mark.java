@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
- * @param replays counts the logons with ReplayAll, so that a shard which was away at one can tell
+ * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
  */
 public record Mark(
         long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold, long replays) {

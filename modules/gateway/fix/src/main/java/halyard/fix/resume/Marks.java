@@ -226,7 +226,10 @@ public final class Marks {
                 .mapToLong(last -> last.mark().replays())
                 .max()
                 .orElse(0);
-        long replays = earlierReplays + (context.logon().replaysAll() ? 1 : 0);
+        // The time orders only two ReplayAlls that reached no shard in common.
+        long replays = context.logon().replaysAll()
+                ? Math.max(earlierReplays + 1, context.core().venueMicros())
+                : earlierReplays;
         shards.forEach(shard -> shard.begin(isNew, firstUnanswered, replays));
     }
 

@@ -9,7 +9,9 @@ import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +26,14 @@ public final class SessionRecords {
 
     private record Request(int session, @Nullable SessionValue value, Listener listener) {}
 
+    private static final long RETRY_NS = 100_000_000;
+
     private final Loop loop;
     private final Queries queries;
     private final Line reads = new Line(false);
     private final Line writes = new Line(true);
+    private final Map<Integer, Runnable> retries = new LinkedHashMap<>();
+    private long nextRetryNs = Long.MIN_VALUE;
 
     public SessionRecords(Loop loop, Queries queries) {
         this.loop = loop;
@@ -44,7 +50,17 @@ public final class SessionRecords {
         writes.add(new Request(value.session(), value, listener));
     }
 
+    /** Runs a step within 100 ms, in place of any that waits for the same session. */
+    public void retryLater(int session, Runnable step) {
+        retries.put(session, step);
+    }
+
     public void work() {
+        if (!retries.isEmpty() && loop.nanoTime() >= nextRetryNs) {
+            nextRetryNs = loop.nanoTime() + RETRY_NS;
+            retries.values().forEach(Runnable::run);
+            retries.clear();
+        }
         reads.work();
         writes.work();
     }

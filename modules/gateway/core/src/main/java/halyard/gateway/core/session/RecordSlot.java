@@ -89,11 +89,18 @@ public final class RecordSlot {
         return metFullDisk;
     }
 
-    /** Makes one try, and needs no more turns. */
+    /** It tries until the shard has answered, and needs no more turns. */
     void setUnlessItIs(String text) {
+        Runnable retry = () -> records.retryLater(session, () -> setUnlessItIs(text));
         records.read(session, answer -> {
-            if (take(answer) && !text.equals(text())) {
-                write(text);
+            if (!take(answer)) {
+                retry.run();
+            } else if (!text.equals(text())) {
+                records.write(new SessionValue(session, slot, version() + 1, text), written -> {
+                    if (written == null) {
+                        retry.run();
+                    }
+                });
             }
         });
     }
