@@ -8,6 +8,6 @@
 
 **Fix.** The libraries name [the moment of their first logon](../session-records.md#from-now) on a monotonic clock, and drop nothing. For released ones, `LogonAccepted` has the earliest of the engines' times, not the gateway's.
 
-**Cost.** A field and a message. Released libraries, and cursors that were saved before a shard was heard, still need an unheard shard's clocks not to be behind all the others.
+**Cost.** A field and a message. Released libraries still need an unheard shard's clocks not to be behind all the others.
 
 **Test.** `ReportStreamTest.aSecondLogonBeforeAShardWasHeardResumesItFromTheFirstWhateverTheTimeOfDay`, its like in `test_session.py`, `FromNowTest`, and the simulator's `NO_LATE_START`.

@@ -145,6 +145,25 @@ class FromNowTest {
     }
 
     @Test
+    void aSavedTimeFromAnotherShardsClocksLosesNothingOnASlowOne() {
+        ScriptedReplica primary = venue.shard.in(Site.NORTH);
+        primary.loop.jumpWallClock(-10_000_000);
+        venue.restElsewhere(1, "before", 3);
+        long savedMicros = venue.secondShard.in(Site.NORTH).loop.wallMicros();
+        venue.run(100);
+        venue.shard.timeMicros = primary.loop.wallMicros();
+        venue.restElsewhere(1, "after", 2);
+
+        RawClient client = venue.connect();
+        client.defersStart = true;
+        client.logOn(TestVenue.KEY, 1);
+        client.startFrom(0, savedMicros);
+        venue.run(500);
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
     void whileItsNumberIsBeingClaimed() {
         int number = 64_001;
         assertThat(SessionKey.mayBeGivenToAName(number)).isTrue();

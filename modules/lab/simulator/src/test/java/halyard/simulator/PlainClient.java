@@ -61,6 +61,8 @@ final class PlainClient implements LinkHandler {
             logon.cursorsCount(0);
             return logon.key(SimulatedVenue.KEY).limit();
         });
+        // A Ping ends the wait for a fresh position, by which any fence would have come.
+        send(frame -> new PingEncoder().wrapAndApplyHeader(frame, 0, out).limit());
         venue.await("a logon", SimulatedVenue.SECOND, () -> reachable);
         pingDueNs = loop.nanoTime() + 500 * SimulatedVenue.MS;
         loop.wake();

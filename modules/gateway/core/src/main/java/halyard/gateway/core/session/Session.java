@@ -113,7 +113,8 @@ public final class Session {
     }
 
     /** Starts the reports that its client {@linkplain Client#defersStart has deferred}. It does nothing a second time. */
-    public void startFrom(Moment moment) {
+    public void startFrom(Moment named) {
+        Moment moment = named.onTheClock(core.context.loop().nanoTime(), core.shards);
         for (int shard = 0; shard < reports.length; shard++) {
             if (open && core.shards[shard].cursors.endDeferral(reports[shard], moment) && hasItsNumber()) {
                 core.shards[shard].cursors.admit(reports[shard], null);

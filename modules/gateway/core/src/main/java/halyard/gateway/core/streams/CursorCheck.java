@@ -93,7 +93,7 @@ public final class CursorCheck {
             return false;
         }
         reader.isDeferred = false;
-        reader.startsAt = start.notAfter(loop.nanoTime());
+        reader.startsAt = start;
         return true;
     }
 

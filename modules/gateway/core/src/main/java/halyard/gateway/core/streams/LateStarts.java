@@ -103,12 +103,17 @@ final class LateStarts {
             onPlaced.accept(reader);
         } else {
             ToLongFunction<Site> micros = site -> moment.isTimeOfDay()
-                    ? moment.timeMicros()
+                    ? moment.timeMicros() - slownessMicros(site, moment)
                     : Math.min(
                             Objects.requireNonNull(reader.startMicrosBySite)[site.ordinal()],
                             shard.replicas.microsAt(site, moment.clockNs()));
             shard.fresh.await(reader, fresh -> search.add(reader, micros, fresh));
         }
+    }
+
+    /** How far a site's clock is behind the one that a time of day may be from. */
+    private long slownessMicros(Site site, Moment moment) {
+        return Math.max(0, moment.fastestMicros() - shard.replicas.microsAt(site, moment.clockNs()));
     }
 
     private final class Question extends Query {
