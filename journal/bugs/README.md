@@ -138,6 +138,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## FIX's view of an order
 
+- [One FIX report can have two OrigClOrdIDs](orig-clordid-of-failed-request.md)
 - [FIX called an order live that another session had cancelled](ended-by-another-session.md)
 - [A late FIX cancel was reported behind later reports](fix-cancel-reject-out-of-order.md) †
 - [One firm's FIX replays exhausted a gateway's heap](fix-held-reports-kill-gateway.md) †
@@ -320,6 +321,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Single causes
 
+- [The Java client could move from gateway to gateway for ever](java-moves-before-its-start.md)
 - [Before Java 17.0.14, nothing was archived to a configured folder](archive-fails-on-older-java-17.md)
 - [The console called a sound link down](console-calls-unknown-link-down.md)
 - [The console denied an instrument that had just been listed](console-denies-new-instrument.md)
