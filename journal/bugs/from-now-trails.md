@@ -18,3 +18,5 @@ A model tester showed two ways to start much earlier, on real processes:
 **Cost.** Such a logon takes a round trip to the nearest other site.
 
 **Test.** `FromNowTest.atAGatewayWhoseStreamTrails`, and for the rest the simulator's `NO_EARLY_START`, with `-Dhalyard.audit.all=true`.
+
+The wait left two tests narrower, as a model reviewer found. The simulator's `PlainClient` now pings behind its logon, so its scenarios skip the wait. `LateLogonTest` gives cursors, so it no longer covers a logon without any.

@@ -121,6 +121,16 @@ class FromNowTest {
     }
 
     @Test
+    void fastEnginesDoNotMoveTheTimeThatReleasedLibrariesCutBy() {
+        GatewayCore core = venue.startCore();
+        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
+        venue.secondShard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
+        venue.run(100);
+
+        assertThat(core.venueMicros()).isEqualTo(core.wallMicros());
+    }
+
+    @Test
     void theTimeThatReleasedLibrariesCutByIsNotTheGatewaysOwn() {
         GatewayCore core = venue.startCore();
         ScriptedReplica slow = venue.secondShard.in(Site.SOUTH);

@@ -221,8 +221,8 @@ public final class GatewayCore implements Duty {
     }
 
     /**
-     * The earliest time of day that any engine's clock shows, as far as they have been heard. No later report is stamped
-     * before it, however wrong this gateway's own clock is.
+     * The earliest time of day that this gateway's clock or any heard engine's shows. No later report is stamped before
+     * it, unless an unheard engine is behind them all.
      */
     public long venueMicros() {
         long nowNs = context.loop().nanoTime();
@@ -230,7 +230,7 @@ public final class GatewayCore implements Duty {
                 .mapToLong(shard -> shard.replicas.earliestMicrosAt(nowNs))
                 .min()
                 .orElseThrow();
-        return earliest == Long.MAX_VALUE ? context.loop().wallMicros() : earliest;
+        return Math.min(earliest, context.loop().wallMicros());
     }
 
     /** Whether this gateway can send to the shard's primary. */
