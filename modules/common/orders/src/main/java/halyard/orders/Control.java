@@ -22,8 +22,18 @@ public sealed interface Control
     /** Starts a sweep for the session that asked. */
     record StartMassCancel(int session, MassCancel request) implements Control {}
 
-    /** Starts a sweep of a session's orders if it has a {@link Setting.Guard}, and ends the guard. */
-    record Disconnect(int session) implements Control {}
+    /** Starts one sweep of the orders of those sessions that have a {@link Setting.Guard}, and ends their guards. */
+    record Disconnect(List<Integer> sessions) implements Control {
+        /** So many fit in the room of an action. */
+        public static final int MAX_SESSIONS = 30;
+
+        public Disconnect {
+            sessions = List.copyOf(sessions);
+            if (sessions.size() > MAX_SESSIONS || sessions.stream().anyMatch(session -> session < 0)) {
+                throw new IllegalArgumentException("a disconnect names up to 30 sessions");
+            }
+        }
+    }
 
     /**
      * Says who gave the next settings of its epoch, guards aside. It changes nothing.

@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import java.util.List;
+
 /** The stored form of a {@link Control}: a tag, and then its fields. */
 final class ControlCodec {
     /** Above the tags of actions and of the other events. */
@@ -26,6 +28,7 @@ final class ControlCodec {
     private static final int ASKED_STATE = FIRST_TAG + 18;
     private static final int RESTORE_TRAIL = FIRST_TAG + 19;
     private static final int TRAILS_RESTORED = FIRST_TAG + 20;
+    private static final int DISCONNECT_MANY = FIRST_TAG + 22;
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final int DIRECTORY_FENCE = FIRST_TAG + 26;
@@ -41,7 +44,7 @@ final class ControlCodec {
             write(out, START_MASS_CANCEL, start.session());
             start.request().write(out);
         } else if (control instanceof Control.Disconnect disconnect) {
-            write(out, DISCONNECT, disconnect.session());
+            writeDisconnect(disconnect.sessions(), out);
         } else if (control instanceof Control.Signature signature) {
             write(out, SIGNATURE);
             writeText(signature.operator(), out);
@@ -93,7 +96,9 @@ final class ControlCodec {
                 case DAY_END -> new Setting.DayEnd(in.readVarInt(), in.readVarInt() != 0, in.readVarLong());
                 case GUARD -> new Setting.Guard(in.readVarInt(), in.readVarInt());
                 case START_MASS_CANCEL -> new Control.StartMassCancel(in.readVarInt(), MassCancel.read(in));
-                case DISCONNECT -> new Control.Disconnect(in.readVarInt());
+                case DISCONNECT -> new Control.Disconnect(List.of(in.readVarInt()));
+                case DISCONNECT_MANY ->
+                    new Control.Disconnect(EncodedLists.readCounted(in, keys -> (int) keys.readWord(Integer.BYTES)));
                 case CANCEL_ORDER ->
                     new Control.CancelOrder(in.readVarLong(), in.readVarInt(), in.readVarInt(), readId(in));
                 case SIGNATURE -> new Control.Signature(readText(in), in.readVarInt());
@@ -127,6 +132,15 @@ final class ControlCodec {
         var id = new ClientId();
         id.read(in);
         return id;
+    }
+
+    private static void writeDisconnect(List<Integer> sessions, ByteWriter out) {
+        if (sessions.size() == 1) {
+            write(out, DISCONNECT, sessions.get(0));
+        } else {
+            write(out, DISCONNECT_MANY);
+            EncodedLists.writeCounted(sessions, (session, to) -> to.writeWord(session, Integer.BYTES), out);
+        }
     }
 
     private static void writeSetting(Setting setting, ByteWriter out) {

@@ -18,6 +18,7 @@ import halyard.orders.Result;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -33,7 +34,8 @@ class CodecFuzzTest {
         Stream<Control> steps = Stream.of(
                 new Control.StartMassCancel(1, request),
                 new Control.StartMassCancel(1, request.within(2, 5).marked(MassCancel.MARK_LIMIT - 1)),
-                new Control.Disconnect(1),
+                new Control.Disconnect(List.of(1)),
+                new Control.Disconnect(List.of(1, 2)),
                 new Control.CancelOrder(7, 3, 1, request.id()),
                 new Control.EndSweep(7),
                 new Control.Swept(7, CancelCause.MASS_CANCEL, 1, request, 2));

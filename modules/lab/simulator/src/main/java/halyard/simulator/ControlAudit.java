@@ -177,8 +177,12 @@ final class ControlAudit {
                     case SESSION -> SessionKey.number(owner.session()) == request.target();
                     case FIRM -> true;
                 });
-            } else if (control instanceof Control.Disconnect gone && guarded.remove(gone.session())) {
-                start(event, CancelCause.DISCONNECT, 0, owner -> owner.session() == gone.session());
+            } else if (control instanceof Control.Disconnect gone) {
+                List<Integer> swept =
+                        gone.sessions().stream().filter(guarded::contains).toList();
+                if (guarded.removeAll(swept)) {
+                    start(event, CancelCause.DISCONNECT, 0, owner -> swept.contains(owner.session()));
+                }
             } else if (control instanceof Control.Swept swept) {
                 onSwept(event, swept);
             } else if (control instanceof Setting setting) {

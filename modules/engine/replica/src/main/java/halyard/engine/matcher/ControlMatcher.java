@@ -13,6 +13,7 @@ import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.Setting;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Carries out final controls, alike on all three replicas. Each makes exactly one event. */
@@ -56,10 +57,7 @@ final class ControlMatcher {
             MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
             sweep(state, CancelCause.MASS_CANCEL, start.session(), request);
         } else if (control instanceof Control.Disconnect gone) {
-            int number = SessionKey.number(gone.session());
-            if (number != 0 && rules.apply(new Setting.Guard(gone.session(), 0))) {
-                sweep(state, CancelCause.DISCONNECT, gone.session(), MassCancel.ofSession(number, 0, VENUE));
-            }
+            disconnect(gone, state);
         } else if (control instanceof Control.RestoreTrail past) {
             state.books.restore(past);
         } else if (control instanceof Control.TrailsRestored) {
@@ -73,6 +71,21 @@ final class ControlMatcher {
             if (rules.apply(setting) && setting instanceof Setting.Block block && block.blocked()) {
                 sweep(state, CancelCause.BLOCK, SessionKey.of(block.firm(), 0), MassCancel.ofFirm(0, VENUE));
             }
+        }
+    }
+
+    private static void disconnect(Control.Disconnect gone, MatchedState state) {
+        var guarded = new ArrayList<Integer>();
+        for (int session : gone.sessions()) {
+            if (SessionKey.number(session) != 0 && state.books.rules().apply(new Setting.Guard(session, 0))) {
+                guarded.add(session);
+            }
+        }
+        if (!guarded.isEmpty()) {
+            int first = guarded.remove(0);
+            MassCancel request = MassCancel.ofSession(SessionKey.number(first), 0, VENUE);
+            state.sweeps.add(Sweep.start(state.position, CancelCause.DISCONNECT, first, request, state.books)
+                    .withOtherSessions(guarded));
         }
     }
 

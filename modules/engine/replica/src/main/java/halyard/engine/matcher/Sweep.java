@@ -11,9 +11,12 @@ import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
 import halyard.orders.SessionKey;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
+import org.agrona.collections.MutableInteger;
 
 /** A mass cancel, disconnect, block or end of a day whose orders may not all be gone yet. */
 public final class Sweep {
@@ -31,6 +34,9 @@ public final class Sweep {
     private final int[] instruments;
     private final long[] sequences;
     private final long hash;
+
+    /** A disconnect's sessions after the first. */
+    private List<Integer> otherSessions = List.of();
 
     private Sweep(long id, CancelCause cause, int session, MassCancel request, int[] instruments, long[] sequences) {
         this.id = id;
@@ -52,6 +58,21 @@ public final class Sweep {
         return new Sweep(position, cause, session, request, instruments, sequences);
     }
 
+    Sweep withOtherSessions(List<Integer> sessions) {
+        otherSessions = sessions;
+        return this;
+    }
+
+    /** One for each owner whose orders it cancels. */
+    List<SweepPart> split() {
+        var unfinished = new MutableInteger(1 + otherSessions.size());
+        return Stream.concat(
+                        Stream.of(new SweepPart(this, firm(), request.owner(firm()), unfinished)),
+                        otherSessions.stream()
+                                .map(other -> new SweepPart(this, SessionKey.firm(other), other, unfinished)))
+                .toList();
+    }
+
     int firm() {
         return SessionKey.firm(session);
     }
@@ -59,13 +80,6 @@ public final class Sweep {
     /** Whether the venue itself is protecting an owner who can't, or may not, trade. */
     boolean isProtective() {
         return cause == CancelCause.DISCONNECT || cause == CancelCause.BLOCK;
-    }
-
-    /** No more of its owner's orders rest than this. */
-    int mostOrders(Books books) {
-        return request.scope() == MassCancel.Scope.SESSION
-                ? books.openOrdersOfSession(request.owner(firm()))
-                : books.firmOrderCounts().of(firm());
     }
 
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
@@ -85,7 +99,7 @@ public final class Sweep {
     }
 
     long hash() {
-        return hash + cancelled;
+        return hash + cancelled + (otherSessions.isEmpty() ? 0 : otherSessions.hashCode());
     }
 
     /** The event of its end, were that now. */
@@ -94,6 +108,9 @@ public final class Sweep {
     }
 
     public void write(ByteWriter out) {
+        if (!otherSessions.isEmpty()) {
+            new Control.Disconnect(otherSessions).write(out);
+        }
         summary().write(out);
         out.writeVarLong(instruments.length);
         for (int i = 0; i < instruments.length; i++) {
@@ -103,7 +120,14 @@ public final class Sweep {
     }
 
     public static Sweep read(ByteReader in) {
-        if (!(Control.read(in) instanceof Control.Swept summary)) {
+        Control first = Control.read(in);
+        return first instanceof Control.Disconnect others
+                ? read(Control.read(in), in).withOtherSessions(others.sessions())
+                : read(first, in);
+    }
+
+    private static Sweep read(Control head, ByteReader in) {
+        if (!(head instanceof Control.Swept summary)) {
             throw new MalformedDataException("a sweep was expected");
         }
         var instruments = new IntArrayList();

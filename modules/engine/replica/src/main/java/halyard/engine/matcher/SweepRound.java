@@ -27,26 +27,27 @@ final class SweepRound {
 
     private final Books books;
     private final ScanShare.Scan view;
-    private final ArrayDeque<Sweep> unended;
+    private final ArrayDeque<SweepPart> unended;
     private final ArrayDeque<Control.CancelOrder> found = new ArrayDeque<>();
     private final Int2ObjectHashMap<List<Sweep>> byAccount = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Sweep>> bySession = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Sweep>> byFirm = new Int2ObjectHashMap<>();
     private boolean scanned;
 
-    SweepRound(int firm, List<Sweep> sweeps, Books books, ScanShare share) {
+    SweepRound(int firm, List<SweepPart> parts, Books books, ScanShare share) {
         this.firm = firm;
         this.books = books;
-        unended = new ArrayDeque<>(sweeps);
-        for (Sweep sweep : sweeps) {
-            var table = switch (sweep.request.scope()) {
+        unended = new ArrayDeque<>(parts);
+        for (SweepPart part : parts) {
+            var table = switch (part.sweep().request.scope()) {
                 case ACCOUNT -> byAccount;
                 case SESSION -> bySession;
                 case FIRM -> byFirm;
             };
-            table.computeIfAbsent(sweep.request.owner(sweep.firm()), (int owner) -> new ArrayList<>())
-                    .add(sweep);
+            table.computeIfAbsent(part.owner(), (int owner) -> new ArrayList<>())
+                    .add(part.sweep());
         }
+        List<Sweep> sweeps = parts.stream().map(SweepPart::sweep).toList();
         int[] instruments =
                 sweeps.stream().mapToInt(sweep -> sweep.request.instrument()).toArray();
         boolean everywhere = Arrays.stream(instruments).anyMatch(instrument -> instrument == 0);
@@ -77,12 +78,13 @@ final class SweepRound {
         return !found.isEmpty() || (scanned && !unended.isEmpty());
     }
 
-    /** The next entry for the journal, or null if its order has gone by itself. The ends come after every cancel. */
+    /** The next entry for the journal, or null if this step needs none. The ends come after every cancel. */
     @Nullable
     Control takeEntry() {
         Control.CancelOrder cancel = found.poll();
         if (cancel == null) {
-            return new Control.EndSweep(unended.removeFirst().id);
+            SweepPart part = unended.removeFirst();
+            return part.unfinished().decrementAndGet() == 0 ? new Control.EndSweep(part.sweep().id) : null;
         }
         return books.isOpen(cancel.account(), cancel.instrument(), cancel.id()) ? cancel : null;
     }

@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -32,11 +34,13 @@ public final class Sweeper {
     private final SequencerView sequencer;
     private final ScanShare share = new ScanShare();
     private final ArrayDeque<SweepRound> rounds = new ArrayDeque<>();
-    /** The sweeps that have had a round in this epoch. */
+    /** The sweeps that have been split into parts in this epoch. */
     private final Set<Long> begun = new HashSet<>();
 
+    /** The parts that wait for a round of their firm's. */
+    private final Map<Integer, List<SweepPart>> waiting = new LinkedHashMap<>();
     /** Those that wait for the next shared round. */
-    private final List<Sweep> sharing = new ArrayList<>();
+    private final List<SweepPart> sharing = new ArrayList<>();
 
     private long seenChanges = -1;
     /** When the allowance of entries would be whole again. */
@@ -58,6 +62,7 @@ public final class Sweeper {
         rounds.forEach(SweepRound::close);
         rounds.clear();
         begun.clear();
+        waiting.clear();
         sharing.clear();
         seenChanges = -1;
     }
@@ -136,24 +141,24 @@ public final class Sweeper {
         MatchedState state = matcher.state();
         seenChanges = state.sweeps.changes();
         begun.removeIf(id -> state.sweeps.find(id) == null);
-        var waiting = new LinkedHashMap<Integer, List<Sweep>>();
         for (Sweep sweep : state.sweeps.all()) {
-            if (begun.contains(sweep.id)) {
-                continue;
-            }
-            if (sweep.isProtective() && sweep.mostOrders(state.books) <= MAX_ORDERS_TO_SHARE) {
-                sharing.add(sweep);
-                begun.add(sweep.id);
-            } else {
-                waiting.computeIfAbsent(sweep.firm(), firm -> new ArrayList<>()).add(sweep);
+            if (begun.add(sweep.id)) {
+                sweep.split().forEach(this::queue);
             }
         }
-        waiting.forEach((firm, sweeps) -> {
+        for (int firm : List.copyOf(waiting.keySet())) {
             if (rounds.size() < MAX_ROUNDS
                     && rounds.stream().filter(round -> round.firm == firm).count() < MAX_ROUNDS_OF_A_FIRM) {
-                rounds.add(new SweepRound(firm, sweeps, state.books, share));
-                sweeps.forEach(sweep -> begun.add(sweep.id));
+                rounds.add(new SweepRound(firm, Objects.requireNonNull(waiting.remove(firm)), state.books, share));
             }
-        });
+        }
+    }
+
+    private void queue(SweepPart part) {
+        if (part.sweep().isProtective() && part.mostOrders(matcher.state().books) <= MAX_ORDERS_TO_SHARE) {
+            sharing.add(part);
+        } else {
+            waiting.computeIfAbsent(part.firm(), firm -> new ArrayList<>()).add(part);
+        }
     }
 }

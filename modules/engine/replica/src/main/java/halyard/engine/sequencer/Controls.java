@@ -11,6 +11,7 @@ import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
@@ -188,7 +189,10 @@ public final class Controls {
         while (count < absent.length
                 && sequencer.hasRoom(true)
                 && sequencer.sweepRoom().admitsDisconnect()) {
-            sequencer.append(new Control.Disconnect(absent[count++]));
+            int end = Math.min(absent.length, count + Control.Disconnect.MAX_SESSIONS);
+            sequencer.append(new Control.Disconnect(
+                    Arrays.stream(absent, count, end).boxed().toList()));
+            count = end;
         }
         if (count > 0) {
             String others = count == 1 ? "" : ", and of " + (count - 1) + " more sessions";

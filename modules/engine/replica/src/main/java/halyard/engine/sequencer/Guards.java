@@ -38,7 +38,7 @@ final class Guards {
     /** Hears each control that follows the matched ones. */
     void note(Control control) {
         if (control instanceof Control.Disconnect gone) {
-            watches.remove(gone.session());
+            gone.sessions().forEach(watches::remove);
         } else if (control instanceof Setting.Guard guard && guard.isDefault()) {
             watches.remove(guard.session());
         } else if (control instanceof Setting.Guard guard) {

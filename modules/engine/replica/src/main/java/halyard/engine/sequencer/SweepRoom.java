@@ -13,6 +13,8 @@ final class SweepRoom {
     /** Each sweep may look at, and keep a number for, every instrument. */
     private static final int MOST_NUMBERS = 4 << 20;
 
+    private static final int NO_FIRM = 0;
+
     private record Start(long batchOffset, int firm) {}
 
     private final MatcherView matcher;
@@ -32,8 +34,8 @@ final class SweepRoom {
     void note(Control control, long batchOffset) {
         if (control instanceof Control.StartMassCancel start) {
             add(batchOffset, SessionKey.firm(start.session()));
-        } else if (control instanceof Control.Disconnect gone) {
-            add(batchOffset, SessionKey.firm(gone.session()));
+        } else if (control instanceof Control.Disconnect) {
+            add(batchOffset, NO_FIRM);
         } else if (control instanceof Setting.Block block) {
             add(batchOffset, block.firm());
         }
