@@ -45,6 +45,6 @@ With a reader on the Java library added, 1 seed of 600 lost reports to a gateway
 ## Wrong guesses
 
 - **That random choices would make long chains.** A model tester on real processes found two wrong orders that 1,000 seeds had missed. The traffic seldom pipelined several failed links, and the audit excused any reuse
-  before an amendment's answer, and any invalid link over HTTP. With runs of pipelined links and both excuses gone, 33 and 7 of 400 seeds showed them. [Some of the first kind](bugs/rival-takes-id-in-flight.md) remain.
+  before an amendment's answer, and any invalid link over HTTP. With runs of pipelined links and both excuses gone, 33 and 7 of 400 seeds showed them. [Some of the first kind](bugs/rival-takes-id-in-flight.md) took a second fix.
 - **That every chain without reuse must be followed.** A link that reaches the venue through another gateway, after the request that named it, can't be told from a reuse. That audit failed 156 of 400 seeds, most of them wrongly.
 - **That a trade's two sides come in one order.** A drop copy may get the maker's first. The manual orders them only within a session.

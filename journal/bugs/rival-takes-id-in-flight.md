@@ -1,4 +1,4 @@
-# Partly open: an ID that another port takes while an amendment is on its way can redirect it
+# An ID that another port took while an amendment was on its way redirected it
 
 **Found by** the [simulator's text clients](../text-simulator.md). It is what [resolving names at the primary](id-reused-elsewhere-redirects-request.md) left.
 
@@ -12,15 +12,16 @@ The amendment reached the other order.
 
 **Fix.**
 
-1. `ReplicaClock` bounds each replica's time of day by the monotonic clocks. Whenever names are listed, a date that is past a replica's upper bound becomes its lower one.
-   Using the lower bound always would be simpler, but it is early by a one-way trip, so a chain through an ID that has just been acked elsewhere would be refused.
+1. A name is dated by the gateway's monotonic clock. The primary finds that moment on its own, from the quickest trip each way, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
+   Only positions are compared.
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
 
-**Cost.** Three comparisons of clocks for each dated name. One replica with a slow clock makes all dates of its shard early, and then only positions prove that a use came first.
+**Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
+A status query has only its gateway's position to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
 
-**Still open.** The primary's clock may be set back so shortly before the reuse that no status has told the gateway when the amendment leaves. And a gateway's clock that is ahead by less than
-a round trip to the primary goes unnoticed, so a reuse within that margin counts as earlier. A primary that kept its recent positions by its monotonic clock would end the first.
+**Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.
+Next came the least that the primary's clock can have shown, which needs no assumption. It is early by a one-way trip, so 4 of 100 seeds refused a sound chain of a client that had just moved to West.
 
-**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`.
-`evenIfNoStatusHasToldOfThatYet` is expected to fail. The simulator always checks `NO_RIVAL_ORDER`.
+**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
+`OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` has a real primary. The simulator always checks `NO_RIVAL_ORDER`.

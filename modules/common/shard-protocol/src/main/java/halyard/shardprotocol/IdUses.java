@@ -4,7 +4,7 @@ import halyard.orders.ClientId;
 
 /** What the client IDs of one account and instrument have been sequenced as. */
 public interface IdUses {
-    /** In place of a position or a time that is not at hand. */
+    /** In place of a position that is not at hand. */
     long NOT_KNOWN = Long.MIN_VALUE;
 
     enum Use {
@@ -27,11 +27,6 @@ public interface IdUses {
 
     /** Of an ID that has been sequenced. */
     default long positionOf(ClientId id) {
-        return NOT_KNOWN;
-    }
-
-    /** Of an ID that has been sequenced. */
-    default long timeMicrosOf(ClientId id) {
         return NOT_KNOWN;
     }
 }

@@ -6,6 +6,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 
 /**
  * How a text client named an order: the ID that it gave, then the ID which that request named, and so on back through the
@@ -13,28 +14,35 @@ import java.util.List;
  */
 public final class NameList {
     public static final int MAX_NAMES = 8;
+
+    public static final long UNDATED = Long.MIN_VALUE;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (20 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (28 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
     private static final int HAS_EXPECTED = 32;
     private static final int HAS_ROOT = 64;
 
-    /** An ID, and when it was named. What was sequenced with it after both limits may be another request. */
+    /** An ID, and when it was named. What was sequenced with it later may be another request. */
     static final class Name {
         final ClientId id = new ClientId();
         boolean hasLimits;
         long byPosition;
-        long byMicros;
+        long amendmentByPosition;
+
+        /** On the gateway's monotonic clock. */
+        long namedNs;
+
         /** The request that was named is an amendment, so the time counts only for an amendment. */
         boolean isOfAmendment;
 
-        private void set(ClientId newId, boolean limited, long position, long micros) {
+        private void set(ClientId newId, boolean limited, long position, long gatewayNs) {
             id.set(newId);
             hasLimits = limited;
             byPosition = position;
-            byMicros = micros;
+            amendmentByPosition = position;
+            namedNs = gatewayNs;
             isOfAmendment = false;
         }
     }
@@ -66,12 +74,12 @@ public final class NameList {
 
     /** Adds a name that counts whenever it was sequenced. A list that is full is cut instead. */
     public void add(ClientId id) {
-        add(id, false, 0, 0);
+        add(id, false, 0, UNDATED);
     }
 
-    /** The same for one that is sure to count only if it was sequenced by this position or this time of day. */
-    public void add(ClientId id, long byPosition, long byMicros) {
-        add(id, true, byPosition, byMicros);
+    /** The same for one that is sure to count only if it was sequenced by this position or this time at the gateway. */
+    public void add(ClientId id, long byPosition, long namedNs) {
+        add(id, true, byPosition, namedNs);
     }
 
     /** Says of the name that was just added that a new order with it is in time only by its position. */
@@ -81,11 +89,23 @@ public final class NameList {
         }
     }
 
+    /** {@code positionAt} gives a position that had been sequenced by a time at the gateway. */
+    public void turnDatesIntoPositions(LongUnaryOperator positionAt) {
+        for (int i = 0; i < size; i++) {
+            Name name = get(i);
+            if (name.namedNs != UNDATED) {
+                name.amendmentByPosition = Math.max(name.byPosition, positionAt.applyAsLong(name.namedNs));
+                name.byPosition = name.isOfAmendment ? name.byPosition : name.amendmentByPosition;
+            }
+        }
+    }
+
     public void set(NameList other) {
         size = 0;
         for (int i = 0; i < other.size; i++) {
             Name name = other.get(i);
-            add(name.id, name.hasLimits, name.byPosition, name.byMicros);
+            add(name.id, name.hasLimits, name.byPosition, name.namedNs);
+            get(i).amendmentByPosition = name.amendmentByPosition;
             get(i).isOfAmendment = name.isOfAmendment;
         }
         isCut = other.isCut;
@@ -108,7 +128,8 @@ public final class NameList {
             out.writeByte(name.hasLimits ? 1 : 0);
             if (name.hasLimits) {
                 out.writeWord(name.byPosition, Long.BYTES);
-                out.writeWord(name.byMicros, Long.BYTES);
+                out.writeWord(name.amendmentByPosition, Long.BYTES);
+                out.writeWord(name.namedNs, Long.BYTES);
                 out.writeByte(name.isOfAmendment ? 1 : 0);
             }
         }
@@ -137,7 +158,8 @@ public final class NameList {
             }
             name.hasLimits = in.readByte() != 0;
             name.byPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
-            name.byMicros = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            name.amendmentByPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            name.namedNs = name.hasLimits ? in.readWord(Long.BYTES) : UNDATED;
             name.isOfAmendment = name.hasLimits && in.readByte() != 0;
         }
     }
@@ -146,11 +168,11 @@ public final class NameList {
         return names.get(index);
     }
 
-    private void add(ClientId id, boolean hasLimits, long byPosition, long byMicros) {
+    private void add(ClientId id, boolean hasLimits, long byPosition, long namedNs) {
         if (size == MAX_NAMES) {
             isCut = true;
         } else {
-            next().set(id, hasLimits, byPosition, byMicros);
+            next().set(id, hasLimits, byPosition, namedNs);
         }
     }
 

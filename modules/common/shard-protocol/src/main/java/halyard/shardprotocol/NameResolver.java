@@ -100,11 +100,9 @@ public final class NameResolver {
             return found;
         }
         long position = uses.positionOf(name.id);
-        long timeMicros = uses.timeMicrosOf(name.id);
-        if (position == IdUses.NOT_KNOWN || timeMicros == IdUses.NOT_KNOWN) {
+        if (position == IdUses.NOT_KNOWN) {
             return Resolution.PENDING;
         }
-        boolean isDated = isAmendment || !name.isOfAmendment;
-        return position <= name.byPosition || (isDated && timeMicros <= name.byMicros) ? found : Resolution.UNDECIDED;
+        return position <= (isAmendment ? name.amendmentByPosition : name.byPosition) ? found : Resolution.UNDECIDED;
     }
 }

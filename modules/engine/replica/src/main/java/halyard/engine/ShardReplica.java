@@ -161,6 +161,7 @@ public final class ShardReplica implements Duty {
                         controls,
                         files,
                         sessionWrites,
+                        sequencer,
                         timeline),
                 census,
                 this::note);

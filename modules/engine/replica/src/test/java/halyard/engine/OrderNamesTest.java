@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A primary resolves the names of amendments. The orders a and z rest. */
 class OrderNamesTest {
@@ -51,7 +52,7 @@ class OrderNamesTest {
         link.submit(replace("c", "b"), names("b"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, 0, "unused", "c", "unused-too", "b", "a")))
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "unused", "c", "unused-too", "b", "a")))
                 .containsExactly("z");
     }
 
@@ -61,7 +62,8 @@ class OrderNamesTest {
         link.submit(replace("b", "z"), names("z"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, 0, "unused", "b", "a"))).containsExactly("a", "z");
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "unused", "b", "a")))
+                .containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
     }
 
@@ -71,7 +73,7 @@ class OrderNamesTest {
         link.submit(replace("b", "z"), names("z"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, 0, "b", "a"))).containsExactly("a", "z");
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "b", "a"))).containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
     }
 
@@ -124,7 +126,25 @@ class OrderNamesTest {
     void aPositionShowsThatANameWasInTimeWhateverTheClocksSay() {
         link.submit(replace("b", "z"), names("z"));
 
-        assertThat(openAfterCancel(namedAt(1000, 0, "unused", "b", "a"))).containsExactly("a");
+        assertThat(openAfterCancel(namedAt(1000, NameList.UNDATED, "unused", "b", "a")))
+                .containsExactly("a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theGatewaysMonotonicClockDecidesWhetherAUseWasInTime(boolean isNamedFirst) {
+        reach(Age.MATCHED);
+        link.ping();
+        link.submit(order("before"));
+        world.runFor(5 * MS);
+        long beforeNs = link.loop.nanoTime();
+        shard.loops.get(shard.primary().ordinal()).jumpWallClock(isNamedFirst ? -3_000_000 : 3_000_000);
+        link.submit(replace("b", "z"), names("z"));
+        world.runFor(2 * MS);
+
+        NameList names = namedAt(0, isNamedFirst ? beforeNs : link.loop.nanoTime(), "b", "a");
+        assertThat(openAfterCancel(names).contains("z")).isEqualTo(isNamedFirst);
+        assertThat(link.ambiguous).isEqualTo(isNamedFirst ? 1 : 0);
     }
 
     @Test
@@ -132,7 +152,7 @@ class OrderNamesTest {
         link.submit(replace("b", "a"), names("a"));
         link.submit(replace("c", "b"), names("b"));
 
-        assertThat(openAfterCancel(namedAt(0, 0, "c", "b"))).containsExactly("z");
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "c", "b"))).containsExactly("z");
     }
 
     @Test
@@ -149,7 +169,7 @@ class OrderNamesTest {
 
     @Test
     void aListThatIsCutOrLeadsToAnUnexpectedOrderIsRejected() {
-        NameList cut = namedAt(0, 0, "unused", "a");
+        NameList cut = namedAt(0, NameList.UNDATED, "unused", "a");
         cut.isCut = true;
         NameList unexpected = names("a");
         unexpected.expected.setText("z");
@@ -219,9 +239,9 @@ class OrderNamesTest {
         return names;
     }
 
-    private static NameList namedAt(long position, long micros, String... ids) {
+    private static NameList namedAt(long position, long namedNs, String... ids) {
         var names = new NameList();
-        List.of(ids).forEach(id -> names.add(ClientId.of(id), position, micros));
+        List.of(ids).forEach(id -> names.add(ClientId.of(id), position, namedNs));
         return names;
     }
 

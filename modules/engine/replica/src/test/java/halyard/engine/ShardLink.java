@@ -121,7 +121,7 @@ public final class ShardLink implements LinkHandler {
     private final Set<Setting> told = new HashSet<>();
     private final TestShard shard;
     private final ShardReplica replica;
-    private final FakeLoop loop;
+    final FakeLoop loop;
     private final Link link;
     private final MessageHeaderEncoder out = new MessageHeaderEncoder();
     private final MessageHeaderDecoder in = new MessageHeaderDecoder();

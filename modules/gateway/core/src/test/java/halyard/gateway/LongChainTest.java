@@ -6,7 +6,6 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** West's text port has just shed 200 replaces of the order r0, each of which named the one before. */
 class LongChainTest {
+
     private final TestVenue venue = new TestVenue(WEST, GatewaySettings.DEFAULT, 1);
     private final GatewayCore core = venue.startCore();
     private final TextClient client = new TextClient(core);
@@ -315,6 +315,19 @@ class LongChainTest {
     }
 
     @Test
+    void norOneWhoseClockIsAheadByLessThanARoundTrip() {
+        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(replica.site == NORTH ? -20_000 : 0));
+        venue.run(200);
+        client.read(order("b"));
+        RequestNote cancel = client.read(cancel("b"));
+        venue.run(5);
+        sequenceUnheard(replace("b", "other"));
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+    }
+
+    @Test
     void norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits() {
         RequestNote cancel = client.read(cancel("r200"));
         venue.shard.in(NORTH).loop.jumpWallClock(-3_000_000);
@@ -327,7 +340,6 @@ class LongChainTest {
     }
 
     @Test
-    @KnownBug("rival-takes-id-in-flight")
     void evenIfNoStatusHasToldOfThatYet() {
         RequestNote cancel = client.read(cancel("r200"));
         venue.run(5);
@@ -354,7 +366,6 @@ class LongChainTest {
     @Test
     void aPipelineThatBeginsWithAnotherPortsReplaceTakesOneRoundTrip() {
         sequence(replace("p0", "r0"));
-        stampFromNowOn();
         IntStream.rangeClosed(1, 100).forEach(i -> client.send(replace("p" + i, "p" + (i - 1))));
         venue.run(100);
 
@@ -367,7 +378,6 @@ class LongChainTest {
         shed("resent", "failed-elsewhere");
         sequenceUnheard(replace("resent", "other"));
         venue.run(5);
-        stampFromNowOn();
         client.send(replace("b", "resent"));
         client.send(cancel("b"));
         venue.shard.in(WEST).holdingEvents = false;
@@ -474,10 +484,6 @@ class LongChainTest {
         venue.run(1600);
 
         assertThat(client.answers).containsExactly("cancel OVERLOAD");
-    }
-
-    private void stampFromNowOn() {
-        venue.shard.timeMicros = core.wallMicros();
     }
 
     private void loseThePrimary() {

@@ -118,6 +118,8 @@ final class ScriptedReplica implements Duty {
     int sessionQueries;
     /** How far it had matched, by its own clock. A restart would empty it. */
     final TreeMap<Long, Long> timeline = new TreeMap<>();
+
+    final TreeMap<Long, Long> sequenced = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -200,6 +202,7 @@ final class ScriptedReplica implements Duty {
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
         private int following = -1;
+        private long aheadNs;
 
         Peer(Link link) {
             this.link = link;
@@ -264,7 +267,8 @@ final class ScriptedReplica implements Duty {
                         sendPage(request);
                     }
                 }
-                case PingDecoder.TEMPLATE_ID -> pings++;
+                case PingDecoder.TEMPLATE_ID ->
+                    onPing(new PingDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case PresenceDecoder.TEMPLATE_ID -> {
                     presences++;
                     armingPresences += new PresenceDecoder()
@@ -342,6 +346,11 @@ final class ScriptedReplica implements Duty {
                     .limit());
         }
 
+        private void onPing(PingDecoder ping) {
+            pings++;
+            aheadNs = ping.aheadNs() + (loop.nanoTime() - ping.sentNs() - ping.aheadNs()) / 2;
+        }
+
         private void take(SubmitsDecoder submits) {
             var entry = new SubmitEntry();
             for (ByteReader entries = bytesAt(submits.buffer(), submits.limit()); entries.hasMore(); ) {
@@ -349,6 +358,10 @@ final class ScriptedReplica implements Duty {
                 entry.read(entries);
                 action.read(entries);
                 taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
+                if (entry.names != null) {
+                    entry.names.turnDatesIntoPositions(ns -> Objects.requireNonNull(sequenced.floorEntry(ns + aheadNs))
+                            .getValue());
+                }
                 Resolution names = entry.names == null || entry.names.size() == 0
                         ? Resolution.SEQUENCED
                         : shard.resolve(action.account, action.instrument, entry.names, action.refId);

@@ -97,11 +97,6 @@ final class ScriptedShard {
                 return groupOf(id).position;
             }
 
-            @Override
-            public long timeMicrosOf(ClientId id) {
-                return groupOf(id).timeMicros;
-            }
-
             private Group groupOf(ClientId id) {
                 return Objects.requireNonNull(groups.get(new Key(account, instrument, id)));
             }
@@ -137,7 +132,10 @@ final class ScriptedShard {
         groups.put(
                 new Key(action.account, action.instrument, action.clientId.copy()),
                 new Group(position, epoch, timeMicros + position, parts));
-        replicas.forEach(ScriptedReplica::wake);
+        for (ScriptedReplica replica : replicas) {
+            replica.sequenced.put(replica.loop.nanoTime(), position);
+            replica.wake();
+        }
     }
 
     /** A block with a right checksum, whose event has no known tag. */

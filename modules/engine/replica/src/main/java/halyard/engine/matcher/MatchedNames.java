@@ -64,11 +64,6 @@ final class MatchedNames implements IdUses {
         return read(id) ? stored.position : NOT_KNOWN;
     }
 
-    @Override
-    public long timeMicrosOf(ClientId id) {
-        return read(id) ? stored.timeMicros : NOT_KNOWN;
-    }
-
     private boolean read(ClientId id) {
         return history.readAction(account, instrument, id, stored);
     }

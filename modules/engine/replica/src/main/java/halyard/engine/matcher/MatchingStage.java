@@ -95,6 +95,7 @@ public final class MatchingStage implements Duty {
         MatchedState state = matcher.state();
         return new MatcherView.Start(
                 epoch,
+                state.position,
                 state.journalOffset,
                 state.historyOffset,
                 state.books.rules().guards(),

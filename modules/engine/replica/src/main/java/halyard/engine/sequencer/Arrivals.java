@@ -11,6 +11,7 @@ import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a frame's attempts in small groups, so that their ID lookups share their cache misses. */
@@ -50,7 +51,7 @@ public final class Arrivals {
     }
 
     /** Returns whether the frame has more. Throws {@link MalformedDataException}. */
-    boolean readGroup() {
+    boolean readGroup(LongUnaryOperator positionAtSendersTime) {
         while (count < group.length && in.hasMore()) {
             entry.read(in);
             Attempt attempt = next(entry.attempt, entry.resubmission, entry.graceMs);
@@ -61,6 +62,9 @@ public final class Arrivals {
                     action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
             attempt.connection = entry.connection;
             attempt.isShared = entry.isShared;
+            if (entry.names != null) {
+                entry.names.turnDatesIntoPositions(positionAtSendersTime);
+            }
             attempt.setNames(action.hasRef() ? entry.names : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +62,7 @@ public final class InboundLink implements LinkHandler {
             Controls controls,
             VenueFiles files,
             SessionWrites sessionWrites,
+            Sequencer sequencer,
             PositionTimeline timeline) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
@@ -79,6 +81,7 @@ public final class InboundLink implements LinkHandler {
     private final SubmitsDecoder submits = new SubmitsDecoder();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
+    private final LongUnaryOperator positionAtSendersTime = this::positionAt;
 
     private @Nullable LinkHandler peer;
     // Both are set by the Hello.
@@ -175,7 +178,7 @@ public final class InboundLink implements LinkHandler {
         boolean more = true;
         for (boolean first = true; more; first = false) {
             try {
-                more = first ? read(frame) : desk.arrivals.readGroup();
+                more = first ? read(frame) : desk.arrivals.readGroup(positionAtSendersTime);
             } catch (RuntimeException e) {
                 desk.arrivals.discard();
                 Request.refuse(e, replies, desk.loop);
@@ -208,7 +211,7 @@ public final class InboundLink implements LinkHandler {
             request.as(submits);
             long arrivedNs = transit.unhinderedArrival(submits.sentNs(), heardNs);
             desk.arrivals.begin(relayed, account, submits.epoch(), arrivedNs, submits.fencesSeen(), request.rest());
-            return desk.arrivals.readGroup();
+            return desk.arrivals.readGroup(positionAtSendersTime);
         } else if (templateId == SubmitMassCancelDecoder.TEMPLATE_ID) {
             requireGateway();
             SubmitMassCancelDecoder message = request.as(new SubmitMassCancelDecoder());
@@ -224,6 +227,12 @@ public final class InboundLink implements LinkHandler {
             throw new MalformedDataException("it asks faster than the replica answers");
         }
         return false;
+    }
+
+    /** What was matched by then reaches further back, and into earlier epochs. */
+    private long positionAt(long senderNs) {
+        long ownNs = transit.timeAt(senderNs);
+        return Math.max(desk.sequencer.positionAt(ownNs), desk.timeline.positionAt(ownNs));
     }
 
     private void greet(DirectBuffer frame, int templateId) {

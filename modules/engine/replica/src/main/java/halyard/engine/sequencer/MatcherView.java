@@ -44,6 +44,7 @@ public final class MatcherView {
     /** Where a new primary starts from: it learns the rest from the journal. */
     public record Start(
             int epoch,
+            long position,
             long journalOffset,
             long historyOffset,
             List<Setting.Guard> guards,

@@ -7,18 +7,18 @@ import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /**
- * How far this replica had matched at each recent moment, by its own clock, which is never set. No moment is given a
- * position that was not final by then, so a session that starts there loses nothing.
+ * How far this replica had come at each recent moment, by its own clock, which is never set. No moment is given a position
+ * that was reached only later.
  */
 public final class PositionTimeline {
     static final long UNKNOWN = -1;
 
     /** Each such span keeps only its last sample. */
-    private static final long SPAN_NS = 4_000_000;
-    /** Over eight minutes of a busy shard, in 2 MB. */
-    private static final int MAX_SAMPLES = 1 << 17;
+    private final long spanNs;
+
+    private final int maxSamples;
     /** A replica that was cut off has few samples, and must not be the only one to remember a moment. */
-    private static final long MAX_AGE_NS = (MAX_SAMPLES - 2) * SPAN_NS;
+    private final long maxAgeNs;
 
     private final LongArrayList timesNs = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
@@ -27,13 +27,24 @@ public final class PositionTimeline {
 
     private long notedNs;
 
+    /** Over eight minutes of a busy shard, in 2 MB. */
+    public PositionTimeline() {
+        this(4_000_000, 1 << 17);
+    }
+
+    PositionTimeline(long spanNs, int maxSamples) {
+        this.spanNs = spanNs;
+        this.maxSamples = maxSamples;
+        maxAgeNs = (maxSamples - 2) * spanNs;
+    }
+
     /** {@code nowNs} must have been read after the position was. */
     public void note(long position, long nowNs) {
         notedNs = nowNs;
         if (count > 0 && position == positions.getLong(indexOf(count - 1))) {
             return;
         }
-        if (count > 1 && nowNs / SPAN_NS == timesNs.getLong(indexOf(count - 1)) / SPAN_NS) {
+        if (count > 1 && nowNs / spanNs == timesNs.getLong(indexOf(count - 1)) / spanNs) {
             count--;
         }
         int index = indexOf(count++);
@@ -59,7 +70,7 @@ public final class PositionTimeline {
 
     long positionAt(long clockNs) {
         long found = UNKNOWN;
-        for (long low = Math.max(0, count - MAX_SAMPLES), high = count; low < high; ) {
+        for (long low = Math.max(0, count - maxSamples), high = count; low < high; ) {
             long middle = (low + high) >>> 1;
             if (timesNs.getLong(indexOf(middle)) <= clockNs) {
                 found = positions.getLong(indexOf(middle));
@@ -68,10 +79,10 @@ public final class PositionTimeline {
                 high = middle;
             }
         }
-        return clockNs < notedNs - MAX_AGE_NS ? UNKNOWN : found;
+        return clockNs < notedNs - maxAgeNs ? UNKNOWN : found;
     }
 
-    private static int indexOf(long sample) {
-        return (int) (sample % MAX_SAMPLES);
+    private int indexOf(long sample) {
+        return (int) (sample % maxSamples);
     }
 }

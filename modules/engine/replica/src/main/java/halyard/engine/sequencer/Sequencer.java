@@ -35,6 +35,10 @@ public final class Sequencer {
     private final ByteReader inherited = new ByteReader();
     private final Action inheritedAction = new Action();
 
+    /** What it had sequenced at each moment of the last three seconds. */
+    private final PositionTimeline timeline = new PositionTimeline(200_000, 1 << 14);
+
+    private long position;
     private int epoch;
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
@@ -94,6 +98,10 @@ public final class Sequencer {
         return wantedEpoch == epoch && isReady();
     }
 
+    long positionAt(long clockNs) {
+        return timeline.positionAt(clockNs);
+    }
+
     /** Once the matcher is here, it has matched all that was appended so far. */
     long end() {
         return journal.end() + (out.offset() > Batch.HEADER_LENGTH ? 1 : 0);
@@ -114,6 +122,7 @@ public final class Sequencer {
         if (state != State.NOT_LEADING && !leadsStill()) {
             state = State.NOT_LEADING;
             epoch = 0;
+            timeline.forget();
             startBatch();
             matcher.lead(0);
         }
@@ -131,6 +140,7 @@ public final class Sequencer {
         if (state == State.AWAITING_START && start != null) {
             state = State.INHERITING;
             idsKnownUpTo = start.journalOffset();
+            position = start.position();
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
@@ -177,6 +187,7 @@ public final class Sequencer {
         action.write(out);
         ids.add(attempt);
         attemptsInBatch++;
+        position++;
     }
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
@@ -195,7 +206,9 @@ public final class Sequencer {
     public void seal() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
             journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
-            unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), loop.nanoTime());
+            long nowNs = loop.nanoTime();
+            unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), nowNs);
+            timeline.note(position, nowNs);
         }
         startBatch();
     }
@@ -219,6 +232,7 @@ public final class Sequencer {
     }
 
     private void note(Control control, long batchOffset) {
+        position++;
         guards.note(control);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);
@@ -246,6 +260,7 @@ public final class Sequencer {
             if (at < 0 || !ids.hasRoomFor(length / SHORTEST_ENTRY)) {
                 return;
             }
+            position += Batch.isStartRecord(tail.buffer(), at) ? 1 : 0;
             int start = Batch.entriesStart(tail.buffer(), at);
             inherited.wrap(tail.buffer(), at + start, length - start);
             while (inherited.hasMore()) {
@@ -255,6 +270,7 @@ public final class Sequencer {
                     inheritedAction.read(inherited);
                     ids.add(inheritedAction);
                     room.inherit(inheritedAction);
+                    position++;
                 }
             }
             idsKnownUpTo += length;

@@ -29,6 +29,19 @@ final class TransitClock {
         leastAtNs = nowNs;
     }
 
+    /**
+     * What this clock showed at a time on the sender's, if the quickest trips each way took equally long. It is {@link
+     * Long#MIN_VALUE} until there has been a sound round trip.
+     */
+    long timeAt(long senderNs) {
+        long roundTripNs = quickest - least;
+        if (leastAtNs < 0 || roundTripNs > LONGEST_TRIP_NS) {
+            return Long.MIN_VALUE;
+        }
+        long ownNs = senderNs + least + roundTripNs / 2;
+        return ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
+    }
+
     long unhinderedArrival(long sentNs, long nowNs) {
         long arrivalNs = arrivalByQuickest(sentNs, nowNs);
         return leastAtNs < 0 ? arrivalNs : Math.min(arrivalNs, sentNs + least + LONGEST_TRIP_NS);

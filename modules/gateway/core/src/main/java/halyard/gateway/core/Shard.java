@@ -78,7 +78,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         eventFilter = new EventFilter();
         replicas = new Replicas(context, index, eventFilter, this);
         queries = new Queries(context, index, replicas);
-        names = new NameChecks(context.loop(), replicas, queries);
+        names = new NameChecks(context.loop(), queries);
         fresh = new FreshRounds(queries);
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);

@@ -174,23 +174,14 @@ final class ChainAudit {
     }
 
     /**
-     * The venue can't tell a reuse from a link that was sequenced only after the amendment that named it. Nor, if clocks
-     * disagree, from one that a failed request named before its gateway had heard of it.
+     * The venue can't tell a reuse from a link that was sequenced only after the amendment that named it.
      */
     private boolean mayLookReused(Request request) {
         if (!request.action.hasRef()) {
             return false;
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
-        return promised == null
-                || (!venue.didClocksAgreeUntil(request.answeredNs) && namesAnUnackedRequest(request))
-                || sent.usesOf(promised).get(0).action.hasRef();
-    }
-
-    private boolean namesAnUnackedRequest(Request request) {
-        return !sent.wasAckedBefore(request.namedId, request.sentNs)
-                || sent.usesOf(request.namedId).stream()
-                        .anyMatch(use -> use.hasFailed() && use.connection.port.equals(request.connection.port));
+        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */

@@ -3,7 +3,6 @@ package halyard.gateway.core.names;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.Query;
 import halyard.gateway.core.uplink.ReplicaRequests;
-import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
@@ -28,7 +27,6 @@ public final class NameChecks {
     private static final int MAX_PENDING = 16_384;
 
     private final Loop loop;
-    private final Replicas replicas;
     private final Queries queries;
     private final List<Check> awaitingRound = new ArrayList<>();
     private final ArrayDeque<Check> awaitingTurn = new ArrayDeque<>();
@@ -37,9 +35,8 @@ public final class NameChecks {
     private int asked;
     private int pending;
 
-    public NameChecks(Loop loop, Replicas replicas, Queries queries) {
+    public NameChecks(Loop loop, Queries queries) {
         this.loop = loop;
-        this.replicas = replicas;
         this.queries = queries;
     }
 
@@ -58,7 +55,7 @@ public final class NameChecks {
 
     /** Lists the names of an amendment's order. The list stays empty if its reference is known to be the first ID. */
     public void list(RequestNote note, NameList names) {
-        note.listNames(names, replicas, loop.recentNanoTime());
+        note.listNames(names, loop.recentNanoTime());
     }
 
     /** The same. If there are too many, it returns false, and checks the failed requests among them. */

@@ -6,6 +6,7 @@ import halyard.gateway.core.names.PortNotes.Fact;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.shardprotocol.NameList;
 import halyard.venue.Instrument;
 import java.util.Comparator;
 import java.util.List;
@@ -45,7 +46,7 @@ public final class Notebook {
         List<ClientId> ids = chain.ids();
         RequestNote note = bound(core, own, ids.get(0), null);
         if (chain.isReferenceReused()) {
-            note = new RequestNote(own, note.instrument, note.serial, 0, 0, nowNs(core));
+            note = new RequestNote(own, note.instrument, note.serial, 0, NameList.UNDATED, nowNs(core));
         } else if (note.namesFirstId() || note.beganWith(ids.get(ids.size() - 1))) {
             return write(core, ofFirm, note);
         }
@@ -124,8 +125,8 @@ public final class Notebook {
         for (int i = chain.endsInNew() ? last : last - 1; i >= 0; i--) {
             SpelledId own = naming.own.withId(chain.ids().get(i));
             long position = via == null ? naming.camePosition : 0;
-            long micros = via == null ? core.wallMicros() : 0;
-            var note = new RequestNote(own, naming.instrument, naming.serial, position, micros, nowNs(core));
+            long datedNs = via == null ? nowNs(core) : NameList.UNDATED;
+            var note = new RequestNote(own, naming.instrument, naming.serial, position, datedNs, nowNs(core));
             if (i < last) {
                 note.name(chain.ids().get(i + 1), via);
             }
@@ -152,12 +153,7 @@ public final class Notebook {
         long position =
                 instrument == null ? 0 : core.shardOf(instrument.id()).streams.position();
         var note = new RequestNote(
-                own,
-                instrument == null ? 0 : instrument.id(),
-                port.nextSerial(),
-                position,
-                core.wallMicros(),
-                nowNs(core));
+                own, instrument == null ? 0 : instrument.id(), port.nextSerial(), position, nowNs(core), nowNs(core));
         if (firstId != null) {
             note.nameFirstId(firstId);
         } else if (named != null && own.isVague()) {
@@ -190,8 +186,8 @@ public final class Notebook {
             return null;
         }
         SpelledId own = naming.own.withId(vague.own.id());
-        var note = new RequestNote(
-                own, naming.instrument, vague.serial, vague.camePosition, vague.cameMicros, nowNs(core));
+        var note =
+                new RequestNote(own, naming.instrument, vague.serial, vague.camePosition, vague.datedNs, nowNs(core));
         if (vague.isAmendment()) {
             bind(core, note, vague.named(), vagueLinks - 1);
         }

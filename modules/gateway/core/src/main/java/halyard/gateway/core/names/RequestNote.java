@@ -1,7 +1,6 @@
 package halyard.gateway.core.names;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.ClientId;
 import halyard.shardprotocol.NameList;
 import java.util.Objects;
@@ -39,7 +38,9 @@ public final class RequestNote {
     /** Its shard had come at least so far. */
     final long camePosition;
 
-    final long cameMicros;
+    /** When it came, or {@link NameList#UNDATED} if a client has only told of it. */
+    final long datedNs;
+
     private final long cameNs;
 
     /** Null for a new order. */
@@ -78,12 +79,12 @@ public final class RequestNote {
 
     private long checkedByNs = Long.MIN_VALUE;
 
-    RequestNote(SpelledId own, int instrument, long serial, long camePosition, long cameMicros, long cameNs) {
+    RequestNote(SpelledId own, int instrument, long serial, long camePosition, long datedNs, long cameNs) {
         this.own = own;
         this.instrument = instrument;
         this.serial = serial;
         this.camePosition = camePosition;
-        this.cameMicros = cameMicros;
+        this.datedNs = datedNs;
         this.cameNs = cameNs;
         root = own.id();
         busyUntilNs = cameNs + ANSWERED_NS;
@@ -117,7 +118,7 @@ public final class RequestNote {
         return named != null;
     }
 
-    void listNames(NameList names, Replicas replicas, long nowNs) {
+    void listNames(NameList names, long nowNs) {
         names.clear();
         if (namesFirstId) {
             return;
@@ -131,14 +132,14 @@ public final class RequestNote {
             names.add(named());
         } else {
             names.root.set(root);
-            addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, replicas, nowNs);
+            addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, nowNs);
         }
         ClientId checkedOrder = null;
         for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
                 boolean mayMeanUnheardUse = note.namedAFailure ? note.next(nowNs) != null : !isRootFirstId;
-                note.addNamed(names, mayMeanUnheardUse && !note.meantTheNote(), replicas, nowNs);
+                note.addNamed(names, mayMeanUnheardUse && !note.meantTheNote(), nowNs);
             }
             if (note.checkedFirstId != null) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
@@ -289,9 +290,9 @@ public final class RequestNote {
     }
 
     /** Positions lag, so a name is dated too where its client may have just used that ID at another gateway. */
-    private void addNamed(NameList names, boolean isDated, Replicas replicas, long nowNs) {
+    private void addNamed(NameList names, boolean isDated, long nowNs) {
         if (via == null || !via.isAcked(nowNs)) {
-            names.add(named(), camePosition, isDated ? replicas.limitMicros(cameMicros, cameNs) : 0);
+            names.add(named(), camePosition, isDated ? datedNs : NameList.UNDATED);
             if (via != null && via.isAmendment() && !namedAFailure) {
                 names.dateOnlyAmendment();
             }

@@ -72,8 +72,6 @@ public final class ReplicaLink implements LinkHandler {
     /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
     public long fencesPosition;
 
-    final ReplicaClock timeOfDay = new ReplicaClock();
-
     private final Context context;
     private final AwakeClock clock;
     private final int shard;
@@ -92,8 +90,6 @@ public final class ReplicaLink implements LinkHandler {
     private long answeredNs;
     /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
     private long pingedNs;
-
-    private long greetedNs;
 
     /** Its last status said that this gateway's pings are overdue. */
     private boolean isUnheard;
@@ -224,7 +220,6 @@ public final class ReplicaLink implements LinkHandler {
             link = opened;
             heardNs = clock.nowNs();
             requests.use(opened);
-            greetedNs = context.loop().nanoTime();
             requests.hello(context.venue(), shard);
             requests.identify(dialer, generation);
             ping(); // By it, the replica can tell whether the first attempt was held up.
@@ -326,10 +321,8 @@ public final class ReplicaLink implements LinkHandler {
         timeReadNs = context.loop().nanoTime();
         aheadNs = status.clockNs() - timeReadNs;
         if (isFirst) {
-            timeOfDay.onLinked(Math.min(timeReadNs - greetedNs, clock.timeoutNs()));
             ping(); // Ahead of any attempt, whose deadline it makes true.
         }
-        timeOfDay.onStatus(status.clockNs(), timeMicros, timeReadNs);
         directoryVersion = status.directoryVersion();
         lacksIndex = status.lacksIndex() == Bool.YES;
         refusing = false;

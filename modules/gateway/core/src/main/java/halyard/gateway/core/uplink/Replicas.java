@@ -153,18 +153,6 @@ public final class Replicas {
                 .orElseThrow();
     }
 
-    /**
-     * Corrects this gateway's time of day for a past moment on the loop's clock, if it is ahead of any replica's. Any of them
-     * may have stamped actions since.
-     */
-    public long limitMicros(long micros, long loopNs) {
-        long earliest = micros;
-        for (ReplicaLink link : links) {
-            earliest = Math.min(earliest, link.timeOfDay.limit(micros, loopNs));
-        }
-        return earliest;
-    }
-
     /** Why there is no primary to send to. */
     public RejectCause absenceCause() {
         boolean isolated = !links[1].isHeard() && !links[2].isHeard();
