@@ -37,9 +37,11 @@ final class EngineMonitor {
         return watch;
     }
 
-    /** Ready means that the venue could now spare another site. */
+    /** Ready means that each replica could lead, so that the venue could now spare another site. */
     private boolean isReady(List<Sighting> seen) {
-        return seen.stream().allMatch(replica -> replica.state().serves() && !isAtRisk(replica.state()));
+        return seen.stream()
+                .map(Sighting::state)
+                .allMatch(state -> state.serves() && !state.lacksIndex() && !isAtRisk(state));
     }
 
     private boolean isAtRisk(ReplicaState state) {

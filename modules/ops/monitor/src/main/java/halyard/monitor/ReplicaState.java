@@ -18,6 +18,7 @@ public record ReplicaState(
         long diskRoomBytes,
         long unorderedIds,
         long diskLookups,
+        boolean lacksIndex,
         String note) {
     /** A replica's phase, or that it gave none. */
     public enum Standing {
@@ -49,11 +50,12 @@ public record ReplicaState(
                 status.diskRoomBytes(),
                 status.unorderedIds(),
                 status.diskLookups(),
+                status.lacksIndexRaw() != 0,
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, why);
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, false, why);
     }
 
     public boolean serves() {

@@ -45,6 +45,18 @@ class EngineMonitorTest {
     }
 
     @Test
+    void aBackupThatCouldNotLeadForLackOfItsIndexIsNotReady() {
+        shard.scriptedLacksIndex = true;
+        shard.startScriptedBackup(Site.SOUTH);
+        assertThat(get("/readyz")).isEqualTo("not ready\n");
+
+        shard.scriptedLacksIndex = false;
+        shard.world.runFor(100 * MS);
+
+        assertThat(get("/readyz")).isEqualTo("ok\n");
+    }
+
+    @Test
     void theRoomInMemoryAndOnDiskShows() {
         shard.startScriptedBackup(Site.SOUTH);
 

@@ -8,6 +8,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
@@ -40,6 +41,7 @@ final class FakeShard {
     final List<Link> scriptedLinks = new ArrayList<>();
 
     long scriptedLagBytes;
+    boolean scriptedLacksIndex;
     String scriptedNote = "";
 
     FakeShard() {
@@ -86,6 +88,7 @@ final class FakeShard {
                 .diskRoomBytes(-100)
                 .unorderedIds(11)
                 .diskLookups(12)
+                .lacksIndex(scriptedLacksIndex ? Bool.YES : Bool.NO)
                 .note(scriptedNote)
                 .limit());
     }
