@@ -8,7 +8,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes a peer's blocks into the {@link Missing} stretch of a log that began at a checkpoint, oldest first. A file joins
+ * Writes a peer's blocks into the {@link Missing} stretch of a log that skipped to a checkpoint, oldest first. A file joins
  * the log only when it is whole and durable, and the last only if all of them add up to the checkpoint's digest.
  */
 final class Backfill {
@@ -41,9 +41,8 @@ final class Backfill {
         resume();
     }
 
-    /** The log must be empty. */
-    void begin(long end, long endDigest) {
-        left = new Missing(0, 0, end, endDigest);
+    void begin(Missing stretch) {
+        left = stretch;
         segments.setMissing(left);
         resume();
         recorded = false;

@@ -39,11 +39,11 @@ final class EventLog {
         writer.startIfDue();
     }
 
-    /** It must be empty. */
-    void beginAt(long offset, long digest) {
-        tail.beginAt(offset);
-        writer.beginAt(offset);
-        backfill.begin(offset, digest);
+    /** All of it must be durable. */
+    void skip(Missing stretch) {
+        tail.skipTo(stretch.end());
+        writer.skipTo(stretch.end());
+        backfill.begin(stretch);
     }
 
     boolean isArchiveFailing() {
@@ -56,7 +56,9 @@ final class EventLog {
 
     /** Returns the next deadline. */
     long work(long nowNs, Runs runs) {
-        writer.work(nowNs);
+        if (backfill.isRecorded()) {
+            writer.work(nowNs);
+        }
         pages.work(nowNs);
         repair.work(nowNs);
         watchArchive(nowNs);

@@ -63,26 +63,23 @@ public final class History implements AutoCloseable {
         index.add(buffer, offset, blockOffset);
     }
 
-    /** Whether it is empty, and ready for {@link #beginAt}. */
-    public boolean canBeginLater() {
-        return end() == 0 && index.isIdle();
-    }
-
     /**
-     * Goes on from a durable checkpoint's offset, and leaves all before it to {@link #backfill}. Until that is done, a
-     * lookup that could need it is pending, and a read fails.
+     * Goes on from a checkpoint's offset, and leaves the stretch up to it to {@link #backfill}. Until that is done, a lookup
+     * that could need it is pending, and a read fails. It needs a {@link #flush}, and no {@link #missingBytes}. A restart
+     * undoes it unless a {@link #sync} has followed.
      *
-     * @param digest the {@link EventDigest} at the offset
+     * @param digestAtEnd the {@link EventDigest} of the history so far
+     * @param digest the same at the offset
      */
-    public void beginAt(long offset, long digest) {
-        if (!canBeginLater()) {
-            throw new IllegalStateException("only an empty history can begin later");
+    public void skipTo(long digestAtEnd, long offset, long digest) {
+        if (!flush() || missingBytes() > 0 || offset <= end()) {
+            throw new IllegalStateException("only a whole and durable history can skip, and only forwards");
         }
-        log.beginAt(offset, digest);
-        index.beginAt(offset);
+        log.skip(new Missing(end(), digestAtEnd, offset, digest));
+        index.skipTo(offset);
     }
 
-    /** How much is still missing of what came before {@link #beginAt}. That outlasts a restart. */
+    /** How much is still missing of the stretch that {@link #skipTo} left. That outlasts a restart. */
     public long missingBytes() {
         return log.segments.missing().length();
     }

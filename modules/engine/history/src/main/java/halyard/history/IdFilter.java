@@ -43,6 +43,7 @@ final class IdFilter {
     private @Nullable RunCursor cursor;
     private int slabCount;
     private int loadDepth;
+    private int clearings;
     /** The first hash of the next range to load, or once all are loaded, to split. */
     private long nextHash;
 
@@ -64,8 +65,9 @@ final class IdFilter {
                 runs.levels().end());
     }
 
-    /** Unloads it, so that it rules nothing out until the runs are whole. No job may be under way. */
+    /** Unloads it, so that it rules nothing out until the runs are whole. A job that is under way comes to nothing. */
     void clear() {
+        clearings++;
         view = new View(new Slab[view.directory.length], view.lineBits, view.formerHasher, 0);
         slabCount = 0;
         nextHash = 0;
@@ -207,6 +209,7 @@ final class IdFilter {
         private final @Nullable Slab old;
         private final List<Run> sources = runs.hold(runs.serving());
         private final long start = runs.levels().end();
+        private final int clearingsAtStart = clearings;
         private final boolean splits;
         private final List<Slab> made = new ArrayList<>();
 
@@ -230,7 +233,7 @@ final class IdFilter {
         @Override
         public void end(boolean complete) {
             runs.release(sources);
-            if (!complete) {
+            if (!complete || clearings != clearingsAtStart) {
                 return;
             }
             for (Slab slab : made) {

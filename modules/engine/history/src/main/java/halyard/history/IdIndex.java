@@ -72,14 +72,16 @@ final class IdIndex {
         return indexer.isWhole();
     }
 
-    boolean isIdle() {
-        return indexer.isIdle();
+    /** For a log that has skipped a stretch. Every lookup that misses is pending until that has been indexed. */
+    void skipTo(long offset) {
+        runs.reach(offset);
+        forgetMemory();
     }
 
-    /** For an empty log that now begins later. Every lookup that misses is pending until all before has been indexed. */
-    void beginAt(long offset) {
-        indexer.beginAt(offset);
-        recent.startAt(offset);
+    private void forgetMemory() {
+        indexer.clearFilter();
+        recent.restartAt(tail.end());
+        probes.invalidate();
         renewScreen();
     }
 

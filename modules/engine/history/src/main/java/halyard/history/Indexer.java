@@ -57,13 +57,7 @@ final class Indexer {
         return ranges.unordered();
     }
 
-    boolean isIdle() {
-        return lane.isIdle();
-    }
-
-    /** For an empty log that now begins later. It must be idle. */
-    void beginAt(long offset) {
-        runs.reach(offset);
+    void clearFilter() {
         filter.clear();
         own = screenFor(ownReader);
     }

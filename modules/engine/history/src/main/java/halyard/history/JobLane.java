@@ -25,10 +25,6 @@ final class JobLane {
         lane = new Lane(storage, name, this::step, this::onStep);
     }
 
-    boolean isIdle() {
-        return job == null;
-    }
-
     /** Returns the next deadline. */
     long work(long nowNs, boolean isInHurry) {
         if (lane.isBusy()) {

@@ -40,8 +40,8 @@ final class LogWriter {
         return durableEnd;
     }
 
-    /** The log must be empty. */
-    void beginAt(long offset) {
+    /** All must be durable. */
+    void skipTo(long offset) {
         durableEnd = offset;
     }
 

@@ -69,6 +69,15 @@ final class RecentIds {
         active.end = offset;
     }
 
+    /** Drops the tables, and so leaves all before the offset to the runs. */
+    void restartAt(long offset) {
+        tables.clear();
+        firstUnindexed = 0;
+        active = smallTable(1);
+        tables.add(active);
+        startAt(offset);
+    }
+
     /** Adds the entries of the block that was just appended to the tail. */
     void add(EntryScanner entries) {
         if (active.count + entries.count > active.capacity || tail.end() - active.start > settings.batchBytes()) {

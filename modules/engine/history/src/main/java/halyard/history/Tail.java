@@ -53,8 +53,10 @@ final class Tail implements BlockSource {
         return end;
     }
 
-    /** It must be empty. */
-    void beginAt(long offset) {
+    /** Lets go of all that it has. */
+    void skipTo(long offset) {
+        free.addAll(chunks);
+        chunks.clear();
         start = offset;
         end = offset;
     }

@@ -84,20 +84,49 @@ final class BackfillTest {
         assertThat(replica.tryLookUp(replica.market.keys.get(0))).isEqualTo(IdState.PENDING);
     }
 
-    private static Replica begunLater(long seed, int actions, long digestError) {
+    @Test
+    void oneThatHasEventsSkipsWhateverItsIndexIsDoing() {
+        for (int seed = 0; seed < 30; seed++) {
+            Replica replica = archiving(seed);
+            replica.trade(1 + 97 * seed);
+            replica.checkSome(5);
+            int ownKeys = replica.market.keys.size();
+            skip(replica, 500, 0);
+
+            assertThat(replica.market.keys.subList(ownKeys, replica.market.keys.size()))
+                    .allMatch(key -> replica.tryLookUp(key) == IdState.PENDING);
+            replica.trade(300);
+            if (seed % 2 == 0) {
+                replica.restart();
+                replica.catchUp();
+            }
+            fill(replica);
+            replica.checkAll();
+        }
+    }
+
+    private static Replica archiving(long seed) {
         var replica = new Replica(seed, HistorySettings.tiny().keepingRecent(CAP));
         replica.repairs = false;
+        return replica;
+    }
+
+    private static Replica begunLater(long seed, int actions, long digestError) {
+        Replica replica = archiving(seed);
+        replica.world.runFor(SECOND);
+        skip(replica, actions, digestError);
+        return replica;
+    }
+
+    private static void skip(Replica replica, int actions, long digestError) {
         Market market = replica.market;
         market.trade(actions);
-        long digest = 0;
-        for (int block : market.blockOffsets) {
-            digest = EventDigest.after(digest, EventBlock.checksum(market.log, block));
-        }
-        replica.world.runFor(SECOND);
-        replica.history.beginAt(market.length, digest + digestError);
-        replica.await(() -> !replica.history.isBackedUp());
+        replica.await(replica.history::flush);
+        replica.history.skipTo(
+                market.digestBefore(replica.history.end()),
+                market.length,
+                market.digestBefore(market.length) + digestError);
         replica.sync();
-        return replica;
     }
 
     private static void feed(Replica replica) {

@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.book.Books;
+import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
@@ -227,5 +228,13 @@ final class Market {
         byte[] bytes = new byte[length];
         buffer.getBytes(offset, bytes);
         return bytes;
+    }
+
+    long digestBefore(long offset) {
+        long digest = 0;
+        for (int block : blockOffsets) {
+            digest = block < offset ? EventDigest.after(digest, EventBlock.checksum(log, block)) : digest;
+        }
+        return digest;
     }
 }

@@ -115,6 +115,22 @@ final class Backing {
         return false;
     }
 
+    /** See {@link Replication#heldByPeers}. */
+    long heldByPeers(long nowNs, long startNs) {
+        if (self.recovering && self.isOverriding()) {
+            return Long.MAX_VALUE; // Waiting would give the old events a second copy no sooner.
+        }
+        long held = peers[0].followsOnly() && peers[1].followsOnly() ? Replication.NOT_HELD : Long.MAX_VALUE;
+        for (Peer peer : peers) {
+            boolean counts = peer.isSound()
+                    && peer.heardWithin(nowNs, timeouts.deadLinkNs())
+                    && self.sharesIncarnationWith(peer);
+            boolean maySoon = !peer.heard && nowNs - startNs < timeouts.deadLinkNs();
+            held = Math.min(held, counts || maySoon ? peer.said.matched() : Replication.NOT_HELD);
+        }
+        return held;
+    }
+
     /** A copy agrees with its source, so it would settle a dispute by chance. Emptying one of the two settles it. */
     private boolean isStillContested(Peer source, long nowNs) {
         Peer other = peers[0] == source ? peers[1] : peers[0];

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * its own. Each turn the engine calls {@link #decide}, appends what it may, and calls {@link #act}.
  */
 public final class Replication {
+    /** See {@link #heldByPeers}. */
+    public static final long NOT_HELD = -1;
+
     /** So that a 'halyard resume' which was killed or cut off, and couldn't withdraw it, can't take effect much later. */
     private static final long WAIVER_LIFE_NS = 12_000_000_000L;
 
@@ -195,6 +198,14 @@ public final class Replication {
     /** The peer to copy a checkpoint from, when none still has the batches that this journal lacks. */
     public @Nullable Site checkpointSource() {
         return backing.checkpointSource();
+    }
+
+    /**
+     * The journal offset up to which this replica may count as a copy without having the events: what both peers have
+     * matched, or any under an operator's override. It is {@link #NOT_HELD} while a peer is away or recovering.
+     */
+    public long heldByPeers() {
+        return backing.heldByPeers(lastTurnNs, startNs);
     }
 
     /** Prefers the other peer's checkpoints from now on. */

@@ -144,6 +144,12 @@ final class RandomFaults {
         restored.tamper(disk -> disk.restore(kept));
     }
 
+    /** Whether the faults have left a site's history whole, so that it needs no peer to mend it. */
+    boolean haveSpared(Site site) {
+        return !deck.contains(Fault.ARCHIVE_LOST)
+                && venue.replicasIn(site.nearest()).stream().allMatch(disks::isAllowedAt);
+    }
+
     /** A real backfill takes hours, so most here are made to last through the next faults. */
     private void slowBackfill(LogLine line) {
         if (!stopped && line.text().endsWith("older events for later") && random.nextInt(4) > 0) {

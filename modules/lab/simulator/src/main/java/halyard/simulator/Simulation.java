@@ -85,12 +85,16 @@ final class Simulation {
         if (random.nextInt(8) > 0) {
             venue.awaitAllServing();
         }
-        tradeUnderFaults();
+        RandomFaults faults = tradeUnderFaults();
         perhapsEndureALastingFault();
         if (random.nextInt(6) == 0) {
             overrideAHalt();
         } else {
             loseOneSite();
+        }
+        Site survivor = Site.at(Math.floorMod(world.seed(), Site.COUNT));
+        if (world.seed() % 13 == 0 && faults.haveSpared(survivor)) {
+            goOnWithAStandIn(survivor);
         }
         trading.resubmitSome(20);
         venue.settle();
@@ -113,7 +117,7 @@ final class Simulation {
         }
     }
 
-    private void tradeUnderFaults() {
+    private RandomFaults tradeUnderFaults() {
         var faults = new RandomFaults(venue);
         // Every other seed, so that the rest keep all of their trading for the faults.
         RandomControls controls = world.seed() % 2 == 0 ? null : new RandomControls(venue, trading);
@@ -146,6 +150,7 @@ final class Simulation {
         if (controls != null) {
             controls.finish();
         }
+        return faults;
     }
 
     /** Whatever state the faults have left them in, two replicas that are not recovering must serve alone. */
@@ -217,12 +222,7 @@ final class Simulation {
             }
         }
         world.runFor(random.nextLong(SECOND, 2 * SECOND));
-        for (SimulatedReplica replica : left) {
-            String objection = Operator.resume(venue, replica, lost);
-            if (!objection.isEmpty()) {
-                throw new SimulationFailure(replica + " won't resume: " + objection);
-            }
-        }
+        resumeWithout(lost);
         requireAcksWithout(lost, TAKEOVER_LIMIT_NS);
         venue.tally.add(Milestone.OVERRIDE, 1);
         venue.replicasIn(lost).forEach(SimulatedReplica::expectAlarm);
@@ -232,6 +232,35 @@ final class Simulation {
         }
         venue.replicasIn(lost).forEach(replica -> replica.tamper(FakeDisk::wipe));
         venue.healEverything();
+    }
+
+    /** The other two sites are lost. Acks may not wait for the older events, which here come too slowly for that. */
+    private void goOnWithAStandIn(Site survivor) {
+        venue.settle();
+        Site standIn = survivor.nearest();
+        Site lost = Site.at(Site.COUNT - survivor.ordinal() - standIn.ordinal());
+        venue.replicas.stream()
+                .filter(replica -> replica.site != survivor)
+                .forEach(replica -> replica.tamper(FakeDisk::wipe));
+        for (SimulatedReplica replica : venue.replicasIn(standIn)) {
+            replica.startIfDown();
+            replica.loop().setWorkerLatency("backfill", 500 * MS, SECOND);
+        }
+        world.runFor(random.nextLong(500 * MS, 3 * SECOND));
+        resumeWithout(lost);
+        requireAcksWithout(lost, AFTERMATH_LIMIT_NS);
+        venue.tally.add(Milestone.STAND_IN, 1);
+        trading.resubmitSome(20);
+        venue.healEverything();
+    }
+
+    private void resumeWithout(Site lost) {
+        for (SimulatedReplica replica : venue.replicas) {
+            String objection = replica.site == lost ? "" : Operator.resume(venue, replica, lost);
+            if (!objection.isEmpty()) {
+                throw new SimulationFailure(replica + " won't resume: " + objection);
+            }
+        }
     }
 
     private void requireAcksWithout(Site lost, long limitNs) {

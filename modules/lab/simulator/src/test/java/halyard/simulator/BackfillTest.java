@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Action;
+import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.simulator.SimulatedClient.Answer;
 import org.junit.jupiter.api.Test;
@@ -64,7 +65,7 @@ final class BackfillTest extends Scenario {
     }
 
     @Test
-    void aPowerCutInTheJumpStopsNoAckAndItJumpsAgainAtOnce() {
+    void aPowerCutInTheJumpStopsNoAckAndKeepsTheCheckpoint() {
         trade(north, 1500);
         world.runFor(SECOND);
         restartWith(south, FakeDisk::wipe);
@@ -74,8 +75,8 @@ final class BackfillTest extends Scenario {
         south.startIfDown();
 
         assertThat(longestPauseWhileTrading(north, 450 * MS)).isLessThan(100 * MS);
-        assertThat(timesLogged("ignores its checkpoint")).isOne();
-        assertThat(timesLogged("jumps to position")).isEqualTo(2);
+        assertThat(timesLogged("ignores its checkpoint")).isZero();
+        assertThat(south.replica().position()).isGreaterThan(1500);
     }
 
     @Test
@@ -89,6 +90,62 @@ final class BackfillTest extends Scenario {
     }
 
     @Test
+    void underAnOverrideOnePeerIsEnough() {
+        Action old = order();
+        Answer first = ack(north, old);
+        leaveWestWithAnEmptySouth();
+
+        resumeAndSlowTheBackfill();
+
+        trade(west, 20);
+        assertThat(ack(west, old).sequence()).isEqualTo(first.sequence());
+        assertThat(timesLogged(FILLED)).isZero();
+        restartWith(north, FakeDisk::wipe);
+    }
+
+    @Test
+    void anOverrideEndsACopyOfTheHistoryThatHadBegun() {
+        leaveWestWithAnEmptySouth();
+        runUntilLogged(south, "history: archived");
+
+        resumeAndSlowTheBackfill();
+
+        trade(west, 5);
+        assertThat(timesLogged(FILLED)).isZero();
+        restartWith(north, FakeDisk::wipe);
+    }
+
+    @Test
+    void aSecondStandInCountsWhileTheFirstIsStillFetching() {
+        leaveWestWithAnEmptySouth();
+        resumeAndSlowTheBackfill();
+        trade(west, 5);
+
+        restartWith(north, FakeDisk::wipe);
+
+        runUntilLogged(north, JUMPED_FIRST);
+        assertThat(timesLogged(FILLED)).isZero();
+    }
+
+    @Test
+    void oneThatWasLongAwayCountsBeforeItHasWhatItMissed() {
+        trade(north, 300);
+        south.losePower();
+        for (int i = 0; i < 100; i++) {
+            send(north, 30);
+            trade(north, 1);
+        }
+        south.startIfDown();
+        awaitJumpAndSlowTheBackfill(south);
+        world.runFor(SECOND);
+
+        west.losePower();
+
+        trade(north, 20);
+        assertThat(timesLogged(FILLED)).isZero();
+    }
+
+    @Test
     void anotherEmptiedReplicaCopiesFromThePeerThatHasAll() {
         emptyAndSlowItsBackfill(north);
         restartWith(west, FakeDisk::wipe);
@@ -99,7 +156,9 @@ final class BackfillTest extends Scenario {
                 .filteredOn(line -> west.wrote(line) && line.text().contains("copies a checkpoint"))
                 .last()
                 .matches(line -> line.text().endsWith("from south"));
-        assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
+        assertThat(log)
+                .as("North is still fetching")
+                .noneMatch(line -> north.wrote(line) && line.text().contains(FILLED));
     }
 
     @Test
@@ -113,7 +172,9 @@ final class BackfillTest extends Scenario {
 
         runUntilLogged(west, "copies a checkpoint from south", SECOND);
         runUntil("West's return", 5 * SECOND, west::isServing);
-        assertThat(timesLogged(FILLED)).as("North is still fetching").isZero();
+        assertThat(log)
+                .as("North is still fetching")
+                .noneMatch(line -> north.wrote(line) && line.text().contains(FILLED));
     }
 
     @Test
@@ -130,13 +191,31 @@ final class BackfillTest extends Scenario {
                 .isZero();
     }
 
+    private void leaveWestWithAnEmptySouth() {
+        trade(north, 6000);
+        world.runFor(SECOND);
+        north.losePower();
+        restartWith(south, FakeDisk::wipe);
+        world.runFor(200 * MS);
+    }
+
+    private void resumeAndSlowTheBackfill() {
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+        awaitJumpAndSlowTheBackfill(south);
+    }
+
     private void emptyAndSlowItsBackfill(SimulatedReplica replica) {
         trade(north, 1500);
         world.runFor(SECOND);
         restartWith(replica, FakeDisk::wipe);
+        awaitJumpAndSlowTheBackfill(replica);
+        world.runFor(SECOND);
+    }
+
+    private void awaitJumpAndSlowTheBackfill(SimulatedReplica replica) {
         runUntilLogged(replica, JUMPED_FIRST);
         world.runFor(2 * MS);
         replica.loop().setWorkerLatency("backfill", SECOND, SECOND);
-        world.runFor(SECOND);
     }
 }

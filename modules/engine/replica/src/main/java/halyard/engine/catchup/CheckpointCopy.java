@@ -5,16 +5,16 @@ import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.MatcherParts;
 import halyard.engine.matcher.SequencerView;
+import halyard.history.History;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
+import halyard.replication.Replication;
 import halyard.runtime.DiskFile;
 import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -23,22 +23,27 @@ import org.jspecify.annotations.Nullable;
  * For a replica that no peer's journal reaches back to: copies a checkpoint and the history up to it, and jumps there.
  * It jumps only to a checkpoint of its own shard and era, to which its own events and the copied ones lead.
  *
- * <p>An empty one jumps first, and leaves the history to a {@link BackfillCopy}, if both peers hold all of that. So what
- * it lacks has two copies without it, and it may count as a copy of all that follows.
+ * <p>One that is empty or far behind jumps first, and leaves the history to a {@link BackfillCopy}, as soon as that is
+ * {@linkplain Replication#heldByPeers held by its peers}. It then counts as a copy of all that follows.
  */
 final class CheckpointCopy extends HistoryCopy {
     private static final String NAME = "checkpoint.copy";
 
+    /** A stretch of up to so many times the journal that is kept for an absent peer takes seconds, and is copied first. */
+    private static final int SHORT_STRETCH = 4;
+
     private final Checkpoints checkpoints;
     private final long hashSeed;
     private final HistoryProof proof;
-    private final List<HistoryHolder> holders = new ArrayList<>();
+
     private long fileLength = Long.MAX_VALUE;
     private final int incarnation;
     private long requested;
     private long received;
     private long written;
     private int tasks;
+    private long heldByPeers;
+    private boolean isAskingOfPeers;
 
     /** It may then be fetching its own older events, and pass them on only as slowly. */
     private boolean peerIsRecovering;
@@ -56,19 +61,13 @@ final class CheckpointCopy extends HistoryCopy {
         this.proof = proof;
         incarnation = parts.sequencer().standing().incarnation();
         hashSeed = parts.loop().random().nextLong();
-        for (Site site : Site.values()) {
-            if (site != parts.site() && parts.history().end() == 0) {
-                holders.add(new HistoryHolder(parts, site));
-            }
-        }
+
         parts.loop().log("copies a checkpoint from " + peer);
     }
 
     @Override
     boolean isOver() {
-        if (super.isOver()) {
-            holders.forEach(PeerCall::end);
-        }
+
         if (super.isOver() && tasks == 0 && file != null) {
             onWorker(this::closeFile, () -> {});
         }
@@ -87,6 +86,9 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     void take(DirectBuffer frame, int block, int length) {
+        if (tasks > 0) {
+            return; // It is jumping, and this was still on its way.
+        }
         long offset = reached();
         if (offset == proof.offset()) {
             proof.take(frame, block);
@@ -127,20 +129,34 @@ final class CheckpointCopy extends HistoryCopy {
                     .upTo(requested)
                     .limit());
         }
-        holders.forEach(holder -> holder.work(nowNs));
+
         if (target == null || tasks > 0) {
             return;
         }
-        if (!mayJumpFirst()) {
+        boolean isWorthIt = isWorthJumpingFirst();
+        if (isWorthIt && !isAskingOfPeers) {
+            isAskingOfPeers = true;
+            parts.sequencer().askHeldByPeers(offset -> {
+                isAskingOfPeers = false;
+                heldByPeers = offset;
+            });
+        }
+        if (!isWorthIt || heldByPeers == Replication.NOT_HELD) {
             super.proceed(nowNs);
-        } else if (parts.history().canBeginLater()
-                && holders.stream().allMatch(holder -> holder.holdsAllBefore(goal()))) {
+        } else if (heldByPeers >= target.journalOffset
+                && parts.matcher().historyCheck().isDone()
+                && parts.history().flush()) {
             jumpTo(target);
         }
     }
 
-    private boolean mayJumpFirst() {
-        return parts.history().end() == 0 && holders.stream().noneMatch(PeerCall::isOver);
+    /** A history can lack only one stretch, and must know the digest where that begins. */
+    private boolean isWorthJumpingFirst() {
+        History history = parts.history();
+        long shortBytes = parts.matcher().offset() == 0
+                ? 0
+                : SHORT_STRETCH * parts.settings().maxKeptBytes();
+        return goal() - history.end() > shortBytes && history.missingBytes() == 0 && proof.offset() == history.end();
     }
 
     @Override
@@ -189,14 +205,16 @@ final class CheckpointCopy extends HistoryCopy {
         if (!checkpoints.isIdle()) {
             return;
         }
+        long lacked = state.historyOffset - parts.history().end();
+        if (lacked > 0) {
+            parts.history().skipTo(proof.digest(), state.historyOffset, state.eventDigest);
+            parts.loop().log("leaves " + lacked + " bytes of older events for later");
+        }
         tasks++;
         checkpoints.install(NAME, state.journalOffset, state.historyOffset, fileLength, () -> {
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
-                if (parts.history().canBeginLater()) {
-                    parts.history().beginAt(state.historyOffset, state.eventDigest);
-                    parts.loop().log("leaves " + state.historyOffset + " bytes of older events for later");
-                }
+
                 parts.sequencer().adopt(state.anchor(), peer, incarnation);
                 parts.matcher().jumpTo(state);
                 parts.loop().log("jumps to position " + state.position);

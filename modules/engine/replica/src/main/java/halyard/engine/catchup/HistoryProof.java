@@ -18,6 +18,11 @@ final class HistoryProof {
         return offset;
     }
 
+    /** Of all before the offset. */
+    long digest() {
+        return digest;
+    }
+
     /** Keeps what it has only if that lies between the two. */
     void aim(MatchedState own, MatchedState checkpoint) {
         if (offset <= own.historyOffset || offset > checkpoint.historyOffset) {

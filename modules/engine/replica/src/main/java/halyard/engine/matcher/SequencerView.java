@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +130,14 @@ public final class SequencerView {
                 replication.adopt(checkpoint);
             }
             otherEnd.tell(stage -> then.accept(reached));
+        });
+    }
+
+    /** Tells this thread {@link Replication#heldByPeers}. */
+    public void askHeldByPeers(LongConsumer then) {
+        news.post(() -> {
+            long offset = replication.heldByPeers();
+            otherEnd.tell(stage -> then.accept(offset));
         });
     }
 
