@@ -1,11 +1,15 @@
-# Open: one FIX report can have two OrigClOrdIDs
+# One FIX report could have two OrigClOrdIDs
 
 **Found by** a model tester, on real processes.
 
-**How it shows.** Replace B of order A fails, and a cancel names B. Its report has OrigClOrdID B. In a replay, the report with the same ExecID has A.
+**How it showed.** Replace B of order A fails, and a cancel names B. Its report had OrigClOrdID B. In a replay, the report with the same ExecID had A.
+A replayed OrderCancelReject always had the order's first ID, whatever it had had live.
 
-**Cause.** If an order has never been amended, `Reports.previousIdOf` repeats what the request named. The journal has only the order's first ID, so a replay can't.
+**Cause.** A live report repeated what the request had named. The journal has only the order's first ID, so a replay couldn't.
 
-**Fix.** None yet. Always giving the order's own ID would make them agree, if stock engines accept an OrigClOrdID that they didn't send.
+**Fix.** A report is made from the history alone. OrigClOrdID is the order's last accepted ID, as FIX's state tables have it. A replica now gives that for an order that has ended, too.
 
-**Test.** None yet.
+We expected it to have that for every order. But the ID index has no entry for the end of one that never traded, and adding one would cost most cancels a second entry.
+So the refusal of a request about such an order has its first ID, live too.
+
+**Test.** `ChainsTest.origClOrdIdIsTheOrdersLastAcceptedIdLiveAndInAReplay`. The simulator's `FixReportAudit` now allows one value; it failed 7 of 10 seeds before the fix.

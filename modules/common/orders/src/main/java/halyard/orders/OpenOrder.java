@@ -64,4 +64,15 @@ public final class OpenOrder {
             trail.clear(filledQuantity);
         }
     }
+
+    /** Of an order that has ended, a replica gives at most the value of its fills, and then its latest ID. */
+    public void readEnding(ByteReader in) {
+        trail.latestId.clear();
+        if (in.hasMore()) {
+            trail.value.read(in);
+        }
+        if (in.hasMore()) {
+            trail.latestId.read(in);
+        }
+    }
 }

@@ -53,6 +53,7 @@ final class Findings {
                 endedLater = true;
                 laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity, fill.makerTrail.value);
                 laterEnding.value.add(fill.price, fill.quantity);
+                laterEnding.latestId.set(fill.makerTrail.latestId);
             }
         } else if (Place.kind(place) == Place.ACTION) {
             if (key.is(action.account, action.instrument, action.clientId)) {
@@ -69,6 +70,7 @@ final class Findings {
             } else {
                 endedLater = true;
                 laterEnding.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
+                laterEnding.latestId.set(result.outcome == Outcome.CANCELLED ? result.trail.latestId : action.clientId);
             }
         }
     }

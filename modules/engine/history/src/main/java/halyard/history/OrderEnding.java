@@ -1,5 +1,6 @@
 package halyard.history;
 
+import halyard.orders.ClientId;
 import halyard.orders.OrderStatus;
 import halyard.orders.TradedValue;
 
@@ -14,6 +15,9 @@ public final class OrderEnding {
     /** Of its fills. */
     public final TradedValue value = new TradedValue();
 
+    /** Of its last replace or reduce, other than one that cancelled it. Empty if it had none, or never traded. */
+    public final ClientId latestId = new ClientId();
+
     /** For an ID that made no order. */
     void set(OrderStatus status) {
         set(status, 0, 0, value);
@@ -22,6 +26,7 @@ public final class OrderEnding {
 
     void set(OrderStatus status, long orderId, long filledQuantity, TradedValue value) {
         this.value.set(value);
+        latestId.clear();
         this.status = status;
         this.orderId = orderId;
         this.filledQuantity = filledQuantity;
@@ -29,5 +34,6 @@ public final class OrderEnding {
 
     void set(OrderEnding other) {
         set(other.status, other.orderId, other.filledQuantity, other.value);
+        latestId.set(other.latestId);
     }
 }

@@ -244,6 +244,9 @@ public final class Replies {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);
         ending.value.write(out);
+        if (!ending.latestId.isEmpty()) {
+            ending.latestId.write(out);
+        }
         link.commit(orderState(request, position, ending.status, ending.orderId, ending.filledQuantity)
                 .putOpenOrder(bytes, 0, out.offset())
                 .limit());

@@ -82,6 +82,23 @@ class DoubtfulCancelTest {
         assertThat(client.originals).isZero();
     }
 
+    @Test
+    void oneThatWasLostWithItsLinkGoesToTheSamePrimaryAgain() {
+        ScriptedReplica primary = shard.in(Site.NORTH);
+        primary.swallowing = true;
+        client.submit(cancel);
+        venue.run(50);
+
+        primary.swallowing = false;
+        venue.world.network().resetLinksOf(primary.loop);
+        venue.run(400);
+
+        assertThat(primary.attempts).hasSize(2);
+        shard.in(Site.WEST).holdingEvents = false;
+        venue.run(100);
+        assertThat(client.answers).containsExactly("c REFUSED_NO_OPEN_ORDER #1");
+    }
+
     private void sequenceFor(int session) {
         cancel.session = SessionKey.of(1, session);
         shard.sequence(cancel);

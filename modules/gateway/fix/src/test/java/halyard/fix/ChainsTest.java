@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Setting;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -82,6 +83,41 @@ public class ChainsTest extends SharedVenue {
                     cancel("c", "r", symbol));
 
             answerTo("c", other).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void origClOrdIdIsTheOrdersLastAcceptedIdLiveAndInAReplay() {
+        String symbol = venue().newSymbol();
+        var client = venue().trader(NORTH);
+        List<Received> live = new ArrayList<>();
+        live.add(client.ask(order("a", 1, symbol, "buy", "1", "5")));
+        client.ask(replace("failed", "a", symbol, "5.01")).has("35=9");
+        live.add(client.ask(cancel("c1", "failed", symbol)).has("150=4|41=a"));
+        live.add(client.ask(order("offer", 2, symbol, "sell", "1", "9")));
+        live.add(client.ask(order("b", 1, symbol, "buy", "1", "5") + "|18=6"));
+        live.add(client.ask(replace("b2", "b", symbol, "6")).has("150=5|41=b"));
+        live.add(client.ask(replace("crosses", "b", symbol, "9")).has("35=9|39=0|41=b2"));
+        live.add(client.ask(cancel("c2", "crosses", symbol)).has("150=4|41=b2"));
+        live.add(client.ask(cancel("late", "b2", symbol)).has("35=9|39=4|41=b"));
+        client.logOut();
+
+        try (var again = new RawClient(venue().address(SOUTH), client.session)) {
+            again.logOn(ACME_KEY, "20030=Y").has("35=A");
+            live.forEach(report -> again.next().has("11=%s|41=%s".formatted(report.get(11), report.get(41))));
+        }
+    }
+
+    @Test
+    void aGatewayThatNeverSawAFilledOrderGivesItsLastAcceptedId() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(SOUTH)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+            owner.ask(replace("b", "a", symbol, "6")).has("150=5");
+            owner.ask(order("taker", 2, symbol, "sell", "2", "6")).has("150=0");
+
+            other.ask(cancel("late", "a", symbol)).has("35=9|39=2|41=b");
         }
     }
 

@@ -130,8 +130,7 @@ class SiteLossTest {
     }
 
     @Test
-    void withoutAPrimaryACancelOfAnotherSessionsOrderIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder)
-            throws Exception {
+    void aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var owner = venue.trader(SOUTH);
                 var other = venue.trader(NORTH)) {
@@ -139,10 +138,6 @@ class SiteLossTest {
             owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
             other.ask(order("b", 1, symbol, "buy", "1", "5")).has("150=0");
             var thaw = venue.freezeEngines();
-            // A query fails when the gateway gives its replica up.
-            other.send(ChainsTest.status("b", symbol));
-            other.next().has("35=j|379=b");
-            RawClient.pause(100);
 
             other.send("35=F|11=c|41=a|1=1|55=" + symbol);
             other.send("35=G|11=r|41=a|1=1|55=" + symbol + "|40=2|44=6|38=1");
@@ -155,7 +150,7 @@ class SiteLossTest {
     }
 
     @Test
-    void oneThatWentToASilentPrimaryIsInDoubtAndItsResendIsCarriedOut(@TempDir Path folder) throws Exception {
+    void aCancelWhosePrimaryStaysSilentIsInDoubtAndItsResendIsCarriedOut(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var owner = venue.trader(SOUTH);
                 var other = venue.trader(NORTH)) {

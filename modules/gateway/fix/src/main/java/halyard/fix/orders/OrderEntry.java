@@ -29,7 +29,6 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -269,7 +268,7 @@ public final class OrderEntry extends QuietClient {
                 .name(request.action.account, request.action.instrument, request.firstId());
         Order seen = orders.anyNamed(name);
         Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
-        order.latestId = request.action.clientId;
+
         Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
         if (request.flaw != null && meant != null) {
             refuseWithStatusOf(meant.name, request);
@@ -326,31 +325,21 @@ public final class OrderEntry extends QuietClient {
         if (held.own != null) {
             reports.onFill(event, held.own, held.delivery == Delivery.REPEAT);
         } else if (held.wasQueried) {
-            reports.onRefused(event, Objects.requireNonNullElse(answer(event), event.action.refId), held.order);
+            requests.take(event.action);
+            reports.onRefused(event, held.order);
         } else {
             deliverAck(event);
         }
     }
 
     private void deliverAck(EventReader event) {
-        boolean isSent = writer.delivery != Delivery.NONE;
-        if (isSent && !event.action.hasRef()) {
-            reportedIds.add(event.action.clientId);
+        if (writer.delivery != Delivery.NONE) {
+            requests.take(event.action);
+            if (!event.action.hasRef()) {
+                reportedIds.add(event.action.clientId);
+            }
         }
-        reports.onAck(event, writer.delivery == Delivery.REPEAT, isSent ? answer(event) : null);
-    }
-
-    /** Forgets the request that an ack answers. Returns its OrigClOrdID, if it named the same order. */
-    private @Nullable ClientId answer(EventReader event) {
-        Request request = requests.take(event.action);
-        if (request == null) {
-            return null;
-        }
-        // Only the primary knows what a later ID of a chain leads to, and for a repeat it doesn't look.
-        boolean mayBeOfItsChain = request.note != null
-                && !request.note.namesFirstId()
-                && (writer.delivery != Delivery.REPEAT || event.result.orderId == 0);
-        return mayBeOfItsChain || request.action.refId.equals(event.action.refId) ? request.namedId : null;
+        reports.onAck(event, writer.delivery == Delivery.REPEAT);
     }
 
     /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */

@@ -13,10 +13,6 @@ record Terms(@Nullable Side side, boolean postOnly, boolean outlastsTheDay, Echo
         return new Refusals.Invalid(Refusals.UNSUPPORTED_TERMS, "a replace can change only Price and OrderQty");
     }
 
-    boolean saysAnything() {
-        return side != null || postOnly || outlastsTheDay;
-    }
-
     boolean fit(Side orderSide, TimeInForce had) {
         return fit(orderSide, had.isPostOnly(), had.isForTheDay());
     }

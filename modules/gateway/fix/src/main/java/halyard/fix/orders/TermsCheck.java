@@ -47,9 +47,7 @@ final class TermsCheck {
                 .name(action.account, action.instrument, note.basis().named());
         Order known = orders.anyNamed(name);
         Request first = unanswered.apply(name);
-        if (!terms.saysAnything()) {
-            end(replace, terms, true);
-        } else if (known != null && known.timeInForce != null) {
+        if (known != null && known.timeInForce != null) {
             note.expect(known.name.id);
             end(replace, terms, terms.fit(known.side, known.timeInForce));
         } else if (first != null && first.action.kind == ActionKind.NEW) {

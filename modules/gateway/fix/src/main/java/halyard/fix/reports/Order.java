@@ -38,7 +38,8 @@ public final class Order {
     /** The position at which it was first seen. */
     final long since;
 
-    public ClientId latestId;
+    /** Of its new, or of its last replace or reduce. What cancels it doesn't rename it. */
+    ClientId latestId;
 
     @Nullable
     public TimeInForce timeInForce;
@@ -81,6 +82,9 @@ public final class Order {
             default -> order.end(REJECTED, 0);
         }
         order.takeValue(state.trail.value, order.filled);
+        if (!state.trail.latestId.isEmpty()) {
+            order.latestId = state.trail.latestId.copy();
+        }
         return order;
     }
 

@@ -15,6 +15,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.Outcome;
+import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
@@ -80,7 +81,8 @@ public final class ReportWriter {
         if (delivery == Delivery.NONE) {
             return;
         }
-        Draft out = execution(order, type, execId(event));
+        ClientId id = event.action.isByVenue() ? order.latestId : event.action.clientId;
+        Draft out = execution(order, order, type, execId(event), id, "");
         if (previousId != null) {
             out.put(Tag.ORIG_CL_ORD_ID, previousId);
         }
@@ -100,10 +102,8 @@ public final class ReportWriter {
             return;
         }
         Instrument instrument = context.instrument(order.name.instrument);
-        Draft out = execution(
-                        order,
-                        TRADE,
-                        execId(event).append(own.maker ? "-M" : "-T").append(own.index))
+        CharSequence execId = execId(event).append(own.maker ? "-M" : "-T").append(own.index);
+        Draft out = execution(order, order, TRADE, execId, order.latestId, "")
                 .put(Tag.LAST_QTY, instrument.lot(), event.fill.quantity)
                 .put(Tag.LAST_PX, instrument.tick(), event.fill.price)
                 .put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2)
@@ -114,14 +114,20 @@ public final class ReportWriter {
     /** It is no report of the venue's own, whose ack has said so already, and so has no number. */
     void restCancelled(EventReader event, Order order) {
         if (delivery != Delivery.NONE) {
-            Draft out = execution(order, order, CANCELLED, execId(event).append("-C"), explain(event.result.outcome))
+            Draft out = execution(
+                            order,
+                            order,
+                            CANCELLED,
+                            execId(event).append("-C"),
+                            order.latestId,
+                            explain(event.result.outcome))
                     .put(Tag.OUTCOME, event.result.outcome.name());
             send(out, event, event.action.session, 0);
         }
     }
 
     /** {@code meant} is an open order that has the ID under another account or symbol. */
-    void refusedAmendment(EventReader event, ClientId previousId, @Nullable Order known, @Nullable Order meant) {
+    void refusedAmendment(EventReader event, @Nullable Order known, @Nullable Order meant) {
         if (delivery == Delivery.NONE || context.logon().dropCopy()) {
             return;
         }
@@ -141,7 +147,7 @@ public final class ReportWriter {
         Draft out = begin(MsgType.CANCEL_REJECT)
                 .put(Tag.ORDER_ID, orderId(action.instrument, id))
                 .put(Tag.CL_ORD_ID, action.clientId)
-                .put(Tag.ORIG_CL_ORD_ID, previousId)
+                .put(Tag.ORIG_CL_ORD_ID, acceptedIdAt(event, finished))
                 .putChar(Tag.ORD_STATUS, status)
                 .put(Tag.ACCOUNT, action.account)
                 .put(Tag.ORDER_SYMBOL, instrument.symbol())
@@ -157,11 +163,32 @@ public final class ReportWriter {
         send(out, event, action.session, event.reportNumber);
     }
 
+    /**
+     * The ID that a refused amendment's order had then. Its event has that only if the order was open, and the venue keeps
+     * an ended order's only if it traded. What just this gateway remembers is left out, or a replay would differ.
+     */
+    private static ClientId acceptedIdAt(EventReader refusal, @Nullable Order finished) {
+        Result result = refusal.result;
+        if (result.openQuantity == 0
+                && finished != null
+                && finished.filled > 0
+                && finished.id < result.sequence
+                && finished.name.id.equals(refusal.action.refId)) {
+            return finished.latestId;
+        }
+        return result.trail.latestId.isEmpty() ? refusal.action.refId : result.trail.latestId;
+    }
+
     /** {@code seen} is the order as the reports have shown it, which give its average price if the venue doesn't. */
     public void status(Request request, Order order, @Nullable Order seen, long position) {
         delivery = Delivery.FIRST;
         Draft out = execution(
-                        order, seen == null || order.knowsValue() ? order : seen, STATUS, newStatusExecId(context), "")
+                        order,
+                        seen == null || order.knowsValue() ? order : seen,
+                        STATUS,
+                        newStatusExecId(context),
+                        request.action.clientId,
+                        "")
                 .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
@@ -190,16 +217,12 @@ public final class ReportWriter {
         sender.send();
     }
 
-    private Draft execution(Order order, char type, CharSequence execId) {
-        return execution(order, order, type, execId, "");
-    }
-
-    private Draft execution(Order order, Order priced, char type, CharSequence execId, String text) {
+    private Draft execution(Order order, Order priced, char type, CharSequence execId, ClientId id, String text) {
         Instrument instrument = context.instrument(order.name.instrument);
         Draft out = begin(MsgType.EXECUTION_REPORT)
                 .put(Tag.EXEC_ID, execId)
                 .put(Tag.ORDER_ID, orderId(instrument.id(), order.id))
-                .put(Tag.CL_ORD_ID, order.latestId)
+                .put(Tag.CL_ORD_ID, id)
                 .putChar(Tag.EXEC_TYPE, type)
                 .putChar(Tag.ORD_STATUS, order.status)
                 .put(Tag.ACCOUNT, order.name.account)

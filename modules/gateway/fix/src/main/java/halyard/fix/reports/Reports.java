@@ -11,8 +11,6 @@ import halyard.orders.ClientId;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Side;
-import halyard.orders.Trail;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +33,7 @@ public final class Reports {
         repeated = new Order[context.shardCount()];
     }
 
-    /** {@code namedId} is the OrigClOrdID of the request that this answers, if that is at hand. */
-    public void onAck(EventReader event, boolean repeat, @Nullable ClientId namedId) {
+    public void onAck(EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         if (action.kind == ActionKind.NEW) {
@@ -45,10 +42,10 @@ public final class Reports {
         }
         Name name = sharedCaches.name(action.account, action.instrument, action.refId);
         Order known = repeat ? null : orders.open(name);
-        ClientId previousId = previousIdOf(result.trail, known, Objects.requireNonNullElse(namedId, name.id));
+
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
             Order named = result.openQuantity > 0 ? null : orders.anyNamed(name);
-            onRefused(event, previousId, named);
+            onRefused(event, named);
             return;
         }
         long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
@@ -58,9 +55,7 @@ public final class Reports {
             order.takeFillsFrom(otherView, filled);
         }
         order.follow(result.trail, filled);
-        if (!action.isByVenue()) {
-            order.latestId = action.clientId.copy();
-        }
+        ClientId previousId = order.latestId;
         if (result.orderPrice != 0) {
             order.price = result.orderPrice;
             order.quantity = filled + result.openQuantity + result.cancelledQuantity;
@@ -69,6 +64,7 @@ public final class Reports {
             order.end(Order.CANCELLED, result.filledQuantity);
             writer.ack(event, order, ReportWriter.CANCELLED, action.isByVenue() ? null : previousId);
         } else {
+            order.latestId = action.clientId.copy();
             boolean replace = action.kind == ActionKind.REPLACE;
             order.price = replace ? action.price : order.price;
             order.setQuantities(filled, replace ? action.quantity - filled : result.openQuantity);
@@ -82,15 +78,15 @@ public final class Reports {
     }
 
     /** {@code order} is the one that the amendment names or was meant for, if that says more than the event does. */
-    public void onRefused(EventReader event, ClientId previousId, @Nullable Order order) {
+    public void onRefused(EventReader event, @Nullable Order order) {
         Action action = event.action;
         if (order == null) {
             Order meant = event.result.orderId == 0 ? orders.elsewhere(action, action.refId) : null;
-            writer.refusedAmendment(event, previousId, null, meant);
+            writer.refusedAmendment(event, null, meant);
         } else if (order.name.account == action.account && order.name.instrument == action.instrument) {
-            writer.refusedAmendment(event, previousId, order, null);
+            writer.refusedAmendment(event, order, null);
         } else {
-            writer.refusedAmendment(event, previousId, null, order);
+            writer.refusedAmendment(event, null, order);
         }
     }
 
@@ -114,13 +110,6 @@ public final class Reports {
         order.addFill(event.fill.price, event.fill.quantity);
         writer.fill(event, order, own);
         afterStep(event, order, !own.maker && own.index == event.result.fillCount - 1, repeat);
-    }
-
-    private static ClientId previousIdOf(Trail trail, @Nullable Order known, ClientId otherwise) {
-        if (!trail.latestId.isEmpty()) {
-            return trail.latestId;
-        }
-        return known != null && !known.latestId.equals(known.name.id) ? known.latestId : otherwise;
     }
 
     private void onNew(EventReader event, boolean repeat) {

@@ -95,17 +95,6 @@ final class FixReportAudit {
             checkOrder(heard, order.status() == Status.CANCELLED ? '4' : '5', order);
         }
         if (cause.action().hasRef() && !cause.action().isByVenue()) {
-            checkPreviousId(heard, ack);
-        }
-    }
-
-    /** It may also be what the request gave. A refusal's event doesn't have that, and so may give the first. */
-    private void checkPreviousId(FixMessage heard, TrueReport.Ack ack) {
-        String said = heard.text(Tag.ORIG_CL_ORD_ID);
-        boolean wasNamed = venue.sent.usesOf(ack.cause().id()).stream().anyMatch(use -> use.namedId.equals(said));
-        boolean isFirst =
-                ack.cause().isRefusedAmendment() && said.equals(ack.cause().firstId());
-        if (!wasNamed && !isFirst) {
             expect(heard, Tag.ORIG_CL_ORD_ID, ack.previousId());
         }
     }

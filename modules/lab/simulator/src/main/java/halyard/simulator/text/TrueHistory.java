@@ -32,6 +32,9 @@ public final class TrueHistory {
     private final Map<String, Sequenced> entriesById = new LinkedHashMap<>();
     private final Map<String, List<TrueOrder>> stepsByFirstId = new HashMap<>();
     private final Map<String, NavigableMap<Long, TrueOrder>> statesByFirstId = new HashMap<>();
+    /** By an order's first ID, that of its last replace or reduce that was neither refused nor cancelled it. */
+    private final Map<String, String> acceptedIds = new HashMap<>();
+
     private final Map<String, TrueReport> reportsByName = new HashMap<>();
     private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
@@ -135,7 +138,13 @@ public final class TrueHistory {
         fillIndex = 0;
         TrueOrder before = orderAt(entry.firstId(), entry.position());
         TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
-        String previousId = before == null ? entry.firstId() : before.latestId();
+        if (before != null && before.open() == 0 && before.filled() == 0) {
+            acceptedIds.remove(entry.firstId());
+        }
+        String previousId = acceptedIds.getOrDefault(entry.firstId(), entry.firstId());
+        if (before != null && action.hasRef() && !entry.isRefusedAmendment() && entry.outcome() != Outcome.CANCELLED) {
+            acceptedIds.put(entry.firstId(), entry.id());
+        }
         owe(new TrueReport.Ack(entry, after, previousId), entry.session(), entry.session());
         if (after != null) {
             cancelAnyRest(entry, keep(after));

@@ -46,6 +46,7 @@ public final class Router {
     private final Lane.Exit shedOrder = this::shedOrder;
 
     private int newestEpoch;
+    private int primaryGeneration;
     private boolean hadPrimary;
     private @Nullable ReplicaLink lastPrimary;
     private @Nullable ReplicaLink lastIndex;
@@ -216,10 +217,11 @@ public final class Router {
             handover.onPassingPossible();
         }
         hadPrimary = true;
-        if (primary.epoch > newestEpoch) {
-            newestEpoch = primary.epoch;
-
-            resendDoubtfulCancels(primary);
+        if (primary.epoch > newestEpoch || primary.generation != primaryGeneration) {
+            int liveEpoch = primary.epoch > newestEpoch ? primary.epoch : primary.epoch + 1;
+            newestEpoch = Math.max(newestEpoch, primary.epoch);
+            primaryGeneration = primary.generation;
+            resendCancelsSentBefore(liveEpoch, primary);
         }
         if (handover.isCompletedBy(primary)) {
             endHandover(true);
@@ -352,12 +354,13 @@ public final class Router {
 
     /**
      * A new primary takes orders before its start is final, so cancels that waited to be proved dead would come
-     * behind those. Sending one twice is safe, because its ID is sequenced only once.
+     * behind those. And nothing proves the fate of those on a link that broke. Sending one twice is safe, because its ID is
+     * sequenced only once.
      */
-    private void resendDoubtfulCancels(ReplicaLink primary) {
+    private void resendCancelsSentBefore(int epoch, ReplicaLink primary) {
         for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
             if (attempt.action.kind == ActionKind.CANCEL
-                    && attempt.isSentBefore(primary.epoch)
+                    && attempt.isSentBefore(epoch)
                     && attempt.owner().isOpen()) {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);

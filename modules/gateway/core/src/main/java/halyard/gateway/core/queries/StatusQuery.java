@@ -121,9 +121,7 @@ final class StatusQuery extends Query implements Freshness {
             order.clientId.set(clientId);
             order.orderId = state.orderId();
             order.filledQuantity = state.filledQuantity();
-            if (openOrder.hasMore()) {
-                order.trail.value.read(openOrder);
-            }
+            order.readEnding(openOrder);
         }
         session.client.onOrderStatus(request, state.position(), status, order);
     }

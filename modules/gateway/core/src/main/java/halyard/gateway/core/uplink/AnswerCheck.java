@@ -50,8 +50,11 @@ public final class AnswerCheck {
         if (status == OrderStatus.OPEN.ordinal()) {
             order.read(in);
             requireText(order.clientId);
-        } else if (in.hasMore()) {
-            order.trail.value.read(in);
+        } else {
+            order.readEnding(in);
+            if (!order.trail.latestId.isEmpty()) {
+                requireText(order.trail.latestId);
+            }
         }
     }
 
