@@ -14,6 +14,8 @@ import org.agrona.MutableDirectBuffer;
 public final class EventBlock {
     public static final int HEADER_LENGTH = 32;
     public static final int MAX_LENGTH = 8192;
+    /** The most history that an excerpt can stand for. */
+    static final int MAX_SPAN = Short.MAX_VALUE;
 
     private static final int CHECKSUM = 0;
     private static final int LENGTH = 4;
@@ -93,8 +95,8 @@ public final class EventBlock {
         block.putShort(CONTINUES, (short) (continues ? 1 : 0));
     }
 
-    static void markAsExcerpt(MutableDirectBuffer header) {
-        header.putShort(CONTINUES, (short) (header.getShort(CONTINUES) | length(header, 0) << SPAN_SHIFT));
+    static void markAsExcerpt(MutableDirectBuffer header, int span) {
+        header.putShort(CONTINUES, (short) ((header.getShort(CONTINUES) & 1) | span << SPAN_SHIFT));
     }
 
     void seal(MutableDirectBuffer block, int length, int groupsEnded) {

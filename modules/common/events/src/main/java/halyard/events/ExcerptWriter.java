@@ -16,15 +16,16 @@ public final class ExcerptWriter {
     private int length;
     private int skipped;
 
+    /** The block may itself be an excerpt. */
     public void begin(DirectBuffer buffer, int block) {
         excerpt.putBytes(0, buffer, block, EventBlock.HEADER_LENGTH);
-        EventBlock.markAsExcerpt(excerpt);
+        EventBlock.markAsExcerpt(excerpt, EventBlock.span(buffer, block));
         length = EventBlock.HEADER_LENGTH;
     }
 
-    /** Leaves out a group of an action, which must lie wholly in the block. */
-    public void skip() {
-        skipped++;
+    /** Leaves out groups of actions, which must lie wholly in the block. */
+    public void skip(int groups) {
+        skipped += groups;
     }
 
     public void keep(DirectBuffer buffer, int start, int end) {

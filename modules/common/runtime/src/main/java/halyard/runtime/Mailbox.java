@@ -98,6 +98,12 @@ public final class Mailbox {
             }
         }
 
+        /** Shows the receiver all that was sent, for whenever it next looks. */
+        public void flushQuietly() {
+            unflushed = false;
+            chunk.published = end;
+        }
+
         private void startChunk(int needed) {
             Chunk next = needed <= chunkBytes ? spares.poll() : null;
             next = next != null ? next : new Chunk(Math.max(needed, chunkBytes));

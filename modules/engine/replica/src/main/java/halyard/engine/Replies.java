@@ -1,11 +1,8 @@
 package halyard.engine;
 
-import halyard.engine.matcher.EventFanOut;
-import halyard.engine.matcher.LinkFilter;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.sequencer.Fences;
 import halyard.events.EventReader;
-import halyard.history.History;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
 import halyard.orders.ByteWriter;
@@ -16,6 +13,8 @@ import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
+import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -156,7 +155,7 @@ public final class Replies {
     }
 
     /** Sends blocks straight from the history's memory. Returns their span, or -1 if they are only on disk. */
-    public int recentEvents(History history, long offset, int maxLength) {
+    public int recentEvents(EventFanOut.RecentBlocks history, long offset, int maxLength) {
         if (linkFilter != null && !linkFilter.wantsEverything()) {
             int span = linkFilter.eventFanOut.load(history, offset, maxLength);
             if (span > 0) {
@@ -167,7 +166,7 @@ public final class Replies {
             return span;
         }
         events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset);
-        int length = history.readRecent(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
+        int length = history.read(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
         if (length > 0) {
             commitData(events, length);
         }
@@ -370,7 +369,7 @@ public final class Replies {
     /** Ends a message whose last field is blocks. */
     private void commitBlocks(MessageEncoderFlyweight message, long offset, DirectBuffer blocks, int length) {
         if (linkFilter != null && !linkFilter.wantsEverything()) {
-            linkFilter.eventFanOut.load(offset, blocks, length);
+            linkFilter.eventFanOut.load(offset, blocks, 0, length);
             commitExcerpts(linkFilter, message);
         } else {
             message.buffer().putBytes(message.limit() + Integer.BYTES, blocks, 0, length);

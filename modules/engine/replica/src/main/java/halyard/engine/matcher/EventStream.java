@@ -4,6 +4,7 @@ import halyard.engine.Replies;
 import halyard.history.History;
 import halyard.history.PageCallback;
 import halyard.runtime.Link;
+import halyard.shardprotocol.EventFanOut;
 import org.agrona.DirectBuffer;
 
 /** Sends the history down one link from an offset on, as fast as the link takes it and no faster. */
@@ -15,6 +16,7 @@ final class EventStream {
     private static final long STOPPED = -1;
 
     private final History history;
+    private final EventFanOut.RecentBlocks recent;
     private final Link link;
     private final Replies replies;
     private final Queries queries;
@@ -27,6 +29,7 @@ final class EventStream {
 
     EventStream(History history, Link link, Replies replies, Queries queries) {
         this.history = history;
+        recent = history::readRecent;
         this.link = link;
         this.replies = replies;
         this.queries = queries;
@@ -67,7 +70,7 @@ final class EventStream {
         if (link.backlog() > MAX_BACKLOG) {
             return nowNs + BACKLOG_RETRY_NS;
         }
-        int sent = replies.recentEvents(history, cursor, (int) Math.min(MAX_MESSAGE, end() - cursor));
+        int sent = replies.recentEvents(recent, cursor, (int) Math.min(MAX_MESSAGE, end() - cursor));
         if (sent > 0) {
             cursor += sent;
             return hasMore() ? nowNs : Long.MAX_VALUE;

@@ -7,6 +7,7 @@ import halyard.engine.catchup.CheckpointSender;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.InboundLink;
 import halyard.orders.MalformedDataException;
+import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;

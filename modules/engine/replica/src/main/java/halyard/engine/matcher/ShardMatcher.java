@@ -9,6 +9,7 @@ import halyard.orders.Action;
 import halyard.orders.Fill;
 import halyard.orders.Result;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.EventFanOut;
 import org.agrona.DirectBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
@@ -128,7 +129,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void note(Action action, Result result, int startInBlock) {
         history.note(action, result, startInBlock);
-        eventFanOut.note(action, result, startInBlock);
+        eventFanOut.note(action, result, BatchMatcher.otherOwner(action, result), startInBlock);
     }
 
     @Override

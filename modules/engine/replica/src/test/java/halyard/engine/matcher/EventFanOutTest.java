@@ -3,11 +3,8 @@ package halyard.engine.matcher;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.BookMemory;
-import halyard.engine.ReplicaSettings;
 import halyard.engine.TestShard;
 import halyard.events.EventBlock;
-import halyard.fakeruntime.FakeWorld;
-import halyard.history.History;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
@@ -18,6 +15,8 @@ import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Topic;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -26,25 +25,26 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A dealer that takes the matcher's notes must deal the same bytes as one that reads the blocks. */
+/** A dealer that takes the matcher's notes must deal the same bytes as one that reads the blocks, or wider excerpts of them. */
 class EventFanOutTest implements BatchMatcher.Sink {
     private static final int INSTRUMENTS = 3;
     private static final int DEEP_BOOK = 1500;
     private static final int BATCH_LENGTH_AT = 8;
 
+    private record Seat(LinkFilter noting, LinkFilter reading) {}
+
     private final EventFanOut noting = new EventFanOut();
     private final EventFanOut reading = new EventFanOut();
-    private final List<Long> seats = new ArrayList<>();
+    private final List<Seat> seats = new ArrayList<>();
     private final MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
     private final BatchMatcher matcher = new BatchMatcher(this);
     private final ExpandableArrayBuffer batch = new ExpandableArrayBuffer();
     private final ByteWriter entries = new ByteWriter().wrap(batch, Batch.HEADER_LENGTH);
     private final ExpandableArrayBuffer undealt = new ExpandableArrayBuffer();
-    /** It stays empty, so the noting dealer can only deal from its notes. */
-    private final History history = emptyHistory();
 
     private SplittableRandom random = new SplittableRandom(0);
     private int undealtLength;
@@ -83,7 +83,7 @@ class EventFanOutTest implements BatchMatcher.Sink {
     @Override
     public void note(Action action, Result result, int startInBlock) {
         massCancels += MassCancel.isStandIn(action) ? 1 : 0;
-        noting.note(action, result, startInBlock);
+        noting.note(action, result, BatchMatcher.otherOwner(action, result), startInBlock);
     }
 
     @Override
@@ -104,12 +104,19 @@ class EventFanOutTest implements BatchMatcher.Sink {
             return;
         }
         long offset = state.historyOffset - undealtLength;
-        reading.load(offset, undealt, undealtLength);
-        assertThat(noting.load(history, offset, undealtLength)).isEqualTo(undealtLength);
-        for (long seat : seats) {
-            byte[] expected = excerpts(reading, seat);
-            assertThat(excerpts(noting, seat)).isEqualTo(expected);
+        reading.load(offset, undealt, 0, undealtLength);
+        // With no history, it can only deal from its notes.
+        assertThat(noting.load((from, into, at, most) -> -1, offset, undealtLength))
+                .isEqualTo(undealtLength);
+        for (Seat seat : seats) {
+            byte[] expected = excerpts(reading, seat.reading.bit);
+            assertThat(excerpts(noting, seat.noting.bit)).isEqualTo(expected);
             shortExcerpts += expected.length < undealtLength ? 1 : 0;
+        }
+        byte[] ofAllSeats = excerpts(reading, -1);
+        reading.load(offset, new UnsafeBuffer(ofAllSeats), 0, ofAllSeats.length);
+        for (Seat seat : seats) {
+            assertThat(excerpts(reading, seat.reading.bit)).isEqualTo(excerpts(noting, seat.noting.bit));
         }
         undealtLength = 0;
     }
@@ -121,8 +128,7 @@ class EventFanOutTest implements BatchMatcher.Sink {
     }
 
     private void seatFor(int topic) {
-        long seat = noting.takeSeat();
-        assertThat(reading.takeSeat()).isEqualTo(seat);
+        var seat = new Seat(new LinkFilter(noting), new LinkFilter(reading));
         seats.add(seat);
         want(seat, topic, true);
     }
@@ -134,9 +140,14 @@ class EventFanOutTest implements BatchMatcher.Sink {
         want(seats.get(random.nextInt(2, 4)), topic, random.nextInt(3) == 0);
     }
 
-    private void want(long seat, int topic, boolean wanted) {
-        noting.want(seat, topic, wanted);
-        reading.want(seat, topic, wanted);
+    private static void want(Seat seat, int topic, boolean wanted) {
+        for (LinkFilter filter : List.of(seat.noting, seat.reading)) {
+            if (wanted) {
+                filter.add(topic);
+            } else {
+                filter.remove(topic);
+            }
+        }
     }
 
     private void trade(int count) {
@@ -189,16 +200,5 @@ class EventFanOutTest implements BatchMatcher.Sink {
         batch.putInt(BATCH_LENGTH_AT, entries.offset());
         matcher.match(state, batch, 0);
         entries.wrap(batch, Batch.HEADER_LENGTH);
-    }
-
-    private static History emptyHistory() {
-        var world = new FakeWorld(1);
-        return new History(
-                world.newLoop("matcher", 0),
-                world.newDisk(),
-                ReplicaSettings.tiny().history(),
-                1,
-                1,
-                0);
     }
 }

@@ -1,7 +1,7 @@
-package halyard.engine.matcher;
+package halyard.shardprotocol;
 
 import halyard.orders.MalformedDataException;
-import halyard.shardprotocol.Topic;
+import java.util.function.IntConsumer;
 import org.agrona.collections.IntHashSet;
 
 /** One link's place at a {@link EventFanOut}, and the topics that it wants. */
@@ -19,17 +19,23 @@ public final class LinkFilter {
         bit = eventFanOut.takeSeat();
     }
 
-    public void add(int topic) {
+    /** Returns whether the topic is new. */
+    public boolean add(int topic) {
         if (topics.size() == MAX_TOPICS) {
             throw new MalformedDataException("a link may want " + MAX_TOPICS + " topics at most");
         }
-        topics.add(topic);
         eventFanOut.want(bit, topic, true);
+        return topics.add(topic);
     }
 
-    public void remove(int topic) {
-        topics.remove(topic);
+    /** Returns whether it had the topic. */
+    public boolean remove(int topic) {
         eventFanOut.want(bit, topic, false);
+        return topics.remove(topic);
+    }
+
+    public void forEachTopic(IntConsumer action) {
+        topics.forEachInt(action);
     }
 
     public boolean wantsEverything() {

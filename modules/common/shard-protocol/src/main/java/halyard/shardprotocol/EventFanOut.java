@@ -1,16 +1,14 @@
-package halyard.engine.matcher;
+package halyard.shardprotocol;
 
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.events.ExcerptWriter;
-import halyard.history.History;
 import halyard.orders.Action;
 import halyard.orders.Fill;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
-import halyard.shardprotocol.Topic;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
@@ -19,11 +17,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Deals the history out to links that each want only some topics. It reads a piece once, however many of them are at
- * that offset, and notes who wants each group. A link has a seat, which is one bit of a long.
+ * that offset, and notes who wants each group. A link has a seat, which is one bit of a long. A replica deals to
+ * gateways with it, and a gateway deals its own excerpts on to its workers.
  */
 public final class EventFanOut {
+    /** The history's latest blocks. */
+    public interface RecentBlocks {
+        /** Copies whole blocks. Returns their length, which is not positive unless they are in memory. */
+        int read(long offset, MutableDirectBuffer into, int at, int maxLength);
+    }
+
     /** A page of history. */
-    private static final int MAX_PIECE = 256 << 10;
+    public static final int MAX_PIECE = 256 << 10;
 
     private static final long ALL_SEATS = -1;
     private static final long NO_PIECE = -1;
@@ -79,16 +84,16 @@ public final class EventFanOut {
     }
 
     /** Tells of an action in the block that the matcher is making, which spares reading it again. */
-    void note(Action action, Result result, int startInBlock) {
+    public void note(Action action, Result result, int otherOwner, int startInBlock) {
         if (taken != 0) {
             fillsToCome = result.fillCount;
             noted.endLastAt(startInBlock);
             noted.add(0, MassCancel.isStandIn(action) ? ALL_SEATS : seatsOf(action));
-            noted.addToLast(seatsOfOwner(BatchMatcher.otherOwner(action, result)));
+            noted.addToLast(seatsOfOwner(otherOwner));
         }
     }
 
-    void note(Fill fill) {
+    public void note(Fill fill) {
         if (taken != 0) {
             fillsToCome--;
             noted.addToLast(seatsOfSession(fill.makerSession));
@@ -96,7 +101,7 @@ public final class EventFanOut {
     }
 
     /** Takes that block into the piece that the live links will ask for next. */
-    void onBlock(DirectBuffer block, int length, long offset) {
+    public void onBlock(DirectBuffer block, int length, long offset) {
         if (taken == 0) {
             return;
         }
@@ -119,16 +124,25 @@ public final class EventFanOut {
     }
 
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
-    public int load(History history, long offset, int maxLength) {
+    public int load(RecentBlocks history, long offset, int maxLength) {
         if (offset != pieceOffset) {
-            sort(offset, history.readRecent(offset, piece, 0, maxLength));
+            sort(offset, history.read(offset, piece, 0, maxLength));
         }
         return pieceLength;
     }
 
-    public void load(long offset, DirectBuffer blocks, int length) {
-        piece.putBytes(0, blocks, 0, length);
+    public void load(long offset, DirectBuffer blocks, int start, int length) {
+        piece.putBytes(0, blocks, start, length);
         sort(offset, length);
+    }
+
+    /** The seats that want any of the piece. */
+    public long seatsConcerned() {
+        long seats = 0;
+        for (int group = 0; group < groups.count(); group++) {
+            seats |= groups.seats(group);
+        }
+        return seats;
     }
 
     /** Writes a seat's excerpt of each block in the piece. Returns their length, which is at most the piece's. */
@@ -141,7 +155,7 @@ public final class EventFanOut {
             excerpt.begin(piece, block);
             for (int start = block + EventBlock.HEADER_LENGTH; start < blockEnd; start = groups.end(group++)) {
                 if ((groups.seats(group) & seat) == 0) {
-                    excerpt.skip();
+                    excerpt.skip(groups.size(group));
                 } else {
                     excerpt.keep(piece, start, groups.end(group));
                 }
@@ -176,7 +190,7 @@ public final class EventFanOut {
     private void sortBlock(int block) {
         long seats = EventBlock.continuesGroup(piece, block) ? ALL_SEATS : 0;
         event.wrapBlock(piece, block);
-        while (event.next()) {
+        while (nextEvent()) {
             seats |= seatsOfEvent();
             if (event.endsGroup) {
                 groups.add(event.offset(), seats);
@@ -186,6 +200,16 @@ public final class EventFanOut {
         if (!event.endsGroup) {
             groups.add(event.offset(), ALL_SEATS);
         }
+    }
+
+    private boolean nextEvent() {
+        int start = event.offset();
+        long lastEnded = event.position - (event.endsGroup ? 0 : 1);
+        event.skipOmitted();
+        if (event.offset() != start) {
+            groups.addOmitted(event.offset(), (int) (event.position - lastEnded));
+        }
+        return event.next();
     }
 
     private long seatsOfEvent() {

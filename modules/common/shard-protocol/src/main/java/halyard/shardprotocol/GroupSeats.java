@@ -1,4 +1,4 @@
-package halyard.engine.matcher;
+package halyard.shardprotocol;
 
 import java.util.Arrays;
 
@@ -6,6 +6,7 @@ import java.util.Arrays;
 final class GroupSeats {
     private int[] ends = new int[256];
     private long[] seats = new long[256];
+    private int[] sizes = new int[256];
     private int count;
 
     int count() {
@@ -20,6 +21,11 @@ final class GroupSeats {
         return seats[group];
     }
 
+    /** 1, unless it is a run of groups that an excerpt has left out. */
+    int size(int group) {
+        return sizes[group];
+    }
+
     void clear() {
         count = 0;
     }
@@ -28,9 +34,16 @@ final class GroupSeats {
         if (count == ends.length) {
             ends = Arrays.copyOf(ends, 2 * count);
             seats = Arrays.copyOf(seats, 2 * count);
+            sizes = Arrays.copyOf(sizes, 2 * count);
         }
         ends[count] = end;
+        sizes[count] = 1;
         seats[count++] = wanting;
+    }
+
+    void addOmitted(int end, int size) {
+        add(end, 0);
+        sizes[count - 1] = size;
     }
 
     void endLastAt(int end) {
