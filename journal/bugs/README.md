@@ -5,6 +5,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Which order an amendment names
 
+- [A FIX replace was in doubt where it used to be rejected, and a cancel was lost with its link](amendments-to-a-silent-primary.md) †
 - [After a crash, a cancel of the replace in flight missed its order](cancel-after-reconnect.md)
 - [A cancel that named an invalid replace left the order resting](cancel-behind-invalid-replace.md)
 - [A cancel that named a rejected replace was refused for good](cancel-behind-rejected-replace.md)
@@ -138,7 +139,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## FIX's view of an order
 
-- [One FIX report can have two OrigClOrdIDs](orig-clordid-of-failed-request.md)
+- [One FIX report could have two OrigClOrdIDs](orig-clordid-of-failed-request.md)
 - [FIX called an order live that another session had cancelled](ended-by-another-session.md)
 - [A late FIX cancel was reported behind later reports](fix-cancel-reject-out-of-order.md) †
 - [One firm's FIX replays exhausted a gateway's heap](fix-held-reports-kill-gateway.md) †
