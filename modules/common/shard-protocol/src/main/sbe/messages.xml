@@ -43,6 +43,11 @@
     <field name="dialer" id="1" type="int64" description="Drawn at random, and the same on each link that replaces another."/>
     <field name="generation" id="2" type="int32" description="Rises with each of those links."/>
   </sbe:message>
+  <sbe:message name="OnChannel" id="165" description="Either way: the rest of the frame is a frame of one of the gateway's workers. A GatewayLink with the worker's own dialer opens a channel, and is answered by one ReplicaStatus. A channel then counts as a link, except that pings, later statuses and credit are those of the link that carries it.">
+    <field name="channel" id="1" type="int32"/>
+  </sbe:message>
+  <sbe:message name="CloseChannel" id="166" description="The last frame on a channel.">
+  </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
     <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
@@ -57,6 +62,8 @@
     <field name="historyOffset" id="1" type="int64" description="A block's offset in the history. It may lie ahead of this replica."/>
   </sbe:message>
   <sbe:message name="Unfollow" id="5">
+  </sbe:message>
+  <sbe:message name="StopEvents" id="167" description="Like Unfollow, but the Filter stays for HistoryPages. The worker now gets its events and changes of rules from its gateway's stream.">
   </sbe:message>
   <sbe:message name="ReadHistory" id="6" description="Asks for one HistoryPage.">
     <field name="request" id="1" type="int64"/>

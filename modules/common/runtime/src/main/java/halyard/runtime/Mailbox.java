@@ -49,7 +49,12 @@ public final class Mailbox {
 
     /** Names the loop that a flush wakes. */
     public void deliverTo(Loop loop) {
-        wakeReceiver = loop::wake;
+        onFlush(loop::wake);
+    }
+
+    /** In place of that, for a receiver that shares the sender's loop. */
+    public void onFlush(Runnable notice) {
+        wakeReceiver = notice;
     }
 
     /** For the sending loop alone. */

@@ -3,6 +3,7 @@ package halyard.engine;
 import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.ChannelLink;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -40,6 +41,16 @@ public final class RelayedLink implements Link {
         toSequencer = crossing.news.sender;
     }
 
+    /** Whether it is one worker's part of a gateway's link. */
+    public boolean isChannel() {
+        return socket instanceof ChannelLink;
+    }
+
+    /** For the sequencer's thread: whether the socket had taken all when it was last asked. */
+    public boolean isSettled() {
+        return !unsettled;
+    }
+
     /** For the sequencer's thread: sends a frame of the matcher's. */
     public void passOn(DirectBuffer frame) {
         socket.claim(frame.capacity()).putBytes(0, frame, 0, frame.capacity());
@@ -50,12 +61,10 @@ public final class RelayedLink implements Link {
 
     /** For the sequencer's thread: flushes those frames, and lets the matcher see how many the socket has taken. */
     public void settle() {
-        if (unsettled) {
-            socket.flush();
-            int backlog = socket.backlog();
-            unsettled = backlog > 0;
-            leftProcess = passedOn - backlog;
-        }
+        socket.flush();
+        int backlog = socket.backlog();
+        unsettled = backlog > 0;
+        leftProcess = passedOn - backlog;
     }
 
     /** For the sequencer's thread: counts a request, and returns the bytes of those that the matcher has yet to read. */

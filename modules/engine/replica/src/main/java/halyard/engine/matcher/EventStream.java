@@ -51,6 +51,10 @@ final class EventStream {
         upTo = newUpTo;
     }
 
+    boolean isRunning() {
+        return cursor != STOPPED;
+    }
+
     boolean isCopy() {
         return upTo != Long.MAX_VALUE;
     }
@@ -81,7 +85,7 @@ final class EventStream {
     }
 
     private boolean hasMore() {
-        return cursor != STOPPED && cursor < Math.min(upTo, end());
+        return isRunning() && cursor < Math.min(upTo, end());
     }
 
     private long end() {

@@ -19,10 +19,11 @@ import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
+import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import org.agrona.DirectBuffer;
 
-/** The matcher's side of a {@link InboundLink}: its stream of events, its queries, and any checkpoint that it is copying. */
+/** The matcher's side of a channel of an {@link InboundLink}: its stream of events, its queries, and any checkpoint that it is copying. */
 final class Follower {
     final Replies replies;
 
@@ -33,6 +34,7 @@ final class Follower {
     private final Queries queries;
     private final CheckpointSender checkpoint;
     private final Request request = new Request();
+    private boolean copiesCheckpoint;
 
     Follower(MatcherParts parts, Checkpoints checkpoints, EventFanOut eventFanOut, RelayedLink link) {
         this.parts = parts;
@@ -59,6 +61,11 @@ final class Follower {
         } catch (RuntimeException e) {
             Request.refuse(e, replies, parts.loop());
         }
+    }
+
+    /** Whether it needs {@link #publish} and {@link #work}. Only a request makes it so. */
+    boolean isBusy() {
+        return events.isRunning() || queries.hasUnfinished() || copiesCheckpoint;
     }
 
     /** Sends new events. Returns the next deadline. */
@@ -91,6 +98,7 @@ final class Follower {
                 events.stop();
                 replies.unfilter();
             }
+            case StopEventsDecoder.TEMPLATE_ID -> events.stop();
             case FilterDecoder.TEMPLATE_ID -> replies.filter(eventFanOut, request.as(new FilterDecoder()));
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
 
@@ -106,8 +114,10 @@ final class Follower {
                 QueryOrderDecoder query = request.as(new QueryOrderDecoder());
                 queries.queryOrder(query.request(), query.account(), query.instrument(), request.rest());
             }
-            case CopyCheckpointDecoder.TEMPLATE_ID ->
+            case CopyCheckpointDecoder.TEMPLATE_ID -> {
+                copiesCheckpoint = true;
                 checkpoint.sendUpTo(request.as(new CopyCheckpointDecoder()).upTo());
+            }
             case CopyHistoryDecoder.TEMPLATE_ID -> {
                 CopyHistoryDecoder copy = request.as(new CopyHistoryDecoder());
                 events.copy(copy.historyOffset(), copy.upTo());

@@ -9,8 +9,10 @@ import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.MatcherView;
 import halyard.runtime.Duty;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.EventFanOut;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,11 @@ public final class MatchingStage implements Duty {
     private final Catchup catchup;
 
     private final Int2ObjectHashMap<Follower> followersByLink = new Int2ObjectHashMap<>();
-    private final List<Follower> followers = new ArrayList<>();
+    /** A turn visits only these, so that it costs the same however many workers the gateways have. */
+    private final List<Follower> busyFollowers = new ArrayList<>();
+    /** For what single workers read, so that the live blocks are dealt only to whole gateways. */
+    private final EventFanOut catchUpFanOut = new EventFanOut();
+
     private final Progress progress = new Progress();
     private @Nullable Sweeps reportedSweeps;
     private long reportedSweepChanges;
@@ -72,14 +78,13 @@ public final class MatchingStage implements Duty {
     }
 
     public void onOpened(RelayedLink link) {
-        var follower = new Follower(parts, checkpoints, matcher.eventFanOut(), link);
+        var follower = new Follower(parts, checkpoints, link.isChannel() ? catchUpFanOut : matcher.eventFanOut(), link);
         followersByLink.put(link.id, follower);
-        followers.add(follower);
     }
 
     public void onClosed(RelayedLink link) {
         Follower follower = followersByLink.remove(link.id);
-        followers.remove(follower);
+        busyFollowers.remove(follower);
         follower.close();
     }
 
@@ -116,8 +121,11 @@ public final class MatchingStage implements Duty {
         more |= readRequests();
         more |= lookups.work();
         long deadline = publish();
-        for (int i = 0; i < followers.size(); i++) {
-            more |= followers.get(i).work(nowNs);
+        for (int i = busyFollowers.size() - 1; i >= 0; i--) {
+            more |= busyFollowers.get(i).work(nowNs);
+            if (!busyFollowers.get(i).isBusy()) {
+                busyFollowers.remove(i);
+            }
         }
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
 
@@ -156,18 +164,25 @@ public final class MatchingStage implements Duty {
             if (tag == Crossing.QUESTION) {
                 lookups.take(requests.message());
             } else {
-                followersByLink.get(tag).onRequest(requests.message());
+                onRequest(followersByLink.get(tag), requests.message());
             }
         }
         return true;
+    }
+
+    private void onRequest(Follower follower, DirectBuffer frame) {
+        follower.onRequest(frame);
+        if (follower.isBusy() && !busyFollowers.contains(follower)) {
+            busyFollowers.add(follower);
+        }
     }
 
     /** Returns the next deadline. */
     private long publish() {
         long deadline = Long.MAX_VALUE;
         boolean serving = parts.isServing();
-        for (int i = 0; i < followers.size(); i++) {
-            deadline = Math.min(deadline, followers.get(i).publish(turnNs, serving));
+        for (int i = 0; i < busyFollowers.size(); i++) {
+            deadline = Math.min(deadline, busyFollowers.get(i).publish(turnNs, serving));
         }
         return deadline;
     }
@@ -195,9 +210,9 @@ public final class MatchingStage implements Duty {
         progress.diskLookups = parts.history().diskLookups();
         progress.replayFrom = checkpoints.journalOffset();
         progress.neededByCopiesFrom = Long.MAX_VALUE;
-        for (int i = 0; i < followers.size(); i++) {
+        for (int i = 0; i < busyFollowers.size(); i++) {
             progress.neededByCopiesFrom =
-                    Math.min(progress.neededByCopiesFrom, followers.get(i).neededFrom());
+                    Math.min(progress.neededByCopiesFrom, busyFollowers.get(i).neededFrom());
         }
         progress.directoryVersion =
                 state.books.rules().definitions().directory().version();

@@ -177,6 +177,10 @@ final class Queries {
         views.removeIf(view -> view.request == request);
     }
 
+    boolean hasUnfinished() {
+        return reads > 0 || !views.isEmpty();
+    }
+
     /** Moves one view on, so that many can't add up to a long turn. Returns whether more could be done at once. */
     boolean work(long nowNs) {
         for (int turns = views.size(); turns > 0; turns--) {

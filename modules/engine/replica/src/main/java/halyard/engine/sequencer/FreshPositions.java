@@ -34,6 +34,10 @@ final class FreshPositions {
         }
     }
 
+    boolean hasQuestions() {
+        return !awaitingPeer.isEmpty() || !awaitingMatcher.isEmpty();
+    }
+
     void work(long nowNs) {
         while (!awaitingPeer.isEmpty() && confirm(awaitingPeer.element(), nowNs)) {
             awaitingPeer.remove();

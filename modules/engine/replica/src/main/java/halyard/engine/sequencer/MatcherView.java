@@ -64,7 +64,7 @@ public final class MatcherView {
     private final Mailbox.Receiver news;
     private final int maxQuestions;
     private final Int2ObjectHashMap<RelayedLink> links = new Int2ObjectHashMap<>();
-    private final List<RelayedLink> linkList = new ArrayList<>();
+    private final List<RelayedLink> unsettled = new ArrayList<>();
     private final ByteWriter out = new ByteWriter();
     private final ByteReader in = new ByteReader();
     private final ClientId firstId = new ClientId();
@@ -117,14 +117,13 @@ public final class MatcherView {
         var link = new RelayedLink(nextLinkId, socket, crossing);
         nextLinkId = Math.max(Crossing.FIRST_LINK, nextLinkId + 1);
         links.put(link.id, link);
-        linkList.add(link);
         tell(target -> target.onOpened(link));
         return link;
     }
 
     void close(RelayedLink link) {
         links.remove(link.id);
-        linkList.remove(link);
+        unsettled.remove(link);
         tell(target -> target.onClosed(link));
     }
 
@@ -202,13 +201,23 @@ public final class MatcherView {
             } else if (tag == Crossing.SET_ASIDE) {
                 answers.onSetAside(message.getLong(0), nowNs);
             } else if (links.containsKey(tag)) {
-                links.get(tag).passOn(message);
+                passOn(message, links.get(tag));
             }
         }
-        for (int i = 0; i < linkList.size(); i++) {
-            linkList.get(i).settle();
+        for (int i = unsettled.size() - 1; i >= 0; i--) {
+            unsettled.get(i).settle();
+            if (unsettled.get(i).isSettled()) {
+                unsettled.remove(i);
+            }
         }
         return budget <= 0;
+    }
+
+    private void passOn(DirectBuffer frame, RelayedLink link) {
+        if (link.isSettled()) {
+            unsettled.add(link);
+        }
+        link.passOn(frame);
     }
 
     public void flush() {
