@@ -107,6 +107,16 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Integer sessions;
 
+    @Option(
+            names = "--skew",
+            paramLabel = "S",
+            description = "Zipf's exponent for the sessions' rates. Default: 0, equal")
+    double skew;
+
+    @Option(names = "--grace-ms", paramLabel = "N", description = "Asks for cancel-on-disconnect, with this grace.")
+    @Nullable
+    Integer graceMs;
+
     @Option(names = "--threads", paramLabel = "N", description = "The sending threads. Default: a fifth of the cores")
     @Nullable
     Integer threads;
@@ -208,6 +218,7 @@ public final class LoadCommand implements Callable<Integer> {
         var settings = new LoadSettings(venue, FirmKeys.read(keys == null ? beside : keys, venue))
                 .wholeFeeds(!noWholeFeed)
                 .speed(speed)
+                .skew(skew)
                 .beat(Duration.ofNanos(1000L * beatMicros))
                 .retry(!noRetry && !dropRejected)
                 .forgetRejected(dropRejected)
@@ -221,6 +232,9 @@ public final class LoadCommand implements Callable<Integer> {
         }
         if (sessions != null) {
             settings.sessionsPerSite(sessions);
+        }
+        if (graceMs != null) {
+            settings.graceMs(graceMs);
         }
         if (threads != null) {
             settings.threads(threads);

@@ -53,7 +53,7 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--site",
             paramLabel = "SITE",
-            description = "site-loss, crash-without-site, rebuild: the victim. Default: ${DEFAULT-VALUE}")
+            description = "site-loss, crash-without-site, rebuild, crowd: the victim. Default: ${DEFAULT-VALUE}")
     Site site = Site.NORTH;
 
     @Option(names = "--orders", paramLabel = "N", description = "rebuild: resting orders. Default: ${DEFAULT-VALUE}")
@@ -88,6 +88,12 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(names = "--unmatched", description = "lagging-standby: South has the entries, but has not matched them.")
     boolean unmatched;
 
+    @Option(names = "--sessions", paramLabel = "N", description = "crowd: in all sites. Default: ${DEFAULT-VALUE}")
+    int sessions = 10_000;
+
+    @Option(names = "--skew", paramLabel = "S", description = "crowd: Zipf's exponent for their rates. Default: 1")
+    double skew = 1;
+
     @Option(names = "--brisk", description = "Sends a tenth of the peak while a site comes back, after the first time.")
     boolean brisk;
 
@@ -111,7 +117,8 @@ public final class ScenarioCommand implements Callable<Integer> {
                 actions,
                 idMemoryMb,
                 new ScenarioSize.Excess(capacity, oneShard),
-                new ScenarioSize.Lag(lag, unmatched));
+                new ScenarioSize.Lag(lag, unmatched),
+                new ScenarioSize.Sessions(sessions, skew));
         Economy economy = new Economy(brisk, checked.orElse(Economy.CHECK_ALL));
         scenario.requireFits(size);
         if (limitSeconds != null && limitSeconds < 1) {

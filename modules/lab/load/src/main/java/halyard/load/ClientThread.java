@@ -26,7 +26,7 @@ final class ClientThread implements AutoCloseable {
     /** A client sends and reads without a visit, which serves its timers. Visiting thousands would slow every turn. */
     private static final int VISITS_PER_TURN = 80;
 
-    private static final long NEXT_VISITS_NS = 1_000_000;
+    private static final long NEXT_VISITS_NS = 500_000;
 
     private final NettyLoop loop;
     private final Loop dialling;
@@ -35,6 +35,7 @@ final class ClientThread implements AutoCloseable {
     private @Nullable Recorder recorder;
     private Duty duty = NO_DUTY;
     private int lastVisited;
+    private long nextVisitsNs;
 
     /** A client and the site that it belongs in. */
     record Client(ClientCore core, Site home, boolean subscriber) {
@@ -123,10 +124,14 @@ final class ClientThread implements AutoCloseable {
     private long work(long nowNs) {
         long dueNs = duty.work(nowNs);
         int visits = Math.min(clients.size(), VISITS_PER_TURN);
+        if (visits < clients.size() && nowNs < nextVisitsNs) {
+            return Math.min(dueNs, nextVisitsNs);
+        }
+        nextVisitsNs = nowNs + NEXT_VISITS_NS;
         for (int i = 0; i < visits; i++) {
             lastVisited = (lastVisited + 1) % clients.size();
             dueNs = Math.min(dueNs, clients.get(lastVisited).core.work(nowNs));
         }
-        return visits < clients.size() ? Math.min(dueNs, nowNs + NEXT_VISITS_NS) : dueNs;
+        return visits < clients.size() ? Math.min(dueNs, nextVisitsNs) : dueNs;
     }
 }

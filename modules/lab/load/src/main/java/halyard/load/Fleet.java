@@ -53,6 +53,9 @@ final class Fleet implements AutoCloseable {
                 thread.run(() -> {
                     ClientCore core = sender.addSeat(seat, thread.clientLoop(seats.isRecorded(seat)), client, troubles);
                     core.reserve(reserve);
+                    if (settings.graceMs != 0) {
+                        core.cancelOnDisconnect(settings.graceMs);
+                    }
                     thread.add(new ClientThread.Client(core, client.home(), false));
                     thread.setDuty(sender);
                 });

@@ -56,6 +56,9 @@ public final class LoadRun {
         troubles = new Troubles(settings.warnings);
         fleet = new Fleet(settings, troubles);
         seats = new Seats(settings);
+        if (settings.graceMs != 0 && settings.dialect != null) {
+            throw new LoadException("only a load over the binary protocol can ask for cancel-on-disconnect", null);
+        }
         if (seats.count() == 0) {
             throw new LoadException("the venue has no firms", null);
         }
@@ -116,6 +119,10 @@ public final class LoadRun {
     /** Scales the flow's pace from a moment from now, in place of the speed so far. Safe from any thread. */
     public synchronized void setSpeed(double speed) {
         pace = pace.changedAt(elapsedNs() + HEAD_START_NS, speed);
+    }
+
+    public LiveSessions sessions() {
+        return new LiveSessions(fleet, tally, troubles);
     }
 
     /** What is known so far of a stretch of the run. Safe from any thread. */
@@ -217,6 +224,9 @@ public final class LoadRun {
         var health = new LoadReport.Health(
                 ending, feeders.malformed(), troubles.disconnects.get(), troubles.faultyStreams.get(), caughtUp);
         fleet.close();
+        if (troubles.disconnectCancels.get() > 0) {
+            settings.warnings.accept("cancel-on-disconnect took " + troubles.disconnectCancels + " orders");
+        }
         tally.catchUp(elapsedNs());
         return tally.report(endNs, health);
     }

@@ -4,6 +4,7 @@ import halyard.client.ClientSettings;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
 import halyard.load.dialect.Dialect;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** How a {@link LoadRun} sends its flow. Every setter returns this object. */
 public final class LoadSettings {
     private static final int MAX_THREADS = 64;
-    private static final int MAX_SESSIONS_PER_SITE = 1000;
+    private static final int MAX_SESSIONS_PER_SITE = 5000;
     private static final Duration MAX_BEAT = Duration.ofMillis(10);
 
     final Venue venue;
@@ -37,6 +38,8 @@ public final class LoadSettings {
     boolean wholeFeeds = true;
     Part part = Part.WHOLE;
     int sessionsPerSite;
+    double skew;
+    int graceMs;
     long beatNs;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
@@ -138,6 +141,21 @@ public final class LoadSettings {
                 sessions >= 1 && sessions <= MAX_SESSIONS_PER_SITE,
                 "the sessions must be 1 to " + MAX_SESSIONS_PER_SITE);
         this.sessionsPerSite = sessions;
+        return this;
+    }
+
+    /** A firm's busiest session in a site gets r ^ skew times the accounts of the one of rank r. */
+    public LoadSettings skew(double skew) {
+        require(skew >= 0 && skew <= 3, "the skew must be 0 to 3");
+        this.skew = skew;
+        return this;
+    }
+
+    /** Has every session ask for cancel-on-disconnect. */
+    public LoadSettings graceMs(int graceMs) {
+        String problem = Setting.Guard.problem(graceMs);
+        require(problem == null, String.valueOf(problem));
+        this.graceMs = graceMs;
         return this;
     }
 

@@ -17,6 +17,7 @@ final class Seats {
     private final int firstSite;
     private final int sites;
     private final int perSite;
+    private final SessionShares shares;
     private final int firstWitness;
     private final boolean recordsAll;
     private final BitSet witnessed = new BitSet();
@@ -31,6 +32,7 @@ final class Seats {
         firstSite = only == null ? 0 : only.ordinal();
         sites = single || only != null ? 1 : Site.COUNT;
         perSite = single ? 1 : settings.sessionsPerSite;
+        shares = new SessionShares(perSite, settings.skew);
         firstWitness = firms.size() * sites * perSite;
         recordsAll = settings.recordedInstruments == null;
         if (settings.recordedInstruments != null) {
@@ -72,9 +74,8 @@ final class Seats {
         if (firm < 0 || !firms.get(firm).owns(account)) {
             return -1;
         }
-        int hash = (int) ((account * 0x9E3779B97F4A7C15L) >>> 33);
         int group = (sites == 1 ? 0 : site.ordinal()) * firms.size() + firm;
-        return witnessed.get(instrument) ? firstWitness + group : group * perSite + hash % perSite;
+        return witnessed.get(instrument) ? firstWitness + group : group * perSite + shares.sessionOf(account);
     }
 
     /** A group is one firm's seats in one site. */

@@ -1,8 +1,10 @@
 package halyard.load;
 
+import halyard.client.Ack;
 import halyard.client.ClientListener;
 import halyard.client.Disconnect;
 import halyard.client.GatewayAddress;
+import halyard.orders.CancelCause;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -12,6 +14,9 @@ final class Troubles {
     private static final int MAX_WARNINGS = 10;
 
     final AtomicLong disconnects = new AtomicLong();
+    /** Orders that cancel-on-disconnect took. */
+    final AtomicLong disconnectCancels = new AtomicLong();
+
     /** Connections that a client dropped for a gap or a malformed frame. */
     final AtomicLong faultyStreams = new AtomicLong();
 
@@ -47,6 +52,13 @@ final class Troubles {
             if (disconnect.cause() == Disconnect.Cause.FAULTY
                     && troubles.faultyStreams.incrementAndGet() <= MAX_WARNINGS) {
                 troubles.warnings.accept("gateway " + gateway + " is faulty: " + disconnect.reason());
+            }
+        }
+
+        @Override
+        public void onReport(Ack ack) {
+            if (ack.cancelCause == CancelCause.DISCONNECT) {
+                troubles.disconnectCancels.incrementAndGet();
             }
         }
 

@@ -7,6 +7,7 @@ import halyard.check.CheckSettings;
 import halyard.check.Checker;
 import halyard.flow.FlowScope;
 import halyard.flow.Profile;
+import halyard.load.LiveSessions;
 import halyard.load.LoadReport;
 import halyard.load.LoadRun;
 import halyard.load.LoadSettings;
@@ -126,6 +127,10 @@ final class CheckedLoad {
     /** What is known so far of a stretch of the run. */
     Window window(long fromNs, long toNs) {
         return load.window(fromNs, toNs);
+    }
+
+    LiveSessions sessions() {
+        return load.sessions();
     }
 
     boolean isOver() {

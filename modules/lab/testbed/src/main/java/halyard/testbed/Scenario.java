@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
 public enum Scenario {
     SITE_LOSS(5, 20, SiteLoss::new),
+    CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
     HANDOVER(2, 20, Handovers::new),
     REBUILD(90, 1, Rebuild::new),
@@ -53,7 +54,7 @@ public enum Scenario {
 
     /** Refuses a size at which this scenario's figures would mean nothing. */
     public void requireFits(ScenarioSize size) {
-        if (this == SITE_LOSS || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
+        if (this == SITE_LOSS || this == CROWD || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
             ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
         }
         if (fullRuns == 1 && this != REBUILD && size.runs() > 1) {

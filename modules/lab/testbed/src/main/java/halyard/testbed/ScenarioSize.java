@@ -25,7 +25,8 @@ public record ScenarioSize(
         long actions,
         @Nullable Integer idMemoryMb,
         Excess excess,
-        Lag lag) {
+        Lag lag,
+        Sessions sessions) {
     private static final int LEAST_ID_MEMORY_MB = 16;
 
     /**
@@ -46,6 +47,16 @@ public record ScenarioSize(
     public record Lag(long entries, boolean unmatched) {
         public Lag {
             requireWithin("--lag", entries, 1, 1_000_000_000);
+        }
+    }
+
+    /** How many make a crowd, and Zipf's exponent for their rates. */
+    public record Sessions(int count, double skew) {
+        public Sessions {
+            requireWithin("--sessions", count, 1, 60_000);
+            if (!(skew >= 0 && skew <= 3)) {
+                throw new ClusterException("--skew must be from 0 to 3");
+            }
         }
     }
 
