@@ -77,6 +77,7 @@
       <validValue name="DISK_FULL">4</validValue>
       <validValue name="RATE_LIMIT">5</validValue>
       <validValue name="BOOK_FULL" sinceVersion="3">6</validValue>
+      <validValue name="RECOVERING" sinceVersion="4">7</validValue>
     </enum>
     <enum name="CancelCauseCode" encodingType="uint8">
       <validValue name="NONE">0</validValue>
@@ -220,6 +221,14 @@
       <field name="first" id="3" type="int32"/>
       <field name="last" id="4" type="int32"/>
     </group>
+  </sbe:message>
+  <sbe:message name="Cut" id="90" sinceVersion="4" description="Comes before a Close with BAD_CURSOR, for each shard whose cursor has seen past the point where an operator cut the history.">
+    <field name="position" id="1" type="int64" description="What the client was told of later positions is void."/>
+    <field name="timeMicros" id="2" type="int64" description="Of the last entry that was kept, or 0 if that isn't known."/>
+    <field name="resumePosition" id="3" type="int64" description="With the next two, the cursor to log on with."/>
+    <field name="resumeReportNumber" id="4" type="int64"/>
+    <field name="resumeEra" id="5" type="uint16"/>
+    <field name="shard" id="6" type="uint16"/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>

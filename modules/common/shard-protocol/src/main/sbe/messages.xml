@@ -97,6 +97,7 @@
   <sbe:message name="Resume" id="12" description="An operator lets this replica go on without the one in a site. Answered by CommandResult.">
     <field name="missingSite" id="1" type="uint8"/>
     <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
+    <field name="barsOrders" id="3" type="Bool" description="The era takes no order until a Reopening."/>
   </sbe:message>
   <sbe:message name="QueryOverride" id="130" description="An operator asks what has become of a Resume. Answered by OverrideState.">
     <field name="withdraw" id="1" type="Bool" description="First ends one that has not begun its era."/>

@@ -14,6 +14,7 @@ public final class Definitions extends Catalogue {
 
     private final Directory directory = new Directory();
     private final AccessHistory access = new AccessHistory();
+    private final HistoryCuts cuts = new HistoryCuts();
 
     private Setting.@Nullable Seeded seeded;
 
@@ -37,6 +38,12 @@ public final class Definitions extends Catalogue {
         if (definition instanceof Setting.Access change) {
             return access.admits(change);
         }
+        if (definition instanceof HistoryCut cut) {
+            return cut.era() > cuts.latestEra();
+        }
+        if (definition instanceof Reopening reopening) {
+            return cuts.admits(reopening);
+        }
         return firstInstrument() == 0 && !definition.equals(seeded);
     }
 
@@ -58,6 +65,10 @@ public final class Definitions extends Catalogue {
             access.add(range);
         } else if (definition instanceof Setting.Access change) {
             access.add(change);
+        } else if (definition instanceof HistoryCut cut) {
+            cuts.add(cut);
+        } else if (definition instanceof Reopening) {
+            cuts.reopen();
         } else {
             seeded = (Setting.Seeded) definition;
         }
@@ -77,6 +88,11 @@ public final class Definitions extends Catalogue {
     /** For reading only. */
     public AccessHistory access() {
         return access;
+    }
+
+    /** For reading only. */
+    public HistoryCuts cuts() {
+        return cuts;
     }
 
     /** Whether the shard has taken all of a venue file's definitions. */

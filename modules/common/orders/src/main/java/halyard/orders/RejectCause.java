@@ -15,5 +15,7 @@ public enum RejectCause {
     /** The session is past its firm's rate limit. Cancels are still taken. */
     RATE_LIMIT,
     /** The firm has its share of the resting orders that the shard has memory for. All that can't add one is taken. */
-    BOOK_FULL
+    BOOK_FULL,
+    /** The shard has been recovered from one site, and its operator has yet to open it. Cancels are taken. */
+    RECOVERING
 }

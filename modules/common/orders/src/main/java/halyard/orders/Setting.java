@@ -31,7 +31,15 @@ public sealed interface Setting extends Control {
 
     /** Gives stored numbers their meaning, and so is for good: see {@link Definitions}. */
     sealed interface Definition extends Setting
-            permits Listing, Accounts, Access, Seeded, DirectoryChange, DirectoryFence, Revocation {
+            permits Listing,
+                    Accounts,
+                    Access,
+                    Seeded,
+                    DirectoryChange,
+                    DirectoryFence,
+                    Revocation,
+                    HistoryCut,
+                    Reopening {
         @Override
         default boolean isDefault() {
             return false;

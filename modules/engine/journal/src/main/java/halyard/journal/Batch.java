@@ -27,6 +27,9 @@ public final class Batch {
     /** A start record's first byte is this for {@link FeatureLevel#TRAILS}, and one more for each later level. No entry starts so. */
     private static final int FIRST_START_TAG = 0x40;
 
+    /** A bit beside the count of positions in doubt. */
+    private static final int BARS_ORDERS = 1 << 31;
+
     private final CRC32C crc = new CRC32C();
     private final byte[] scratch;
     private final UnsafeBuffer scratchView;
@@ -82,14 +85,23 @@ public final class Batch {
 
     /** How many positions just before a start record may have held other entries in a history that is now lost. */
     public static int positionsInDoubt(DirectBuffer buffer, int batch) {
+        return startFacts(buffer, batch) & ~BARS_ORDERS;
+    }
+
+    /** Whether the era that a start record begins takes no order until an operator opens it. */
+    public static boolean barsOrders(DirectBuffer buffer, int batch) {
+        return (startFacts(buffer, batch) & BARS_ORDERS) != 0;
+    }
+
+    private static int startFacts(DirectBuffer buffer, int batch) {
         return entriesStart(buffer, batch) == HEADER_LENGTH ? 0 : buffer.getInt(batch + HEADER_LENGTH + 1);
     }
 
     /** One that has yet to be stamped. It fills its buffer. */
-    public static MutableDirectBuffer newStartRecord(int positionsInDoubt) {
+    public static MutableDirectBuffer newStartRecord(int positionsInDoubt, boolean barsOrders) {
         var record = new UnsafeBuffer(new byte[MAX_START_RECORD_LENGTH]);
         record.putByte(HEADER_LENGTH, (byte) (FIRST_START_TAG + FeatureLevel.CURRENT - FeatureLevel.TRAILS));
-        record.putInt(HEADER_LENGTH + 1, positionsInDoubt);
+        record.putInt(HEADER_LENGTH + 1, positionsInDoubt | (barsOrders ? BARS_ORDERS : 0));
         return record;
     }
 

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.FirmOrderCounts;
 import halyard.engine.matcher.MatchedState;
+import halyard.orders.Era;
 
 /**
  * What the matcher publishes of its books, for any thread to read. Counts that are read after {@link #offset} cover at
@@ -11,6 +12,8 @@ public final class Census {
     private volatile FirmOrderCounts byFirm;
     private volatile long openOrders;
     private volatile long offset;
+    private volatile int era;
+    private volatile boolean barsOrders;
 
     public Census(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
@@ -20,11 +23,22 @@ public final class Census {
     public void publish(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
         openOrders = state.books.openOrderCount();
+        barsOrders = state.books.rules().definitions().cuts().barring() != null;
+        era = Era.of(state.journalEpoch);
         offset = state.journalOffset;
     }
 
     public long offset() {
         return offset;
+    }
+
+    /** {@link #barsOrders}, when read after this, covers that era's start. */
+    public int era() {
+        return era;
+    }
+
+    public boolean barsOrders() {
+        return barsOrders;
     }
 
     public long openOrders() {

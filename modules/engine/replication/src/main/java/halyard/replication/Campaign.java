@@ -287,7 +287,8 @@ final class Campaign {
     }
 
     private void appendStartRecord(int positionsInDoubt) {
-        MutableDirectBuffer record = Batch.newStartRecord(positionsInDoubt);
+        MutableDirectBuffer record =
+                Batch.newStartRecord(positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
         journal.stampAndAppend(record, record.capacity(), self.epoch, loop.wallMicros());
         self.startRecordEnd = journal.end();
     }

@@ -56,6 +56,9 @@ final class Standing {
     int waived = NO_SITE;
     /** The operator's word that earlier eras may be taken. */
     int leastEra;
+
+    /** Whether the era that the operator's word begins is to take no orders. */
+    boolean waiverBarsOrders;
     /** Whether the operator's word has begun an incarnation. Until then it can lapse. */
     boolean waiverUsed;
     /** What it had promised when the operator's word came. */

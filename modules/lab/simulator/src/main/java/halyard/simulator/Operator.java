@@ -45,6 +45,16 @@ final class Operator implements LinkHandler {
     }
 
     static String resume(SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra) {
+        return override(venue, at, without, leastEra, Bool.NO);
+    }
+
+    /** Like {@link #resume}, into an era that takes no orders. */
+    static String recover(SimulatedVenue venue, SimulatedReplica at, Site without) {
+        return override(venue, at, without, 1, Bool.YES);
+    }
+
+    private static String override(
+            SimulatedVenue venue, SimulatedReplica at, Site without, int leastEra, Bool barsOrders) {
         return call(
                 venue,
                 venue.venue,
@@ -53,6 +63,7 @@ final class Operator implements LinkHandler {
                         .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
                         .missingSite((short) without.ordinal())
                         .leastEra(leastEra)
+                        .barsOrders(barsOrders)
                         .limit()));
     }
 

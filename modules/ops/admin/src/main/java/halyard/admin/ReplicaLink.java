@@ -1,5 +1,6 @@
 package halyard.admin;
 
+import halyard.events.EventBlock;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.ByteReader;
@@ -17,6 +18,7 @@ import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
+import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OverrideStateDecoder;
@@ -25,6 +27,7 @@ import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
@@ -135,7 +138,7 @@ public final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
-    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra) {
+    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra, boolean barsOrders) {
         return command(
                 venue,
                 shard,
@@ -144,6 +147,7 @@ public final class ReplicaLink implements AutoCloseable {
                         .wrapAndApplyHeader(link.out, 0, link.header)
                         .missingSite((short) missing.ordinal())
                         .leastEra(leastEra)
+                        .barsOrders(barsOrders ? Bool.YES : Bool.NO)
                         .encodedLength());
     }
 
@@ -159,6 +163,32 @@ public final class ReplicaLink implements AutoCloseable {
             return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES));
         } catch (IOException e) {
             return Optional.empty();
+        }
+    }
+
+    /** The time of a position that the replica has matched. Empty if it doesn't answer clients. */
+    static OptionalLong timeOf(Venue venue, int shard, Site site, long position) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(new ReadHistoryEncoder()
+                    .wrapAndApplyHeader(link.out, 0, link.header)
+                    .request(0)
+                    .position(position)
+                    .historyOffset(-1)
+                    .encodedLength());
+            var blocks = new UnsafeBuffer();
+            new HistoryPageDecoder()
+                    .wrapAndApplyHeader(
+                            link.receive(HistoryPageDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                    .wrapBlocks(blocks);
+            for (int block = 0; block < blocks.capacity(); block += EventBlock.length(blocks, block)) {
+                if (EventBlock.lastCompletePosition(blocks, block) >= position) {
+                    return OptionalLong.of(EventBlock.timeMicros(blocks, block));
+                }
+            }
+            return OptionalLong.empty();
+        } catch (IOException e) {
+            return OptionalLong.empty();
         }
     }
 

@@ -1,22 +1,18 @@
 package halyard.admin;
 
 import halyard.monitor.ShardState;
-import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.venue.VenueFolder;
 import java.io.PrintWriter;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 @Command(name = "resume", description = "Lets a halted shard go on with two replicas, at the risk of losing acks.")
 public final class ResumeCommand implements Runnable {
-    /** Eras never go down, so some are left for later. */
-    private static final int MAX_GIVEN_ERA = Era.of(Integer.MAX_VALUE) - 100;
 
     @ArgGroup
     VenueOption source = new VenueOption();
@@ -30,12 +26,8 @@ public final class ResumeCommand implements Runnable {
     @Option(names = "--accept-loss", description = "Goes ahead. Without it, only the risk is printed.")
     boolean acceptLoss;
 
-    @Option(
-            names = "--era",
-            paramLabel = "N",
-            description = "An era above all that the shard has had. It is needed only when asked for.")
-    @Nullable
-    Integer era;
+    @Mixin
+    EraOption era = new EraOption();
 
     @Spec
     CommandSpec spec = CommandSpec.create();
@@ -43,9 +35,7 @@ public final class ResumeCommand implements Runnable {
     @Override
     public void run() {
         PrintWriter out = spec.commandLine().getOut();
-        if (era != null && (era < 1 || era > MAX_GIVEN_ERA)) {
-            throw new ParameterException(spec.commandLine(), "--era must be from 1 to " + MAX_GIVEN_ERA);
-        }
+
         ShardOperator operator = new ShardOperator(source.read(), shard);
         out.println(operator.pastOverrides(missing));
         out.println(operator.riskOfResumingWithout(missing));
@@ -53,7 +43,7 @@ public final class ResumeCommand implements Runnable {
             throw new ClusterException("nothing was changed; bring " + missing + " back, or add --accept-loss");
         }
         ShardOperator.Resumed resumed =
-                operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())), era == null ? 0 : era);
+                operator.resumeWithout(missing, new UsedEras(VenueFolder.beside(source.path())), era.least);
         ShardState state = resumed.state();
         out.println("The override is in effect: era " + resumed.era() + " has begun without " + missing + ". Keep "
                 + missing + "'s folder, which may have the only copy of acked actions.");

@@ -41,9 +41,13 @@ final class Resumption {
         }
     }
 
+    boolean followsPendingOne() {
+        return before.stream().anyMatch(OverrideState::isPending);
+    }
+
     /** What became of earlier commands, for an operator who was left in doubt. */
     String past() {
-        if (before.stream().anyMatch(OverrideState::isPending)) {
+        if (followsPendingOne()) {
             return "An earlier override may yet take effect; ask again in a few seconds.";
         }
         return latest(before) == 0

@@ -52,7 +52,7 @@ public final class ShardOperator {
 
     /** What became of earlier overrides. Throws unless both other replicas answer. */
     String pastOverrides(Site missing) {
-        return resumption(missing).past();
+        return resumption(missing, false).past();
     }
 
     /** Refuses unless the shard is halted for want of just this site, and says what going on could lose. */
@@ -89,7 +89,19 @@ public final class ShardOperator {
      * @param leastEra the operator's word that it and all later ones are unused, or 0
      */
     public Resumed resumeWithout(Site missing, UsedEras used, int leastEra) {
-        Resumption resumption = resumption(missing);
+        return override(resumption(missing, false), used, leastEra);
+    }
+
+    /** Like {@link #resumeWithout}, but the era takes no orders until it is opened. */
+    Resumed recoverWithout(Site missing, UsedEras used, int leastEra) {
+        Resumption resumption = resumption(missing, true);
+        if (resumption.followsPendingOne()) {
+            throw new ClusterException(resumption.past()); // That one's era would be open.
+        }
+        return override(resumption, used, leastEra);
+    }
+
+    private Resumed override(Resumption resumption, UsedEras used, int leastEra) {
         int reached = state().replicas().stream()
                 .mapToInt(replica -> Era.of(replica.epoch()))
                 .max()
@@ -112,11 +124,11 @@ public final class ShardOperator {
         return new Resumed(begun, Wait.poll(SETTLE_LIMIT, this::state, state -> state.primary() != null));
     }
 
-    private Resumption resumption(Site missing) {
+    private Resumption resumption(Site missing, boolean barsOrders) {
         var replicas = new Resumption.Replicas() {
             @Override
             public ReplicaLink.Answer resume(Site site, Site without, int leastEra) {
-                return ReplicaLink.resume(venue, shard, site, without, leastEra);
+                return ReplicaLink.resume(venue, shard, site, without, leastEra, barsOrders);
             }
 
             @Override

@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.orders.Control;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryChange;
+import halyard.orders.Reopening;
 import halyard.orders.Revocation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -90,7 +91,7 @@ public final class ControlExport {
         if (setting instanceof DirectoryChange change) {
             return defined.add(change) && signed && shard == 0;
         }
-        if (setting instanceof Setting.Definition && !(setting instanceof Revocation)) {
+        if (setting instanceof Setting.Definition && !(setting instanceof Revocation || setting instanceof Reopening)) {
             return !defined.directory().isInForce() && (signed || !seedHasBegun);
         }
         return true;
@@ -134,6 +135,9 @@ public final class ControlExport {
         if (setting instanceof DirectoryChange change) {
             EditText text = EditText.of(change.edit(), firm -> names.firmOf(SessionKey.of(firm, 0)));
             return new Change(text.kind(), Cells.text(text.subject()), text.detail());
+        }
+        if (setting instanceof Reopening reopening) {
+            return new Change("reopened", "", "era=" + reopening.era());
         }
         if (setting instanceof Revocation revocation) {
             return new Change("key_revoked", "", "key=" + revocation);

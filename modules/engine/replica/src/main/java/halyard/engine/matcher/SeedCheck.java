@@ -4,6 +4,7 @@ import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
 import halyard.orders.DirectoryFence;
+import halyard.orders.Reopening;
 import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
 import halyard.venue.Seed;
@@ -70,6 +71,9 @@ public final class SeedCheck {
         var news = new ArrayList<Setting>();
         boolean continuesCopy = false;
         for (Setting setting : offered) {
+            if (setting instanceof Reopening) {
+                continue; // That is for operators.
+            }
             if (setting instanceof DirectoryFence fence
                     && fence.era() < journal().directory().fencedEra()) {
                 break;

@@ -3,6 +3,7 @@ package halyard.engine.sequencer;
 import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
+import halyard.orders.HistoryCut;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
@@ -252,6 +253,9 @@ public final class Controls {
     private void requireValid(Setting setting) {
         if (setting instanceof Setting.Guard) {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
+        }
+        if (setting instanceof HistoryCut) {
+            throw new IllegalArgumentException("only an era's start makes a cut");
         }
         if (!setting.isOfFirm() && setting.subject() != 0 && Sharding.shardOf(setting.subject(), shardCount) != shard) {
             throw new IllegalArgumentException("the instrument is in another shard");

@@ -4,6 +4,7 @@ import halyard.engine.Census;
 import halyard.journal.Journal;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Era;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
@@ -11,8 +12,8 @@ import halyard.replication.Replication;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the primary: refuses what the replicas' memory or disks have no room for. It knows the books only by their {@link
- * Census}.
+ * On the primary: refuses what the replicas' memory or disks have no room for, and orders that a recovery has barred. It
+ * knows the books only by their {@link Census}.
  */
 public final class Room {
     private final Journal journal;
@@ -23,6 +24,7 @@ public final class Room {
     private final long bytesBeyondCancels;
     private boolean disksAreLow;
     private long cancelRoomBytes;
+    private @Nullable RejectCause barToOrders;
 
     public Room(Journal journal, Replication replication, Census census, long reservedDiskBytes) {
         this.journal = journal;
@@ -46,6 +48,9 @@ public final class Room {
 
     /** Call it each turn and before an epoch's first {@link #refusal}, when all that was admitted is in the journal. */
     public void refresh() {
+        // Only the matcher reads an era's start record, so until then it may be one that bars orders.
+        boolean knowsEra = census.era() == Era.of(replication.epoch());
+        barToOrders = !knowsEra ? RejectCause.NO_PRIMARY : census.barsOrders() ? RejectCause.RECOVERING : null;
         replication.capacities().setOpenOrders(census.openOrders());
         books.refresh(journal.end(), replication.capacities().ordersOfShard());
         disksAreLow = replication.lacksTwoDisksWithRoom();
@@ -63,6 +68,9 @@ public final class Room {
      */
     @Nullable
     RejectCause refusal(Action action, boolean targetIsKnown) {
+        if (barToOrders != null && !action.kind.isUrgent()) {
+            return barToOrders;
+        }
         int firm = SessionKey.firm(action.session);
         if (disksAreLow) {
             boolean fits =
@@ -74,6 +82,9 @@ public final class Room {
 
     /** For operators: what is being refused, or an empty text. */
     public String note() {
+        if (census.barsOrders()) {
+            return "recovered, and rejecting new orders until 'halyard recover --open'";
+        }
         if (disksAreLow) {
             return cancelRoomBytes > 0
                     ? "rejecting new orders: fewer than two of the shard's disks have room"

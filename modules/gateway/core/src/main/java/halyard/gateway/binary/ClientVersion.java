@@ -1,6 +1,7 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.orders.RejectCause;
 import java.nio.ByteOrder;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.sbe.MessageEncoderFlyweight;
@@ -14,6 +15,15 @@ record ClientVersion(int number) {
     /** Such a client gets the nearest cause that it knows, and no trading status. */
     boolean isOldest() {
         return number == OLDEST;
+    }
+
+    RejectCause nearestTo(RejectCause cause) {
+        boolean isKnown = cause == RejectCause.BOOK_FULL ? !isOldest() : cause != RejectCause.RECOVERING || knowsCuts();
+        return isKnown ? cause : RejectCause.OVERLOAD;
+    }
+
+    boolean knowsCuts() {
+        return knowsShards();
     }
 
     boolean knowsShards() {

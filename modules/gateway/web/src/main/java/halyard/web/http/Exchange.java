@@ -85,7 +85,7 @@ final class Exchange implements Reply {
     @Override
     public void reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         boolean unavailable = switch (cause) {
-            case NO_PRIMARY, EPOCH_ENDED, UNREACHABLE, DISK_FULL -> true;
+            case NO_PRIMARY, EPOCH_ENDED, UNREACHABLE, DISK_FULL, RECOVERING -> true;
             default -> false;
         };
         respondRetryable(

@@ -15,7 +15,7 @@ final class RetryAdvice {
             case EPOCH_ENDED -> 1;
             case OVERLOAD -> OVERLOAD_PAUSE_MS;
             case NO_PRIMARY, UNREACHABLE -> 20;
-            case DISK_FULL, BOOK_FULL -> 1000;
+            case DISK_FULL, BOOK_FULL, RECOVERING -> 1000;
             case RATE_LIMIT -> Math.max(1, rateWaitMs);
         };
     }
