@@ -5,6 +5,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A {@link Loop} that also serves streams of bytes, as Netty channels. The text protocols are written on it, so they too
@@ -19,9 +20,14 @@ public abstract class ChannelLoop implements Loop {
 
     private static final int MAX_COMMANDS_PER_TURN = 4096;
 
+    /** Of a short turn. In a longer one they may take as long as the reading did, so that a full loop still takes them. */
+    private static final long ARRIVALS_NS = TimeUnit.MICROSECONDS.toNanos(200);
+
     private final ReadTurns readTurns = new ReadTurns(this);
     private final Queue<Runnable> commands = new ConcurrentLinkedQueue<>();
+    private final Queue<Runnable> arrivals = new ConcurrentLinkedQueue<>();
     private long polls;
+    private long arrivalsLeftInPoll = -1;
     private long pollNs;
     private long previousPollNs;
     private long awakeAtPollNs;
@@ -35,7 +41,13 @@ public abstract class ChannelLoop implements Loop {
     /** Stops the loop for good, as an exception from a callback does. Safe from any thread. */
     public abstract void fail(Throwable cause);
 
+    /** Like {@link #spawn}, for a loop that serves clients as this one does. */
+    public abstract void spawnAlike(String name, Function<ChannelLoop, Duty> dutyFactory);
+
     protected abstract boolean isRunning();
+
+    /** Takes an accepted channel that a loop has let go of. The step runs afterwards, even if the channel has closed. */
+    protected abstract void register(SocketChannel channel, Runnable then);
 
     /**
      * Runs a command on the loop's thread, in order, before the duty. Safe from any thread. The caller bounds how many
@@ -64,6 +76,7 @@ public abstract class ChannelLoop implements Loop {
     /** Comes between a turn's reading and its duty. */
     protected final void runWaitingWork() {
         runCommands();
+        takeArrivals();
         readTurns.serveDeferred();
     }
 
@@ -76,6 +89,12 @@ public abstract class ChannelLoop implements Loop {
     protected final void watchInput(SocketChannel channel, long emptyNs) {
         var clock = new InputClock(this, emptyNs);
         channel.pipeline().addFirst(clock, new ReadGate(this, readTurns, channel, clock));
+    }
+
+    /** Queues the arrival of a channel from another loop. Safe from any thread. */
+    final void admit(Runnable arrival) {
+        arrivals.add(arrival);
+        wake();
     }
 
     /** Brings {@link #recentNanoTime} up to date, if it is kept. */
@@ -97,6 +116,23 @@ public abstract class ChannelLoop implements Loop {
 
     private long awakeNsAt(long nowNs) {
         return awakeAtPollNs + Math.min(nowNs - pollNs, MAX_TURN_NS);
+    }
+
+    private void takeArrivals() {
+        if (arrivals.isEmpty()) {
+            return;
+        }
+        long nowNs = nanoTime();
+        // Only a turn that had arrivals left over is known not to have slept in its poll.
+        long endNs = nowNs + Math.max(ARRIVALS_NS, arrivalsLeftInPoll == polls - 1 ? nowNs - pollNs : 0);
+        do {
+            noteTime();
+            arrivals.remove().run();
+        } while (!arrivals.isEmpty() && nanoTime() < endNs && isRunning());
+        if (!arrivals.isEmpty()) {
+            arrivalsLeftInPoll = polls;
+            wake();
+        }
     }
 
     private void runCommands() {

@@ -7,6 +7,13 @@ import java.util.random.RandomGenerator;
 public interface ForwardingLoop extends Loop {
     Loop loop();
 
+    /** The first loop of a kind among a view and those under it. */
+    static <L extends Loop> L unwrap(Loop view, Class<L> kind) {
+        return !kind.isInstance(view) && view instanceof ForwardingLoop forwarding
+                ? unwrap(forwarding.loop(), kind)
+                : kind.cast(view);
+    }
+
     @Override
     default long nanoTime() {
         return loop().nanoTime();

@@ -1,5 +1,6 @@
 package halyard.runtime;
 
+import java.util.function.Function;
 import org.agrona.MutableDirectBuffer;
 
 /**
@@ -42,6 +43,15 @@ public interface Link {
 
     /** Tries to flush, then closes. No more frames are delivered, and {@code onClosed} comes in a later callback. */
     void close();
+
+    /**
+     * Takes a client's link from its handler, which hears no more of it and must not use it again. Call it while a frame is
+     * being delivered. The next handler hears that frame again, and all that follows it. If the client leaves right behind
+     * that frame, there may be no next handler.
+     */
+    default Detached<Function<Link, LinkHandler>> detach() {
+        throw new UnsupportedOperationException("it is no client's link");
+    }
 
     /** One owner's accepted links share the loop's reading, as if they were one. */
     default void setOwner(int owner) {}

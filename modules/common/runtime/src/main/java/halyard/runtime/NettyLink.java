@@ -1,6 +1,7 @@
 package halyard.runtime;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.FixedRecvByteBufAllocator;
@@ -42,7 +43,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     private @Nullable LinkHandler handler;
     private @Nullable InputClock inputClock;
     private @Nullable ReadGate gate;
-    private @Nullable MovingLink moving;
+    private @Nullable DetachedChannel detached;
     private Set<Role> roles = Set.of();
     private String memberName = "";
     private boolean awaitsFlush;
@@ -74,19 +75,22 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
         return accept(accepted, acceptor);
     }
 
-    /** Goes on with a channel that is open already, and first reads what came with it. */
-    void resume(ByteBuf input) {
-        ChannelHandlerContext context = channel().pipeline().context(this);
-        channelActive(context);
-        channelRead(context, input);
-    }
-
-    /** See {@link NettyLoop#takeOver}. */
-    void moveTo(NettyLoop to, Function<Link, LinkHandler> acceptor) {
+    @Override
+    public Detached<Function<Link, LinkHandler>> detach() {
+        DirectBuffer frame = reader.lastFrame();
+        var bytes = new byte[frame.capacity()];
+        frame.getBytes(0, bytes);
         writer.writeTo(channel());
-        moving = new MovingLink(channel(), to, reader.maxFrameLength(), acceptor);
-        moving.keep(reader.lastFrame());
-        end();
+        release();
+        var standIn = DetachedChannel.withLogon(
+                channel(), this, Unpooled.buffer().writeIntLE(bytes.length).writeBytes(bytes));
+        detached = standIn;
+        return (to, acceptor) -> standIn.attach(to, arrived -> {
+            NettyLink next = ForwardingLoop.unwrap(to, NettyLoop.class)
+                    .newLink(reader.maxFrameLength())
+                    .acceptClient(arrived, acceptor);
+            next.channelActive(arrived.pipeline().context(next));
+        });
     }
 
     @Override
@@ -124,10 +128,13 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     void attach(SocketChannel socket) {
         channel = socket;
         int readBytes = bytesARead();
-        socket.config()
-                .setWriteBufferWaterMark(UNTIL_DRAINED)
-                .setRecvByteBufAllocator(
-                        new FixedRecvByteBufAllocator(readBytes).maxMessagesPerRead(maxReadPerTurn / readBytes));
+        socket.config().setWriteBufferWaterMark(UNTIL_DRAINED);
+        // A channel that has been read goes on with the allocator that it had then.
+        if (!(socket.config().getRecvByteBufAllocator() instanceof FixedRecvByteBufAllocator)) {
+            socket.config()
+                    .setRecvByteBufAllocator(
+                            new FixedRecvByteBufAllocator(readBytes).maxMessagesPerRead(maxReadPerTurn / readBytes));
+        }
         socket.pipeline().addLast(this);
     }
 
@@ -238,10 +245,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
             if (gate != null) {
                 gate.setKept(reader.keptBytes());
             }
-            if (moving != null) {
-                moving.keep(input);
-                context.pipeline().replace(this, null, moving);
-                moving.leave();
+            if (detached != null && input.isReadable()) {
+                detached.keep(input.retain());
             }
         } catch (Throwable failure) {
             loop.fail(failure);
@@ -286,11 +291,15 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     void end() {
         if (state != State.ENDED) {
-            state = State.ENDED;
-            reader.release();
-            writer.release();
+            release();
             links.announceLater(this);
         }
+    }
+
+    private void release() {
+        state = State.ENDED;
+        reader.release();
+        writer.release();
     }
 
     private SocketChannel channel() {

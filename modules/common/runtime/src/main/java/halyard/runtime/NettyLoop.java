@@ -1,6 +1,5 @@
 package halyard.runtime;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.FastThreadLocalThread;
@@ -21,6 +20,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The real {@link Loop}: one thread that drives a Netty event loop by hand. */
@@ -39,6 +39,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final String name;
     private final long spinNs;
     private final Consumer<Throwable> onFailure;
+    private final Transport transport;
     private final Thread thread;
     private final ManualIoEventLoop events;
     private final Sockets sockets;
@@ -78,6 +79,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         logName = name;
         this.spinNs = spinNs;
         this.onFailure = onFailure;
+        this.transport = transport;
         // Netty's pools keep a cache only for this kind of thread.
         thread = new FastThreadLocalThread(this::live, name);
         events = new ManualIoEventLoop(thread, transport.ioHandlers()) {
@@ -125,18 +127,13 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         return sockets;
     }
 
-    /**
-     * Takes a client's link from another loop. Call it on that loop, while a frame of the link is being delivered. The link
-     * closes there, and the handler that the acceptor gives here hears that frame again, and all that follows it.
-     */
-    public void takeOver(Link link, Function<Link, LinkHandler> acceptor) {
-        ((NettyLink) link).moveTo(this, acceptor);
+    /** This loop, and then those that it has spawned. */
+    public List<NettyLoop> withSpawned() {
+        return Stream.concat(Stream.of(this), spawned.stream()).toList();
     }
 
-    void acceptMoved(SocketChannel channel, int maxFrameLength, Function<Link, LinkHandler> acceptor, ByteBuf input) {
-        new NettyLink(this, links, maxFrameLength)
-                .acceptClient(channel, acceptor)
-                .resume(input);
+    NettyLink newLink(int maxFrameLength) {
+        return new NettyLink(this, links, maxFrameLength);
     }
 
     @Override
@@ -185,14 +182,12 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     @Override
     public void listen(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
         sockets.doorkeeper()
-                .listenForMembers(
-                        address, channel -> new NettyLink(this, links, maxFrameLength).accept(channel, acceptor));
+                .listenForMembers(address, channel -> newLink(maxFrameLength).accept(channel, acceptor));
     }
 
     @Override
     public void listenForClients(Address address, int maxFrameLength, Function<Link, LinkHandler> acceptor) {
-        sockets.listenForClients(
-                address, channel -> new NettyLink(this, links, maxFrameLength).acceptClient(channel, acceptor));
+        sockets.listenForClients(address, channel -> newLink(maxFrameLength).acceptClient(channel, acceptor));
     }
 
     @Override
@@ -207,7 +202,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
 
     @Override
     public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
-        NettyLink link = new NettyLink(this, links, maxFrameLength);
+        NettyLink link = newLink(maxFrameLength);
         link.dial(address, handler);
         return link;
     }
@@ -240,6 +235,17 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     @Override
     public Loop spawn(String spawnedName, Function<Loop, Duty> dutyFactory) {
         var second = new NettyLoop(spawnedName, 0, this::fail);
+        startSpawned(second, dutyFactory);
+        return second;
+    }
+
+    @Override
+    public void spawnAlike(String spawnedName, Function<ChannelLoop, Duty> dutyFactory) {
+        var second = new NettyLoop(spawnedName, spinNs, this::fail, transport);
+        startSpawned(second, started -> dutyFactory.apply(second));
+    }
+
+    private void startSpawned(NettyLoop second, Function<Loop, Duty> dutyFactory) {
         second.logName = logName;
         second.muted = muted;
         second.logsLongTurns = logsLongTurns;
@@ -248,7 +254,12 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         second.wakePromptly();
         spawned.add(second);
         second.start(dutyFactory);
-        return second;
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // A channel that can't be registered is closed.
+    protected void register(SocketChannel channel, Runnable then) {
+        events.register(channel).addListener(registered -> guard(then));
     }
 
     @Override

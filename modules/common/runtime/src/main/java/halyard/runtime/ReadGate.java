@@ -173,6 +173,26 @@ public final class ReadGate extends ChannelDuplexHandler {
         Sockets.abort(channel);
     }
 
+    /** Does all that is deferred, whatever the time. Returns whether the input has ended. */
+    boolean drain() {
+        while (!deferred.isEmpty()) {
+            leaveLine();
+            takeStep();
+        }
+        return inputEnded;
+    }
+
+    /** The end must not overtake deferred work. */
+    void endInput() {
+        inputEnded = true;
+        if (channel.isOpen()) {
+            Transport.keepWatchingOutput(channel);
+        }
+        if (deferred.isEmpty()) {
+            onCaughtUp();
+        }
+    }
+
     long rank() {
         return rank;
     }
@@ -215,10 +235,8 @@ public final class ReadGate extends ChannelDuplexHandler {
     @Override
     public void handlerRemoved(ChannelHandlerContext context) {
         waits = false;
-        while (channel.isActive() && deferred.peek() instanceof ByteBuf) {
-            context.fireChannelRead(deferred.remove());
-        }
         wanted = false;
+        inputEnded = false;
         afterInput = null;
         protocolBytes = 0;
         discardInput();
@@ -263,15 +281,10 @@ public final class ReadGate extends ChannelDuplexHandler {
         context.fireChannelReadComplete();
     }
 
-    /** The end of the input must not overtake deferred work. */
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
-            inputEnded = true;
-            Transport.keepWatchingOutput(channel);
-            if (deferred.isEmpty()) {
-                onCaughtUp();
-            }
+            endInput();
         } else {
             context.fireUserEventTriggered(event);
         }

@@ -218,16 +218,6 @@ public final class Sockets {
         events.register(channel);
     }
 
-    /** Takes an accepted channel that another loop has let go of. {@code onArrival} runs unless it closes first. */
-    void takeIn(SocketChannel channel, long emptyNs, Runnable onArrival) {
-        events.register(channel).addListener(registered -> {
-            if (channel.isActive()) {
-                loop.watchInput(channel, emptyNs);
-                loop.guard(onArrival);
-            }
-        });
-    }
-
     private static InetSocketAddress resolve(Address address) {
         return new InetSocketAddress(address.host(), address.port());
     }

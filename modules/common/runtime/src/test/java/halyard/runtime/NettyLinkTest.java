@@ -70,7 +70,7 @@ class NettyLinkTest {
                             if (length == 0) {
                                 send(from, farewell);
                             } else {
-                                other.loop.takeOver(from, arrived -> echo);
+                                from.detach().attach(other.loop, arrived -> echo);
                             }
                         }));
                 return TestLoop.IDLE;
@@ -80,7 +80,6 @@ class NettyLinkTest {
                 try (Socket socket = test.dial()) {
                     socket.getOutputStream().write(frames(""));
                     socket.getOutputStream().write(echoed);
-                    test.expect("closed");
                     assertThat(socket.getInputStream().readNBytes(4 + farewell.length()))
                             .isEqualTo(frames(farewell));
                     assertThat(socket.getInputStream().readNBytes(echoed.length))

@@ -4,6 +4,7 @@ import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.binary.Subscriber;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -16,16 +17,14 @@ public final class FeedThread implements Duty {
     /** A busy feed then leaves in fewer, fuller packets. A quiet one is not held back. */
     private static final long BEAT_NS = 200_000;
 
-    private final Host host;
-    private final NettyLoop loop;
+    private final PoolThread<BinaryServer> own;
     private final OnDemandCore cores;
     private @Nullable GatewayCore core;
     private @Nullable BinaryServer server;
 
     private FeedThread(Host host, NettyLoop loop) {
-        this.host = host;
-        this.loop = loop;
-        cores = new OnDemandCore(host, NAME, loop);
+        own = PoolThread.alone(loop, host.metersOf(NAME));
+        cores = new OnDemandCore(host, own.meters(), loop);
     }
 
     public static FeedDesk start(Host host) {
@@ -37,7 +36,7 @@ public final class FeedThread implements Duty {
         var thread = new FeedThread(host, loop);
         loop.start(started -> thread);
         return (link, subscriber) -> {
-            loop.takeOver(link, arrived -> thread.adopt(arrived, subscriber));
+            link.detach().attach(loop, arrived -> thread.adopt(arrived, subscriber));
             return true;
         };
     }
@@ -55,8 +54,7 @@ public final class FeedThread implements Duty {
         GatewayCore current = cores.demand();
         if (server == null || !current.equals(core)) {
             core = current;
-            server = new BinaryServer(
-                    host.venue().current(), host.site(), loop, host.settings(), current, FeedDesk.NONE);
+            server = new BinaryServer(own, current, cores, FeedDesk.NONE);
         }
         return server.adopt(link, subscriber);
     }

@@ -3,8 +3,12 @@ package halyard.adapter;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.venue.VenueWatch;
@@ -12,11 +16,13 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
+ * @param workers in each pool
  * @param logins which a gateway's binary core keeps current, since that one is always in touch
  * @param meters of each interface of a gateway, by its name: {@code binary}, {@code feed}, {@code http} or {@code fix}
  * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
@@ -27,6 +33,7 @@ public record Host(
         Site site,
         VenueWatch venue,
         GatewaySettings settings,
+        int workers,
         Logins logins,
         Map<String, Meters> meters,
         Map<String, Path> folders,
@@ -37,6 +44,7 @@ public record Host(
                 site,
                 venue,
                 GatewaySettings.DEFAULT,
+                0,
                 new Logins(),
                 new ConcurrentSkipListMap<>(),
                 Map.of(),
@@ -44,11 +52,29 @@ public record Host(
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, settings, logins, meters, filled, onFailure);
+        return new Host(name, site, venue, settings, workers, logins, meters, filled, onFailure);
     }
 
     public Host withSettings(GatewaySettings limits) {
-        return new Host(name, site, venue, limits, logins, meters, folders, onFailure);
+        return new Host(name, site, venue, limits, workers, logins, meters, folders, onFailure);
+    }
+
+    public Host withWorkers(int count) {
+        return new Host(name, site, venue, settings, count, logins, meters, folders, onFailure);
+    }
+
+    /**
+     * Starts an interface's workers, and then has the listener's server listen. Call it on the listener's thread, and run what it
+     * returns in each turn.
+     */
+    public <S extends Duty> Duty startPool(
+            String interfaceName,
+            ChannelLoop listener,
+            BiFunction<ChannelLoop, PoolThread<S>, S> servers,
+            Consumer<S> listen) {
+        var pool = new WorkerPool<S>(metersOf(interfaceName));
+        pool.startWorkers(listener, interfaceName, workers, servers);
+        return pool.listenOn(listener, thread -> servers.apply(listener, thread), listen);
     }
 
     public void start(Map<Service, Address> services) {

@@ -7,7 +7,6 @@ import halyard.gateway.core.directory.Logins;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Trunks;
-import halyard.venue.Service;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -39,16 +38,12 @@ public final class OnDemandCore implements Duty {
     private @Nullable GatewayCore core;
     private long usedNs;
 
-    public OnDemandCore(Host host, Service service, ChannelLoop loop) {
-        this(host, service.toString(), loop);
-    }
-
-    OnDemandCore(Host host, String interfaceName, ChannelLoop loop) {
+    public OnDemandCore(Host host, Meters meters, ChannelLoop loop) {
         this.host = host;
         this.loop = loop;
         trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
         turn = trunks.around(this::workCore);
-        meters = host.metersOf(interfaceName);
+        this.meters = meters;
         logins = host.logins();
         host.venue().listen(changed -> loop.execute(() -> update(changed)));
     }

@@ -29,6 +29,10 @@ public final class FixAdapter implements Adapter {
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address) {
-        return new FixServer(host, loop, address);
+        return host.<FixServer>startPool(
+                Service.FIX.toString(),
+                loop,
+                (own, thread) -> new FixServer(host, own, thread, address),
+                FixServer::listen);
     }
 }

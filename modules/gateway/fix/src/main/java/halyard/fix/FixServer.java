@@ -10,10 +10,10 @@ import halyard.fix.wire.Outbox;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.FairPlaces;
+import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.venue.Service;
 import halyard.venue.Venue;
 import io.netty.channel.socket.SocketChannel;
 import java.io.UncheckedIOException;
@@ -25,7 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** A gateway's FIX connections, and what they share. All of it runs on one loop. */
+/** The FIX connections on one thread of a pool, and what they share. */
 public final class FixServer implements Duty {
     static final int MAX_STRANGERS = 1024;
     static final int MAX_SESSIONS = 1024;
@@ -38,6 +38,7 @@ public final class FixServer implements Duty {
     private static final long POLL_NS = 1_000_000;
 
     public final ChannelLoop loop;
+    public final PoolThread<FixServer> thread;
     public final OnDemandCore cores;
     public final MessageReader reader = new MessageReader();
     public final MessageReader sentReader = new MessageReader();
@@ -59,12 +60,16 @@ public final class FixServer implements Duty {
     private long reachedNs;
     private long nextTickNs;
 
-    FixServer(Host host, ChannelLoop loop, Address address) {
+    FixServer(Host host, ChannelLoop loop, PoolThread<FixServer> thread, Address address) {
+        this.thread = thread;
         this.host = host;
         this.loop = loop;
         this.address = address;
-        cores = new OnDemandCore(host, Service.FIX, loop);
+        cores = new OnDemandCore(host, thread.meters(), loop);
         sharedCaches = new SharedCaches(loop.random().nextLong());
+    }
+
+    void listen() {
         loop.listenForText(address, this::accept);
     }
 
@@ -134,7 +139,7 @@ public final class FixServer implements Duty {
         return Math.min(dueNs, stirred.isEmpty() ? (idle ? dueNs : nextTickNs) : nowNs + POLL_NS);
     }
 
-    private void accept(SocketChannel channel) {
+    public void accept(SocketChannel channel) {
         // The oldest gives way, so that idle connections can't lock clients out.
         if (strangers.size() >= MAX_STRANGERS) {
             strangers.iterator().next().close();
@@ -159,18 +164,22 @@ public final class FixServer implements Duty {
                 listenAgain();
             }
         } else if (core.awakeNs() - reachedNs > CUT_OFF_NS) {
-            if (!withdrawn) {
-                loop.log("refuses FIX connections until it reaches a primary");
-                loop.stopListening(address);
-                withdrawn = true;
-            }
+            thread.atListener(FixServer::withdraw);
             logOutAll("this gateway reaches no shard; use another");
+        }
+    }
+
+    private void withdraw() {
+        if (!withdrawn) {
+            loop.log("refuses FIX connections until it reaches a primary");
+            loop.stopListening(address);
+            withdrawn = true;
         }
     }
 
     private void listenAgain() {
         try {
-            loop.listenForText(address, this::accept);
+            listen();
             withdrawn = false;
             loop.log("takes FIX connections again");
         } catch (UncheckedIOException e) {

@@ -12,7 +12,9 @@ import halyard.fakeruntime.FreePorts;
 import halyard.fix.resume.Mark;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Meters;
 import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
@@ -115,7 +117,7 @@ public final class TestVenue implements AutoCloseable {
             startEngine(site);
             var watch = new VenueWatch(file);
             watches.put(site, watch);
-            var host = new Host(site + "-gateway", site, watch, failures::add);
+            var host = new Host(site + "-gateway", site, watch, failures::add).withWorkers(2);
             var loop = new NettyLoop(site + "-fix", 0, failures::add);
             loop.secureWith(security);
             FixAdapter.serve(host, loop, address(site));
@@ -168,7 +170,8 @@ public final class TestVenue implements AutoCloseable {
         var host = new Host(site + "-gateway", site, new VenueWatch(folder.resolve("venue.toml")), failures::add);
         var loop = new NettyLoop(site + "-watched", 0, failures::add);
         loop.start(started -> {
-            var server = new FixServer(host, loop, address);
+            var server = new FixServer(host, loop, PoolThread.alone(loop, new Meters()), address);
+            server.listen();
             return nowNs -> {
                 watcher.accept(server);
                 return server.work(nowNs);
@@ -360,7 +363,7 @@ public final class TestVenue implements AutoCloseable {
     }
 
     CompletableFuture<Boolean> freezeGateway(Site site) throws InterruptedException {
-        return freeze(List.of(Objects.requireNonNull(gateways.get(site))));
+        return freeze(Objects.requireNonNull(gateways.get(site)).withSpawned());
     }
 
     private static CompletableFuture<Boolean> freeze(List<NettyLoop> loops) throws InterruptedException {

@@ -49,7 +49,7 @@ final class Rehearsal {
             host.logins().follow(DirectoryPlan.of(host.venue().current()), 0);
             Address address = freeAddress();
             loop.mute();
-            loop.start(started -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
+            loop.start(started -> WebServer.listen(host, loop, address, Peers.Limits.DEFAULT));
             try (var client = new Socket(address.host(), address.port())) {
                 client.setSoTimeout(PATIENCE_MS);
                 exchange(client, "GET /v1/depth HTTP/1.1\r\n\r\n", "invalid");

@@ -24,6 +24,6 @@ public final class WebAdapter implements Adapter {
     public void start(Host host, Address address) {
         NettyLoop loop = host.newLoop(Service.HTTP);
         loop.wakePromptly();
-        loop.start(started -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
+        loop.start(started -> WebServer.listen(host, loop, address, Peers.Limits.DEFAULT));
     }
 }

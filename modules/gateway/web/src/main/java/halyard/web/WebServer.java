@@ -2,6 +2,7 @@ package halyard.web;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
+import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -13,9 +14,10 @@ import halyard.web.net.Peer;
 import halyard.web.net.Peers;
 import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
+import io.netty.channel.socket.SocketChannel;
 
 /**
- * Serves docs/http.md. Requests and WebSockets each have a core of their own, because a core lets a session log on only
+ * Serves docs/http.md, on one thread of a pool. Requests and WebSockets each have a core of their own, because a core lets a session log on only
  * once, and a firm must be able to send orders over HTTP while it reads their reports over a WebSocket.
  */
 public final class WebServer implements Duty {
@@ -23,17 +25,42 @@ public final class WebServer implements Duty {
     private final OnDemandCore socketCore;
     private final Peers peers;
     private final Chains chains;
+    private final Api api;
+    private final SocketServer sockets;
+    private final Host host;
 
-    /** Call it on the loop's thread. */
-    public WebServer(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
-        requestCore = new OnDemandCore(host, Service.HTTP, loop);
-        socketCore = new OnDemandCore(host, Service.HTTP, loop);
+    private WebServer(Host host, ChannelLoop loop, PoolThread<WebServer> thread, Peers.Limits limits) {
+        this.host = host;
+        requestCore = new OnDemandCore(host, thread.meters(), loop);
+        socketCore = new OnDemandCore(host, thread.meters(), loop);
         peers = new Peers(loop, limits, this::recoverFrom);
         host.logins().listen(() -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
         chains = new Chains(loop);
-        var sockets = new SocketServer(host, socketCore, market, chains);
-        var api = new Api(host, loop, requestCore, market, sockets, chains);
+        sockets = new SocketServer(host, thread, socketCore, market, chains);
+        api = new Api(host, thread, requestCore, market, sockets, chains);
+    }
+
+    /** Call it on the loop's thread, and run what it returns in each turn. */
+    public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
+        return host.<WebServer>startPool(
+                Service.HTTP.toString(),
+                loop,
+                (own, thread) -> new WebServer(host, own, thread, limits),
+                server -> server.listen(loop, address));
+    }
+
+    /** Takes an HTTP connection from another thread. */
+    public void takeRequests(SocketChannel channel) {
+        HttpConnection.resume(peers.accept(channel), api);
+    }
+
+    /** Takes a WebSocket from another thread, with its place in the order of logons. */
+    public void takeWebSocket(SocketChannel channel, long serial) {
+        sockets.resume(peers.accept(channel), serial);
+    }
+
+    private void listen(ChannelLoop loop, Address address) {
         loop.listenForText(address, channel -> {
             Peer peer = peers.accept(channel);
             HttpConnection.serve(peer, api);

@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
+import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
-import halyard.venue.Service;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -69,7 +69,7 @@ class FirstRequestTest extends VenueTest {
         try (var loop = new NettyLoop("fresh", 0, ready::completeExceptionally)) {
             loop.mute();
             loop.start(on -> {
-                var cores = new OnDemandCore(host, Service.HTTP, loop);
+                var cores = new OnDemandCore(host, new Meters(), loop);
                 cores.use(core -> ready.complete(core.knowsAllListings()));
                 new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, 400, TimeUnit.MILLISECONDS)

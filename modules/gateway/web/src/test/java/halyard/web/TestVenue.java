@@ -1,5 +1,6 @@
 package halyard.web;
 
+import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.admin.ReplicaLink;
 import halyard.admin.ShardOperator;
@@ -8,10 +9,7 @@ import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
-import halyard.gateway.Gateway;
-import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.FeedDesk;
-import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -79,12 +77,11 @@ final class TestVenue implements AutoCloseable {
         for (GatewayNode node : venue.gateways()) {
             NettyLoop loop = newLoop();
             servers.put(node.site(), loop);
-            var host = new Host(node.name(), node.site(), watch, failures::add);
+            var host = new Host(node.name(), node.site(), watch, failures::add).withWorkers(2);
             hosts.put(node.site(), host);
-            newLoop()
-                    .start(on -> new Gateway(
-                            venue, node, on, GatewaySettings.DEFAULT, host.logins(), new Meters(), FeedDesk.NONE));
-            loop.start(on -> new WebServer(host, loop, address(node.site()), limits));
+            NettyLoop binary = newLoop();
+            binary.start(on -> GatewayProcess.listen(host.withWorkers(0), binary, node.address(), FeedDesk.NONE));
+            loop.start(on -> WebServer.listen(host, loop, address(node.site()), limits));
         }
         awaitPrimaries();
     }
@@ -133,7 +130,7 @@ final class TestVenue implements AutoCloseable {
     private Address newServer(Host host) {
         Address address = FreePorts.one();
         NettyLoop loop = newLoop();
-        loop.start(on -> new WebServer(host, loop, address, Peers.Limits.DEFAULT));
+        loop.start(on -> WebServer.listen(host, loop, address, Peers.Limits.DEFAULT));
         return address;
     }
 
@@ -175,7 +172,7 @@ final class TestVenue implements AutoCloseable {
     }
 
     void freezeServer(Site site) {
-        freeze(Objects.requireNonNull(servers.get(site)));
+        Objects.requireNonNull(servers.get(site)).withSpawned().forEach(this::freeze);
     }
 
     private void freeze(NettyLoop loop) {

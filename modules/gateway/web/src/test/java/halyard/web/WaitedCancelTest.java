@@ -9,9 +9,11 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.gateway.Gateway;
+import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.binary.FeedDesk;
+import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
+import halyard.gateway.pool.PoolThread;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Link;
@@ -101,9 +103,11 @@ class WaitedCancelTest implements LinkHandler {
             });
         }
         var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {});
-        gateway.start(loop -> new Gateway(
-                venue, venue.gateways().get(0), loop, host.settings(), host.logins(), new Meters(), FeedDesk.NONE));
-        FakeChannelLoop.spawn(gateway, loop -> new WebServer(host, loop, PORT, Peers.Limits.DEFAULT));
+        gateway.start(loop -> {
+            var core = new GatewayCore(venue, host.logins(), Site.NORTH, loop, host.settings(), new Meters());
+            return new BinaryServer(PoolThread.alone(loop, new Meters()), core, core, FeedDesk.NONE);
+        });
+        FakeChannelLoop.spawn(gateway, loop -> WebServer.listen(host, loop, PORT, Peers.Limits.DEFAULT));
         world.runFor(1000 * MS);
         Link socket = world.newLoop("client", 0).connect(PORT, Integer.MAX_VALUE, this);
         world.runFor(10 * MS);

@@ -30,7 +30,8 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
     private static final ChannelMetadata METADATA = new ChannelMetadata(false, 16);
     private static final InetSocketAddress NOWHERE = InetSocketAddress.createUnresolved("simulated", 0);
 
-    private final Link link;
+    final FakeLink link;
+
     private final SocketChannelConfig config = new DefaultSocketChannelConfig(this, new UnopenedSocket());
     private final ByteBuf unread = Unpooled.buffer();
     private boolean open = true;
@@ -40,7 +41,7 @@ final class FakeChannel extends AbstractChannel implements SocketChannel, LinkHa
     private boolean outputShut;
     private boolean awaitsRoom;
 
-    FakeChannel(Link link) {
+    FakeChannel(FakeLink link) {
         super(null);
         this.link = link;
         config.setAllocator(new HeapAllocator());

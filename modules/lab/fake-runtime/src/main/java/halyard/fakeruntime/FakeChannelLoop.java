@@ -58,10 +58,26 @@ public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop
     @Override
     public void listenForText(Address address, Consumer<SocketChannel> setUp) {
         loop.listen(address, Integer.MAX_VALUE, link -> {
-            var channel = new FakeChannel(link);
+            var channel = new FakeChannel((FakeLink) link);
             unaccepted.add(() -> accept(channel, setUp));
             return channel;
         });
+    }
+
+    @Override
+    public void spawnAlike(String name, Function<ChannelLoop, Duty> dutyFactory) {
+        spawn(loop, dutyFactory);
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // On its own thread it is registered at once.
+    protected void register(SocketChannel channel, Runnable then) {
+        var moved = (FakeChannel) channel;
+        moved.link.moveTo(loop);
+        events.register(moved);
+        channels.remove(moved);
+        channels.add(moved);
+        then.run();
     }
 
     @Override
@@ -105,7 +121,7 @@ public final class FakeChannelLoop extends ChannelLoop implements ForwardingLoop
         if (failure != null) {
             throw new IllegalStateException(failure);
         }
-        channels.removeIf(channel -> !channel.isOpen());
+        channels.removeIf(channel -> !channel.isOpen() || !channel.isRegistered());
         if (endTurn() || ranTasks || channels.stream().anyMatch(FakeChannel::isReadable)) {
             return nowNs;
         }

@@ -1,6 +1,8 @@
 package halyard.fakeruntime;
 
 import halyard.runtime.Address;
+import halyard.runtime.Detached;
+import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.ArrayDeque;
@@ -17,15 +19,18 @@ final class FakeLink extends Inlet implements Link {
 
     int readPerTurn;
 
-    private final FakeLoop loop;
     private final FakeNetwork network;
     private final Address address;
     private final int maxFrameLength;
-    private final Function<Link, LinkHandler> handlerSource;
     private final Pipe out;
     private final ArrayDeque<UnsafeBuffer> queued = new ArrayDeque<>();
     private final ArrayDeque<Packet> received = new ArrayDeque<>();
     private final UnsafeBuffer claimView = new UnsafeBuffer(NOTHING);
+    private FakeLoop loop;
+    private Function<Link, LinkHandler> handlerSource;
+    /** It goes there in its present loop's next turn. */
+    private @Nullable FakeLoop destination;
+
     private byte @Nullable [] claimed;
     private @Nullable LinkHandler handler;
     private @Nullable FakeLink peer;
@@ -34,6 +39,7 @@ final class FakeLink extends Inlet implements Link {
     private long inputSinceNs;
     private boolean flushesAtEndOfTurn;
     private boolean waitsForRoom;
+    private boolean isDetached;
 
     private enum State {
         CONNECTING,
@@ -132,6 +138,21 @@ final class FakeLink extends Inlet implements Link {
     }
 
     @Override
+    public Detached<Function<Link, LinkHandler>> detach() {
+        isDetached = true;
+        return (to, acceptor) -> {
+            handler = null;
+            handlerSource = acceptor;
+            moveTo(ForwardingLoop.unwrap(to, FakeLoop.class));
+        };
+    }
+
+    void moveTo(FakeLoop next) {
+        destination = next;
+        loop.post(this);
+    }
+
+    @Override
     public String toString() {
         return loop.name() + "'s link at " + address;
     }
@@ -189,13 +210,23 @@ final class FakeLink extends Inlet implements Link {
 
     @Override
     void deliver() {
+        if (destination != null) {
+            if (loop.links.remove(this)) {
+                destination.links.add(this);
+            }
+            loop = destination;
+            destination = null;
+            isDetached = false;
+            loop.post(this);
+            return;
+        }
         if (state == State.CLOSING) {
             end();
         }
         if (waitsForRoom) {
             flush();
         }
-        while (!received.isEmpty()) {
+        while (!received.isEmpty() && !isDetached) {
             Packet packet = received.removeFirst();
             switch (packet.kind()) {
                 case CONNECT -> {
@@ -206,7 +237,7 @@ final class FakeLink extends Inlet implements Link {
                     enter(State.OPEN);
                     handler().onOpen(this);
                 }
-                case FRAME -> read(packet.frame());
+                case FRAME -> read(packet);
                 case CLOSE -> end();
             }
         }
@@ -236,20 +267,25 @@ final class FakeLink extends Inlet implements Link {
         }
     }
 
-    private void read(UnsafeBuffer frame) {
-        FakeLink sender = Objects.requireNonNull(peer);
-        sender.out.onRead(frame);
-        if (sender.waitsForRoom) {
-            sender.loop.post(sender);
-        }
+    private void read(Packet packet) {
+        UnsafeBuffer frame = packet.frame();
         int length = frame.capacity();
         if (length > maxFrameLength) {
             handler().onOversizedFrame(this, length);
             close();
         } else {
             handler().onFrame(this, frame, length);
-            ScratchPool.spoil(frame.byteArray(), length);
         }
+        if (isDetached) {
+            received.addFirst(packet);
+            return;
+        }
+        FakeLink sender = Objects.requireNonNull(peer);
+        sender.out.onRead(frame);
+        if (sender.waitsForRoom) {
+            sender.loop.post(sender);
+        }
+        ScratchPool.spoil(frame.byteArray(), length);
     }
 
     private void breakOff() {

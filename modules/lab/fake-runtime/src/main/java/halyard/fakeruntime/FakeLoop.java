@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,9 +176,10 @@ public final class FakeLoop implements Loop {
         return links.stream().mapToInt(link -> link.readPerTurn).max().orElse(0);
     }
 
-    /** Narrows the network's window for what this loop sends, so that its frames queue up and arrive one by one. */
+    /** Narrows the network's window for what this loop and those that it has spawned send, so that frames queue up and arrive one by one. */
     public void setSendWindow(int bytes) {
         sendWindowBytes = bytes;
+        spawned.forEach(loop -> loop.setSendWindow(bytes));
     }
 
     /** How long each task takes from now on, drawn evenly. The default is 50 to 500 microseconds. */
@@ -254,6 +256,11 @@ public final class FakeLoop implements Loop {
     @Override
     public void wake() {
         turnAlarm.ringBy(busyUntilNs);
+    }
+
+    /** Its own, and those of the loops that it has spawned. */
+    Stream<FakeLink> allLinks() {
+        return Stream.concat(links.stream(), spawned.stream().flatMap(FakeLoop::allLinks));
     }
 
     void post(Inlet inlet) {

@@ -105,14 +105,14 @@ public final class FakeNetwork {
         return true;
     }
 
-    /** Breaks every link that a loop made or accepted. */
+    /** Breaks every link that a loop, or one that it spawned, made or accepted. */
     public void resetLinksOf(FakeLoop loop) {
-        loop.links.forEach(FakeLink::reset);
+        loop.allLinks().forEach(FakeLink::reset);
     }
 
     /** Breaks those that it made. */
     public void resetDialledLinksOf(FakeLoop loop) {
-        loop.links.stream().filter(link -> !accepted.contains(link)).forEach(FakeLink::reset);
+        loop.allLinks().filter(link -> !accepted.contains(link)).forEach(FakeLink::reset);
     }
 
     int windowBytes() {

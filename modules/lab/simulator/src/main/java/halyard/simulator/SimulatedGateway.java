@@ -1,18 +1,16 @@
 package halyard.simulator;
 
+import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
-import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.FeedDesk;
-import halyard.gateway.core.Meters;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.runtime.Trunks;
 import halyard.simulator.text.Port;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
@@ -27,6 +25,8 @@ import java.util.function.BiFunction;
 
 /** A gateway's process, which comes and goes. */
 final class SimulatedGateway {
+    private static final int WORKERS = 2;
+
     final GatewayNode node;
 
     private final FakeWorld world;
@@ -57,10 +57,10 @@ final class SimulatedGateway {
         }
     }
 
-    /** From now on it also has a thread for FIX and one for HTTP, as a node with those addresses does. */
+    /** From now on it also has a pool for FIX and one for HTTP, as a node with those addresses does. */
     void serveText() {
         serve(Service.FIX, (thread, address) -> FixAdapter.listen(host, thread, address));
-        serve(Service.HTTP, (thread, address) -> new WebServer(host, thread, address, Peers.Limits.DEFAULT));
+        serve(Service.HTTP, (thread, address) -> WebServer.listen(host, thread, address, Peers.Limits.DEFAULT));
     }
 
     Port port(Service service) {
@@ -74,16 +74,14 @@ final class SimulatedGateway {
 
     private Host newHost() {
         return new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
-                .withSettings(GatewaySettings.TINY);
+                .withSettings(GatewaySettings.TINY)
+                .withWorkers(WORKERS);
     }
 
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
-        fresh.start(self -> {
-            Trunks trunks = venue.waysOfGateway(node.site()).on(self);
-            return trunks.around(
-                    new Gateway(venue, node, trunks, host.settings(), host.logins(), new Meters(), FeedDesk.NONE));
-        });
+        fresh.start(self -> nowNs -> Long.MAX_VALUE);
+        FakeChannelLoop.spawn(fresh, thread -> GatewayProcess.listen(host, thread, node.address(), FeedDesk.NONE));
         return fresh;
     }
 }

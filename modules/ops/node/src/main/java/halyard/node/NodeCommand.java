@@ -1,9 +1,8 @@
 package halyard.node;
 
-import halyard.adapter.FeedThread;
+import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.engine.EngineProcess;
-import halyard.gateway.GatewayProcess;
 import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
@@ -92,7 +91,7 @@ public class NodeCommand implements Runnable {
                 adapters.join();
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
-                GatewayProcess.run(watch, gateway, host.logins(), host.metersOf("binary"), FeedThread.start(host));
+                GatewayProcess.run(host, gateway.address());
             }));
         }
         return runners;

@@ -4,8 +4,9 @@ import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.LogonOrder;
-import halyard.orders.Site;
+import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Address;
+import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
@@ -13,11 +14,12 @@ import halyard.venue.Venue;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** Serves the binary protocol of docs/protocol.md. */
-public final class BinaryServer {
+/** Serves the binary protocol of docs/protocol.md, on one thread of a pool. */
+public final class BinaryServer implements Duty {
     static final int MAX_FRAME_LENGTH = 64 << 10;
 
     private static final long LOGON_LIMIT_NS = 5_000_000_000L;
+    private static final long REACH_PERIOD_NS = 100_000_000;
 
     final GatewayCore core;
     final GatewaySettings settings;
@@ -32,29 +34,38 @@ public final class BinaryServer {
     final Superseded superseded = new Superseded();
     final FeedDesk feeds;
     final Loop loop;
+    final PoolThread<BinaryServer> thread;
 
     /** Connections that have not logged on, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
-    public BinaryServer(Venue venue, Site site, Loop loop, GatewaySettings settings, GatewayCore core, FeedDesk feeds) {
+    private final Duty turnOfCore;
+    private long nextReachNs;
+    private long fileFingerprint;
+
+    public BinaryServer(PoolThread<BinaryServer> thread, GatewayCore core, Duty turnOfCore, FeedDesk feeds) {
+        Venue venue = core.context.venue();
+        this.thread = thread;
         this.core = core;
-        this.loop = loop;
-        this.settings = settings;
+        this.turnOfCore = turnOfCore;
+        loop = thread.loop();
+        settings = core.context.settings();
+        fileFingerprint = venue.fingerprint();
         this.feeds = feeds;
         shardCount = venue.shardCount();
         reports = new ReportWriter(shardCount);
         statuses = new StatusWriter(shardCount);
         feed = new FeedWriter(shardCount);
-        sessions = new SessionWriter(venue, site, core.instruments(), loop);
-        earlyLogons = new EarlyLogons(core);
+        sessions = new SessionWriter(venue, core.context.site(), core.instruments(), loop);
+        earlyLogons = new EarlyLogons(this);
     }
 
     public void listen(Address address) {
-        loop.listenForClients(address, MAX_FRAME_LENGTH, this::accept);
+        loop.listenForClients(address, MAX_FRAME_LENGTH, link -> take(link, Arrival.accepted()));
     }
 
     public LinkHandler adopt(Link link, Subscriber subscriber) {
-        return new Connection(this, link, subscriber);
+        return take(link, Arrival.of(subscriber));
     }
 
     public void serveStrangers() {
@@ -64,24 +75,44 @@ public final class BinaryServer {
         }
     }
 
-    /** Returns when it is next due. */
-    public long tellSuperseded() {
-        return superseded.work(loop.nanoTime());
+    /** See {@link GatewayCore#update}. */
+    public void update(Venue venue) {
+        core.update(venue);
+        fileFingerprint = venue.fingerprint();
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long dueNs = turnOfCore.work(nowNs);
+        serveStrangers();
+        if (nowNs >= nextReachNs) {
+            nextReachNs = nowNs + REACH_PERIOD_NS;
+            core.tellVenueFile(fileFingerprint);
+            thread.meters().setShardsInReach(shardsInReach(), nowNs);
+        }
+        return Math.min(dueNs, superseded.work(loop.nanoTime()));
     }
 
     void forgetStranger(Connection connection) {
         strangers.remove(connection);
-        earlyLogons.forget(connection);
     }
 
-    private LinkHandler accept(Link link) {
+    LinkHandler take(Link link, Arrival arrival) {
         // The oldest gives way, so that idle connections can't lock clients out.
         if (strangers.size() >= settings.strangers()) {
             oldestStranger().close(CloseCode.UNAVAILABLE, "too many connections have not logged on");
         }
-        var connection = new Connection(this, link, null);
+        var connection = new Connection(this, link, arrival);
         strangers.add(connection);
         return connection;
+    }
+
+    private int shardsInReach() {
+        int count = 0;
+        for (int shard = 0; shard < shardCount; shard++) {
+            count += core.canReach(shard) ? 1 : 0;
+        }
+        return count;
     }
 
     private Connection oldestStranger() {

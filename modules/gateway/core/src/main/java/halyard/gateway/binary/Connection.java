@@ -18,11 +18,13 @@ import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.pool.PoolThread;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.runtime.Link;
@@ -49,6 +51,7 @@ final class Connection implements LinkHandler, Client {
     private final Link link;
     private final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
+    private final Arrival arrival;
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
     /** One that waits for a fresh start. */
@@ -64,15 +67,18 @@ final class Connection implements LinkHandler, Client {
     /** Once it is superseded, the core no longer times its heartbeats. */
     private long nextBeatNs;
 
+    /** The session whose worker it keeps from changing, or 0. */
+    private int claimedKey;
+
     private int readBytes;
     private ClientVersion version = new ClientVersion(AckEncoder.SCHEMA_VERSION);
 
-    /** {@code moved} is set if the client has logged on at another thread. */
-    Connection(BinaryServer server, Link link, @Nullable Subscriber moved) {
-        this.moved = moved;
+    Connection(BinaryServer server, Link link, Arrival arrival) {
+        this.arrival = arrival;
+        moved = arrival.subscriber();
         this.server = server;
         this.link = link;
-        ticket = server.logonOrder.issue(this::silenceNs);
+        ticket = server.logonOrder.issue(arrival.serial(), this::silenceNs);
         heardNs = server.core.awakeNs();
     }
 
@@ -107,12 +113,10 @@ final class Connection implements LinkHandler, Client {
 
     /** Returns whether the link has gone, with the frame being read, to the thread that serves feeds. */
     boolean leavesForFeed() {
-        boolean leaves = !server.earlyLogons.isReleasing()
-                && server.feeds.takes(
-                        link,
-                        new Subscriber(
-                                Objects.requireNonNull(logon),
-                                server.core.instruments().all()));
+        boolean leaves = server.feeds.takes(
+                link,
+                new Subscriber(
+                        Objects.requireNonNull(logon), server.core.instruments().all()));
         if (leaves) {
             onClosed(link);
         }
@@ -131,20 +135,21 @@ final class Connection implements LinkHandler, Client {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         firstInputNs = Math.min(firstInputNs, link.inputSinceNs());
         try {
-            read(from, frame, length);
+            read(frame, length);
         } catch (RuntimeException failure) {
             server.core.recoverFrom(failure);
             close(CloseCode.UNAVAILABLE, "the gateway had an internal error");
         }
     }
 
-    private void read(Link from, DirectBuffer frame, int length) {
+    private void read(DirectBuffer frame, int length) {
         if (superseded) {
             heardNs = server.core.awakeNs();
             return;
         }
         releaseLogon(); // No request waits for a fresh start.
-        if (closed || (session == null && server.earlyLogons.holds(this, from, frame, length))) {
+        if (closed || (session == null && server.earlyLogons.holds(link, arrival))) {
+            onClosed(link);
             return;
         }
         if (session == null && moved != null && !logOn(moved.logon)) {
@@ -162,7 +167,7 @@ final class Connection implements LinkHandler, Client {
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
-            session.onInput(server.earlyLogons.isReleasing() ? firstInputNs : link.inputSinceNs());
+            session.onInput(link.inputSinceNs());
             requests.dispatch(session, this);
         }
     }
@@ -178,6 +183,10 @@ final class Connection implements LinkHandler, Client {
     public void onClosed(Link from) {
         closed = true;
         ticket.release();
+        if (claimedKey != 0) {
+            server.thread.release(claimedKey);
+            claimedKey = 0;
+        }
         server.forgetStranger(this);
         if (session != null) {
             session.close();
@@ -373,14 +382,30 @@ final class Connection implements LinkHandler, Client {
     }
 
     private void onLogon(RequestReader.Logon asked) {
-        if (FreshStarts.areNeededBy(asked.session(), asked.cursors(), asked.defersStart(), server.shardCount)
-                && server.core.authenticate(asked.key()) != null) {
+        Login login = server.core.authenticate(asked.key());
+        if (login == null) {
+            refuseKey(asked.key());
+        } else if (asked.session() != 0
+                && leavesForWorker(SessionKey.of(login.firm().id(), asked.session()))) {
+            onClosed(link);
+        } else if (FreshStarts.areNeededBy(asked.session(), asked.cursors(), asked.defersStart(), server.shardCount)) {
             heldLogon = asked;
             server.forgetStranger(this);
             server.core.freshStarts.await(this::releaseLogon);
         } else {
             logOn(asked);
         }
+    }
+
+    /** Returns whether the link has gone, with its logon, to the thread that has the session. */
+    private boolean leavesForWorker(int key) {
+        PoolThread<BinaryServer> worker = server.thread.claim(key);
+        if (worker.equals(server.thread)) {
+            claimedKey = key;
+            return false;
+        }
+        link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, arrival));
+        return true;
     }
 
     private void releaseLogon() {

@@ -1,83 +1,41 @@
 package halyard.gateway.binary;
 
-import halyard.gateway.core.GatewayCore;
+import halyard.runtime.Detached;
 import halyard.runtime.Link;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
+import halyard.runtime.LinkHandler;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.function.Function;
 
-/** Keeps, for a moment, the frames of clients that come before a starting gateway has heard which instruments there are. */
+/** Keeps, for a moment, the clients that come before a starting gateway has heard which instruments there are. */
 final class EarlyLogons {
-    /** With the core's own 1.5 s for an answer, it must stay under the promised 2. */
-    private static final long LIMIT_NS = 350_000_000;
-
-    private static final int MAX_BYTES = 16 << 10;
-
-    private static final class Held {
-        final Link link;
-        final long sinceNs;
-        final List<byte[]> frames = new ArrayList<>();
-        int bytes;
-
-        Held(Link link, long sinceNs) {
-            this.link = link;
-            this.sinceNs = sinceNs;
+    private record Held(Detached<Function<Link, LinkHandler>> link, Arrival arrival, long sinceNs) {
+        long dueNs() {
+            return sinceNs + arrival.patienceNs();
         }
     }
 
-    private final GatewayCore core;
-    /** Oldest first. */
-    private final Map<Connection, Held> waiting = new LinkedHashMap<>();
+    private final BinaryServer server;
+    private final PriorityQueue<Held> waiting = new PriorityQueue<>(Comparator.comparingLong(Held::dueNs));
 
-    private boolean releasing;
-
-    EarlyLogons(GatewayCore core) {
-        this.core = core;
+    EarlyLogons(BinaryServer server) {
+        this.server = server;
     }
 
-    /** If it returns true, the connection is given the frame again later. */
-    boolean holds(Connection connection, Link link, DirectBuffer frame, int length) {
-        if (releasing || (!waiting.containsKey(connection) && core.hasListingsToTell())) {
-            return false;
+    /** If it returns true, it has taken the link, and a new connection is given the frame again later. */
+    boolean holds(Link link, Arrival arrival) {
+        boolean holds = arrival.patienceNs() > 0 && !server.core.hasListingsToTell();
+        if (holds) {
+            waiting.add(new Held(link.detach(), arrival, server.core.awakeNs()));
         }
-        Held held = waiting.computeIfAbsent(connection, first -> new Held(link, core.awakeNs()));
-        var copy = new byte[length];
-        frame.getBytes(0, copy);
-        held.frames.add(copy);
-        held.bytes += length + Long.BYTES;
-        if (held.bytes > MAX_BYTES) {
-            release(connection);
-        }
-        return true;
-    }
-
-    /** Whether the frame being read is one that was held. */
-    boolean isReleasing() {
-        return releasing;
-    }
-
-    void forget(Connection connection) {
-        waiting.remove(connection);
+        return holds;
     }
 
     void work() {
-        while (!waiting.isEmpty()) {
-            Map.Entry<Connection, Held> oldest = waiting.entrySet().iterator().next();
-            if (core.awakeNs() - oldest.getValue().sinceNs < LIMIT_NS && !core.hasListingsToTell()) {
-                return;
-            }
-            release(oldest.getKey());
+        long nowNs = server.core.awakeNs();
+        while (!waiting.isEmpty() && (nowNs >= waiting.element().dueNs() || server.core.hasListingsToTell())) {
+            Held held = waiting.remove();
+            held.link.attach(server.loop, link -> server.take(link, held.arrival.afterWaiting(nowNs - held.sinceNs)));
         }
-    }
-
-    private void release(Connection connection) {
-        Held held = Objects.requireNonNull(waiting.remove(connection));
-        releasing = true;
-        held.frames.forEach(frame -> connection.onFrame(held.link, new UnsafeBuffer(frame), frame.length));
-        releasing = false;
     }
 }

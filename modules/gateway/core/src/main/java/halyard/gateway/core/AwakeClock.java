@@ -42,7 +42,7 @@ public final class AwakeClock {
     }
 
     /** The longest that the loop may sleep. */
-    long tickNs() {
+    public long tickNs() {
         return timeoutNs / 8;
     }
 

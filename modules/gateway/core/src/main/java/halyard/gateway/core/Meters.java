@@ -2,9 +2,11 @@ package halyard.gateway.core;
 
 import halyard.orders.RejectCause;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
-/** What one core has answered since the process began. Only the core's thread writes; any thread may read. */
+/** What one core, and its parts' cores, have answered since the process began. Only the core's thread writes; any may read. */
 public final class Meters {
     /** The upper bounds of the latency buckets. One more bucket holds what is past the last. */
     public static final List<Long> LATENCY_BOUNDS_MICROS = List.of(
@@ -44,31 +46,46 @@ public final class Meters {
 
     private final AtomicLongArray cells = new AtomicLongArray(ACKS + BOUNDS_NS.length + 1);
 
+    private final List<Meters> parts = new CopyOnWriteArrayList<>();
+
+    /** For another core, whose counts are added to these. */
+    public Meters newPart() {
+        var part = new Meters();
+        parts.add(part);
+        return part;
+    }
+
     /** The acks whose time in the gateway fell in this bucket alone. */
     public long acks(int bucket) {
-        return cells.get(ACKS + bucket);
+        return sum(ACKS + bucket);
     }
 
     public long latencySumMicros() {
-        return cells.get(LATENCY_SUM);
+        return sum(LATENCY_SUM);
     }
 
     public long rejects(RejectCause cause) {
-        return cells.get(REJECTS + cause.ordinal());
+        return sum(REJECTS + cause.ordinal());
     }
 
     public long unknowns() {
-        return cells.get(UNKNOWNS);
+        return sum(UNKNOWNS);
+    }
+
+    /** Acks and rejects of every kind. */
+    public long answers() {
+        return IntStream.range(REJECTS, cells.length()).mapToLong(this::sum).sum();
     }
 
     /** Open now. */
     public long sessions() {
-        return cells.get(SESSIONS);
+        return sum(SESSIONS);
     }
 
-    /** How many shards' primaries the core can send to. None, if its thread has stopped saying. */
+    /** How many shards' primaries the core, or else each part, can send to. None, if a thread has stopped saying. */
     public long shardsInReach(long nowNs) {
-        return nowNs - cells.get(REACH_SEEN_NS) > REACH_HOLDS_NS ? 0 : cells.get(SHARDS_IN_REACH);
+        long own = nowNs - cells.get(REACH_SEEN_NS) > REACH_HOLDS_NS ? 0 : cells.get(SHARDS_IN_REACH);
+        return parts.stream().mapToLong(part -> part.shardsInReach(nowNs)).min().orElse(own);
     }
 
     public void setShardsInReach(int count, long nowNs) {
@@ -95,6 +112,11 @@ public final class Meters {
 
     void addSessions(int change) {
         add(SESSIONS, change);
+    }
+
+    private long sum(int cell) {
+        return cells.get(cell)
+                + parts.stream().mapToLong(part -> part.sum(cell)).sum();
     }
 
     private void add(int cell, long amount) {

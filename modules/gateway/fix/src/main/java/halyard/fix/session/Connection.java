@@ -13,6 +13,8 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.SocketQueue;
+import halyard.gateway.pool.PoolThread;
+import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
@@ -44,6 +46,7 @@ public final class Connection extends ByteToMessageDecoder {
     private @Nullable Sender sender;
     private @Nullable FixSession session;
     private @Nullable NameClaim claim;
+    private boolean isDetached;
     private int garbledBytes;
     /** Still to come, of a message that was too long. */
     private int excessBytes;
@@ -52,6 +55,7 @@ public final class Connection extends ByteToMessageDecoder {
 
     private long heldSinceNs = Long.MAX_VALUE;
 
+    /** Also once the channel has been detached. */
     private boolean closed;
 
     public Connection(FixServer server, SocketChannel channel) {
@@ -162,6 +166,9 @@ public final class Connection extends ByteToMessageDecoder {
             }
             more = readMessage(input);
         }
+        if (isDetached) {
+            return;
+        }
         heldSinceNs = (isLoggingOn() || outOfTime) && input.isReadable()
                 ? Math.min(heldSinceNs, inputClock.sinceNs())
                 : Long.MAX_VALUE;
@@ -229,14 +236,28 @@ public final class Connection extends ByteToMessageDecoder {
                 throw flaw;
             }
             Logon logon = Logon.read(message, null);
-            server.cores.awaitKeys(() -> {
-                if (admit(logon) != null) {
-                    server.cores.use(core -> open(logon, core));
-                }
-            });
+            byte[] frame = server.reader.frame();
+            server.cores.awaitKeys(() -> place(logon, frame));
         } catch (Malformed e) {
             logOut(e.text);
         }
+    }
+
+    private void place(Logon logon, byte[] frame) {
+        Login login = admit(logon);
+        if (closed || login == null) {
+            return;
+        }
+        PoolThread<FixServer> worker = server.thread.workerOfFirm(login);
+        if (worker.equals(server.thread)) {
+            server.cores.use(core -> open(logon, core));
+            return;
+        }
+        closed = true;
+        isDetached = true;
+        server.forget(this);
+        DetachedChannel.withLogon(channel, this, Unpooled.wrappedBuffer(frame))
+                .attach(worker.loop(), arrived -> worker.server().accept(arrived));
     }
 
     /** Logs out a key that may not have the session. */

@@ -7,12 +7,14 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.pool.PoolThread;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
+import halyard.web.WebServer;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
@@ -47,6 +49,7 @@ public final class Api {
     private static final int LIMIT_RETRY_MS = 100;
 
     final HttpDate date;
+    final PoolThread<WebServer> thread;
 
     private final Host host;
     private final Loop loop;
@@ -58,9 +61,16 @@ public final class Api {
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(Host host, Loop loop, OnDemandCore cores, MarketData market, SocketServer sockets, Chains chains) {
+    public Api(
+            Host host,
+            PoolThread<WebServer> thread,
+            OnDemandCore cores,
+            MarketData market,
+            SocketServer sockets,
+            Chains chains) {
         this.host = host;
-        this.loop = loop;
+        this.thread = thread;
+        loop = thread.loop();
         this.cores = cores;
         this.market = market;
         this.sockets = sockets;

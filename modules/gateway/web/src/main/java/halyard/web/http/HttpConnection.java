@@ -3,6 +3,9 @@ package halyard.web.http;
 import halyard.adapter.HeaderLimit;
 import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.pool.PoolThread;
+import halyard.runtime.DetachedChannel;
+import halyard.web.WebServer;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,6 +28,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -51,12 +55,17 @@ public final class HttpConnection implements Peer.Protocol {
     final ActionLine actions;
 
     private final Api api;
-    private final RequestDecoder decoder = new RequestDecoder(new HeaderLimit());
+    private final RequestDecoder decoder;
     private final ArrayDeque<Exchange> exchanges = new ArrayDeque<>();
     private @Nullable HttpRequest head;
+    /** Of the request that is being read. */
+    private @Nullable Login login;
+
     private byte[] body = NOTHING;
     private boolean owesContinue;
     private boolean used;
+    /** The next request is for another thread, and waits for the answers before it to leave. */
+    private boolean awaitsMove;
     /** Reading has paused until the client takes its answers. */
     private boolean awaitsReader;
 
@@ -67,15 +76,22 @@ public final class HttpConnection implements Peer.Protocol {
     private boolean closing;
 
     private HttpConnection(Peer peer, Api api) {
+        decoder = peer.channel().pipeline().get(RequestDecoder.class);
         this.peer = peer;
         this.api = api;
         actions = new ActionLine(api::later);
     }
 
     public static void serve(Peer peer, Api api) {
+        peer.channel().pipeline().addLast(new RequestDecoder(new HeaderLimit()), new HttpResponseEncoder());
+        resume(peer, api);
+    }
+
+    /** Goes on with a connection that another thread has served. */
+    public static void resume(Peer peer, Api api) {
         var connection = new HttpConnection(peer, api);
         peer.speak(connection, connection::onInputEnded);
-        peer.channel().pipeline().addLast(connection.decoder, new HttpResponseEncoder(), peer);
+        peer.channel().pipeline().addLast(peer);
     }
 
     @Override
@@ -84,6 +100,10 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         if (part instanceof HttpRequest request) {
+            login = api.loginOf(request);
+            if (login != null && leavesFor(api.thread.workerOfFirm(login), request)) {
+                return;
+            }
             onHead(request);
         } else if (part.decoderResult().isFailure()) {
             refuseMalformed("its chunks or trailers are malformed, too long or too many");
@@ -116,6 +136,9 @@ public final class HttpConnection implements Peer.Protocol {
         awaitsReader = !peer.channel().isWritable();
         if (closing) {
             closeOnceSent();
+        } else if (awaitsMove && isIdle()) {
+            awaitsMove = false;
+            peer.setHandling(true);
         } else if (peer.isOpen()) {
             peer.setReading(hasRoom());
         }
@@ -123,8 +146,9 @@ public final class HttpConnection implements Peer.Protocol {
 
     @Override
     public void onSweep() {
-        boolean idle = exchanges.isEmpty() && peer.backlog() == 0;
-        if (idle && (closing || peer.silenceNs() > (used ? IDLE_LIMIT_NS : FIRST_REQUEST_LIMIT_NS))) {
+        if (awaitsMove) {
+            peer.markDue();
+        } else if (isIdle() && (closing || peer.silenceNs() > (used ? IDLE_LIMIT_NS : FIRST_REQUEST_LIMIT_NS))) {
             peer.close();
         }
     }
@@ -150,6 +174,25 @@ public final class HttpConnection implements Peer.Protocol {
         peer.markDue();
     }
 
+    /** Returns whether the request is for another thread. A proxy's connection may bring those of many firms. */
+    private boolean leavesFor(PoolThread<WebServer> worker, HttpRequest request) {
+        if (worker.equals(api.thread)) {
+            return false;
+        }
+        if (isIdle() && peer.channel().isActive()) {
+            peer.detach(DetachedChannel.withRequest(peer.channel(), peer, ReferenceCountUtil.retain(request)))
+                    .attach(worker.loop(), arrived -> worker.server().takeRequests(arrived));
+        } else {
+            awaitsMove = true;
+            peer.putBack(request);
+        }
+        return true;
+    }
+
+    private boolean isIdle() {
+        return exchanges.isEmpty() && peer.backlog() == 0;
+    }
+
     private void onHead(HttpRequest request) {
         head = request;
         body = NOTHING;
@@ -166,6 +209,9 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     private void onInputEnded() {
+        if (awaitsMove) {
+            return; // The next thread hears of it.
+        }
         if (head != null) {
             refuseMalformed("it ends in the middle of its body");
         }
@@ -201,7 +247,6 @@ public final class HttpConnection implements Peer.Protocol {
         if (exchanges.isEmpty() && api.upgrade(peer, request)) {
             return;
         }
-        Login login = api.loginOf(request);
         boolean isKeyInDoubt = login == null && api.isKeyInDoubt(request);
         boolean isOneTooMany = peer.isStranger() && login == null && exchanges.size() >= MAX_PIPELINED_WITHOUT_KEY;
         if (isOneTooMany && !isKeyInDoubt) {
@@ -232,7 +277,7 @@ public final class HttpConnection implements Peer.Protocol {
     }
 
     private boolean hasRoom() {
-        return exchanges.size() < MAX_PIPELINED && peer.channel().isWritable();
+        return !awaitsMove && exchanges.size() < MAX_PIPELINED && peer.channel().isWritable();
     }
 
     private void refuseMalformed(String reason) {

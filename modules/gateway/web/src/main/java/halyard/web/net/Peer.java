@@ -3,6 +3,7 @@ package halyard.web.net;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.SocketQueue;
+import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
@@ -267,17 +268,28 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Sends what is queued, and then closes. The protocol hears of it in a later turn. */
     public void close() {
         if (open) {
-            open = false;
-            passGathered();
-            peers.addBacklog(this, -counted);
-            counted = 0;
-            peers.forget(this);
+            leave();
             while (!unhandled.isEmpty()) {
                 ReferenceCountUtil.release(unhandled.remove());
             }
             Sockets.closeGently(channel);
             peers.later(() -> guard(this::announceClosed));
         }
+    }
+
+    /** Gives what it has not handled to the one that has taken its place. The protocol hears no more. */
+    public DetachedChannel detach(DetachedChannel standIn) {
+        leave();
+        while (!unhandled.isEmpty()) {
+            standIn.keep(unhandled.remove());
+        }
+        return standIn;
+    }
+
+    /** Turns handling off, and keeps the message in hand to be the first when it is on again. */
+    public void putBack(Object message) {
+        unhandled.addFirst(ReferenceCountUtil.retain(message));
+        setHandling(false);
     }
 
     /** Drops what is queued. */
@@ -352,6 +364,14 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             handleTheRest();
             abort();
         }
+    }
+
+    private void leave() {
+        open = false;
+        passGathered();
+        peers.addBacklog(this, -counted);
+        counted = 0;
+        peers.forget(this);
     }
 
     private void handle(Object message) {

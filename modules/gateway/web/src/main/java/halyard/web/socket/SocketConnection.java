@@ -7,7 +7,10 @@ import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.pool.PoolThread;
+import halyard.runtime.DetachedChannel;
 import halyard.venue.Venue;
+import halyard.web.WebServer;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
@@ -54,6 +57,7 @@ final class SocketConnection implements Peer.Protocol {
     final Peer peer;
 
     private final SocketServer server;
+    private final long serial;
     private final LogonOrder.Ticket ticket;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
     /** What came after the logon, while the core is still being built. After one message, no more follow. */
@@ -69,11 +73,12 @@ final class SocketConnection implements Peer.Protocol {
     private @Nullable Logon accepted;
     private @Nullable SocketSession session;
 
-    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder) {
+    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder, long serial) {
+        this.serial = serial;
         this.decoder = decoder;
         this.server = server;
         this.peer = peer;
-        ticket = server.logonOrder.issue(peer::silenceNs);
+        ticket = server.logonOrder.issue(serial, peer::silenceNs);
     }
 
     void send(JsonOut message) {
@@ -194,23 +199,29 @@ final class SocketConnection implements Peer.Protocol {
             }
         } else {
             try {
-                startLogon(Fields.ofJson(json));
+                startLogon(json);
             } catch (BadRequest e) {
                 close(Closing.MALFORMED, e.reason());
             }
         }
     }
 
-    private void startLogon(Fields fields) {
-        Logon logon = Logon.read(fields, server.host.venue().current().id());
+    private void startLogon(byte[] json) {
+        Logon logon =
+                Logon.read(Fields.ofJson(json), server.host.venue().current().id());
         String problem =
                 logon.sameVenue() ? Cursor.problem(logon.cursors(), server.shardCount) : "this is another venue";
         Login login = authenticate(logon);
         if (login == null) {
             return;
         }
+        PoolThread<WebServer> worker = server.thread.workerOfFirm(login);
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
+        } else if (!worker.equals(server.thread)) {
+            peer.detach(DetachedChannel.withLogon(
+                            peer.channel(), peer, new TextWebSocketFrame(Unpooled.wrappedBuffer(json))))
+                    .attach(worker.loop(), arrived -> worker.server().takeWebSocket(arrived, serial));
         } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {

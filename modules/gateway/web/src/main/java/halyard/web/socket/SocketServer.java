@@ -3,6 +3,8 @@ package halyard.web.socket;
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.session.LogonOrder;
+import halyard.gateway.pool.PoolThread;
+import halyard.web.WebServer;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;
@@ -25,6 +27,7 @@ public final class SocketServer {
             .build();
 
     final Host host;
+    final PoolThread<WebServer> thread;
     final OnDemandCore cores;
     final MarketData market;
     final Chains chains;
@@ -32,8 +35,9 @@ public final class SocketServer {
     final LogonOrder logonOrder = new LogonOrder();
     final int shardCount;
 
-    public SocketServer(Host host, OnDemandCore cores, MarketData market, Chains chains) {
+    public SocketServer(Host host, PoolThread<WebServer> thread, OnDemandCore cores, MarketData market, Chains chains) {
         this.host = host;
+        this.thread = thread;
         this.cores = cores;
         this.market = market;
         this.chains = chains;
@@ -65,7 +69,13 @@ public final class SocketServer {
         } catch (WebSocketHandshakeException e) {
             return false;
         }
-        peer.speak(new SocketConnection(this, peer, decoder));
+        peer.speak(new SocketConnection(this, peer, decoder, LogonOrder.nextSerial()));
         return true;
+    }
+
+    /** Goes on with a WebSocket that another thread has opened. */
+    public void resume(Peer peer, long serial) {
+        peer.speak(new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class), serial));
+        peer.channel().pipeline().addLast(peer);
     }
 }

@@ -2,6 +2,7 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.directory.Login;
 import halyard.orders.SessionKey;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -38,17 +39,23 @@ public final class LogonOrder {
     private static final Refusal REPLACED =
             new Refusal(EndCause.SUPERSEDED, "a client that started later has this session");
 
-    private final Int2ObjectHashMap<Ticket> holders = new Int2ObjectHashMap<>();
-    private long lastSerial;
+    private static final AtomicLong LAST_SERIAL = new AtomicLong();
 
-    /** For a connection that has just opened. {@code silenceNs} is the time since it last brought anything. */
-    public Ticket issue(LongSupplier silenceNs) {
-        return new Ticket(silenceNs);
+    private final Int2ObjectHashMap<Ticket> holders = new Int2ObjectHashMap<>();
+
+    /** For a connection that has just opened, on any thread. */
+    public static long nextSerial() {
+        return LAST_SERIAL.incrementAndGet();
+    }
+
+    /** {@code silenceNs} is the time since the connection last brought anything. */
+    public Ticket issue(long serial, LongSupplier silenceNs) {
+        return new Ticket(serial, silenceNs);
     }
 
     /** One connection's place in the order. */
     public final class Ticket {
-        private final long serial = ++lastSerial;
+        private final long serial;
         private final LongSupplier silenceNs;
         private int key;
         private long startedMicros;
@@ -60,7 +67,8 @@ public final class LogonOrder {
 
         private long holdsSinceNs;
 
-        private Ticket(LongSupplier silenceNs) {
+        private Ticket(long serial, LongSupplier silenceNs) {
+            this.serial = serial;
             this.silenceNs = silenceNs;
         }
 

@@ -1,0 +1,104 @@
+package halyard.gateway.pool;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+
+/** Gives each key one worker: the least busy when the key first came. Safe from any thread. */
+final class Placement<W> {
+    /** By then nothing that a closed connection left waiting can still be sent, but cancels. */
+    static final long LINGER_NS = 10_000_000_000L;
+
+    static final long SAMPLE_NS = 1_000_000_000;
+
+    private final class Load {
+        final W worker;
+        final LongSupplier answers;
+        long sampledAnswers;
+        long recentAnswers;
+        int keys;
+
+        Load(W worker, LongSupplier answers) {
+            this.worker = worker;
+            this.answers = answers;
+        }
+
+        /** A key that has only just come has sent nothing, so each also counts as an average one. */
+        long weight() {
+            return recentAnswers + keys * answersOfAKey;
+        }
+    }
+
+    private final class Place {
+        final Load load;
+        int holders;
+
+        Place(Load load) {
+            this.load = load;
+        }
+    }
+
+    private final List<Load> loads = new ArrayList<>();
+    private final Map<Long, Place> places = new HashMap<>();
+    /** Since when each key has had no holder. */
+    private final Map<Long, Long> unheld = new HashMap<>();
+
+    private long answersOfAKey = 1;
+
+    /** {@code answers} counts the actions that the worker has ever answered. */
+    synchronized void add(W worker, LongSupplier answers) {
+        loads.add(new Load(worker, answers));
+    }
+
+    /** Returns the key's worker. If that is the asker, it holds the key until it {@linkplain #release releases} it. */
+    synchronized W claim(long key, W asker, long nowNs) {
+        if (loads.isEmpty()) {
+            return asker;
+        }
+        Place place = places.computeIfAbsent(key, absent -> placeOnLeastBusy());
+        unheld.remove(key);
+        if (place.load.worker.equals(asker)) {
+            place.holders++;
+        } else if (place.holders == 0) {
+            unheld.put(key, nowNs);
+        }
+        return place.load.worker;
+    }
+
+    synchronized void release(long key, long nowNs) {
+        if (!loads.isEmpty() && --Objects.requireNonNull(places.get(key)).holders == 0) {
+            unheld.put(key, nowNs);
+        }
+    }
+
+    /** Call it every {@link #SAMPLE_NS}. */
+    synchronized void sample(long nowNs) {
+        unheld.entrySet().removeIf(since -> {
+            boolean expired = nowNs - since.getValue() > LINGER_NS;
+            if (expired) {
+                Objects.requireNonNull(places.remove(since.getKey())).load.keys--;
+            }
+            return expired;
+        });
+        long total = 0;
+        for (Load load : loads) {
+            long answers = load.answers.getAsLong();
+            load.recentAnswers = answers - load.sampledAnswers;
+            load.sampledAnswers = answers;
+            total += load.recentAnswers;
+        }
+        answersOfAKey = Math.max(1, total / Math.max(1, places.size()));
+    }
+
+    private Place placeOnLeastBusy() {
+        Load least = loads.get(0);
+        for (Load load : loads) {
+            least = load.weight() < least.weight() ? load : least;
+        }
+        least.keys++;
+        return new Place(least);
+    }
+}

@@ -1,0 +1,34 @@
+package halyard.gateway.pool;
+
+import halyard.orders.Site;
+import halyard.runtime.Address;
+import halyard.venue.GatewayNode;
+import halyard.venue.Venue;
+import java.util.function.BiPredicate;
+
+/** How many workers each of a gateway's pools has. */
+public final class PoolSize {
+    /** More would outrun what the gateway's credit lets through. */
+    private static final int MOST = 16;
+
+    private PoolSize() {}
+
+    /** One core is left to the gateway's other threads. */
+    public static int of(Venue venue, GatewayNode gateway, int coresOfHost) {
+        return Math.max(1, Math.min(MOST, coresOfHost / nodesBeside(venue, gateway) - 1));
+    }
+
+    /** Those on its host, itself included, that still run when it is busiest: when a near site other than its own is lost. */
+    private static int nodesBeside(Venue venue, GatewayNode gateway) {
+        Site lost = gateway.site() == Site.NORTH ? Site.SOUTH : Site.NORTH;
+        BiPredicate<Site, Address> isBeside = (site, address) -> site != lost
+                && address.host().equalsIgnoreCase(gateway.address().host());
+        long engines = venue.engines().stream()
+                .filter(node -> isBeside.test(node.site(), node.address()))
+                .count();
+        long gateways = venue.gateways().stream()
+                .filter(node -> isBeside.test(node.site(), node.address()))
+                .count();
+        return (int) (engines + gateways);
+    }
+}

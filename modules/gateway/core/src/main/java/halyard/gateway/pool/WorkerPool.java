@@ -1,0 +1,67 @@
+package halyard.gateway.pool;
+
+import halyard.gateway.core.Meters;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One protocol's threads. A listener accepts connections and checks their keys, so a full worker keeps nobody out. It then
+ * passes each to a worker. Every thread runs the same kind of server, and a listener that has no workers serves all itself.
+ *
+ * @param <S> the protocol's server
+ */
+public final class WorkerPool<S extends Duty> {
+    /** A connection's first input counts as being as old as two of the listener's sleeps. */
+    private static final long LISTENER_SLEEP_NS = 15_000_000;
+
+    final Placement<PoolThread<S>> placement = new Placement<>();
+    private final Meters meters;
+    private volatile @Nullable PoolThread<S> listener;
+
+    /** Each thread counts in a part of the meters. */
+    public WorkerPool(Meters meters) {
+        this.meters = meters;
+    }
+
+    /** Call it on the parent's thread, whose fate they share, before the listener is made. */
+    public void startWorkers(
+            ChannelLoop parent, String name, int count, BiFunction<ChannelLoop, PoolThread<S>, S> servers) {
+        for (int number = 1; number <= count; number++) {
+            parent.spawnAlike(name + "-" + number, loop -> {
+                var worker = new PoolThread<>(this, loop, meters.newPart());
+                S server = worker.run(servers.apply(loop, worker));
+                placement.add(worker, worker.meters()::answers);
+                return server;
+            });
+        }
+    }
+
+    /** Call it on the loop's thread, and run what it returns in each turn. */
+    public Duty listenOn(Loop loop, Function<PoolThread<S>, S> servers, Consumer<S> listen) {
+        listener = new PoolThread<>(this, loop, meters.newPart());
+        S server = listener().run(servers.apply(listener()));
+        listen.accept(server);
+        return new Duty() {
+            private long sampleNs;
+
+            @Override
+            public long work(long nowNs) {
+                if (nowNs >= sampleNs) {
+                    sampleNs = nowNs + Placement.SAMPLE_NS;
+                    placement.sample(nowNs);
+                }
+                return Math.min(nowNs + LISTENER_SLEEP_NS, server.work(nowNs));
+            }
+        };
+    }
+
+    PoolThread<S> listener() {
+        return Objects.requireNonNull(listener);
+    }
+}
