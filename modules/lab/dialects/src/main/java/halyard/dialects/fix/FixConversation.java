@@ -2,6 +2,8 @@ package halyard.dialects.fix;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.clientprotocol.sbe.CloseCode;
+import halyard.dialects.GatewayHealth;
+import halyard.dialects.Listing;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MessageReader;
@@ -26,22 +28,19 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of a load. */
 final class FixConversation extends ByteToMessageDecoder implements Conversation {
-    /** The client library leaves a gateway after 300 ms of silence. */
-    private static final long PROBE_MS = 100;
 
     private static final int HEARTBEAT_SECONDS = 5;
 
     private final Dialect.Logon logon;
     private final Answers answers;
-    private final MessageReader reader = new MessageReader();
-    private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
+    private final Listing listing;
+    private final GatewayHealth health;
+    private final Initiators shared = Initiators.ofThisThread();
+    private final MessageReader reader = shared.reader;
     private final RecentRequests requests = new RecentRequests();
     private final ReportReader reports;
     private @Nullable SocketChannel channel;
@@ -50,17 +49,31 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
     private long expected = 1;
     private boolean closed;
 
-    FixConversation(Dialect.Logon logon, Answers answers) {
+    FixConversation(Dialect.Logon logon, Answers answers, Listing listing) {
         this.logon = logon;
         this.answers = answers;
-        logon.venue().instruments().forEach(instrument -> instruments.put(instrument.id(), instrument));
-        reports = new ReportReader(logon, answers);
+        this.listing = listing;
+        health = GatewayHealth.of(logon);
+        reports = new ReportReader(logon, answers, listing);
+    }
+
+    FixConversation dial() {
+        if (shared.mayDial(logon, this)) {
+            logon.loop().sockets().dialAsClient(logon.address(), this::attach, answers::broken);
+        } else {
+            logon.loop().execute(answers::broken);
+        }
+        return this;
+    }
+
+    boolean isLoggingOn() {
+        return !closed && expected == 1;
     }
 
     void attach(SocketChannel socket) {
         channel = socket;
         outbox = new Outbox(socket, unflushed -> logon.loop().execute(unflushed::flush));
-        sender = new Sender(logon.loop(), new Draft(), outbox, Integer.toString(logon.session()), "HALYARD", 1);
+        sender = new Sender(logon.loop(), shared.draft, outbox, Integer.toString(logon.session()), "HALYARD", 1);
         socket.pipeline().addLast(this);
     }
 
@@ -80,7 +93,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
 
     @Override
     public void submit(long request, Action action, boolean resubmission) {
-        Instrument instrument = Objects.requireNonNull(instruments.get(action.instrument));
+        Instrument instrument = listing.byId(action.instrument);
         requests.add(sender().nextNumber(), request, logon.loop().nanoTime());
         char type = action.hasPrice() ? (action.hasRef() ? MsgType.REPLACE : MsgType.NEW_ORDER) : MsgType.CANCEL;
         Draft out = sender().begin(type)
@@ -160,12 +173,10 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
         switch (MsgType.of(message)) {
             case MsgType.LOGON -> {
                 answers.accepted();
-                answers.heartbeat(shard -> true);
-                Future<?> probes =
-                        context.executor().scheduleAtFixedRate(this::probe, 0, PROBE_MS, TimeUnit.MILLISECONDS);
-                context.channel().closeFuture().addListener(done -> probes.cancel(false));
+                health.onAnswer(answers, shard -> true);
+                health.watch(context.channel(), answers, this::probe);
             }
-            case MsgType.HEARTBEAT -> answers.heartbeat(shard -> true);
+            case MsgType.HEARTBEAT -> health.onAnswer(answers, shard -> true);
             case MsgType.TEST_REQUEST -> {
                 sender().begin(MsgType.HEARTBEAT).put(Tag.TEST_REQ_ID, Fields.required(message, Tag.TEST_REQ_ID));
                 sender().send();

@@ -1,12 +1,12 @@
 package halyard.dialects.fix;
 
+import halyard.dialects.TextDialect;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Conversation;
-import halyard.load.dialect.Dialect;
 import halyard.venue.Service;
 
 /** {@code halyard load --via fix}. Like a stock initiator it gives no cursors, so a run tests the venue's marks. */
-public final class FixDialect implements Dialect {
+public final class FixDialect extends TextDialect {
     @Override
     public String name() {
         return "fix";
@@ -24,8 +24,6 @@ public final class FixDialect implements Dialect {
 
     @Override
     public Conversation open(Logon logon, Answers answers) {
-        var conversation = new FixConversation(logon, answers);
-        logon.loop().sockets().dialAsClient(logon.address(), conversation::attach, answers::broken);
-        return conversation;
+        return new FixConversation(logon, answers, listingOf(logon.venue())).dial();
     }
 }

@@ -3,6 +3,7 @@ package halyard.dialects.fix;
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.client.Ack;
 import halyard.client.FillReport;
+import halyard.dialects.Listing;
 import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
@@ -17,10 +18,7 @@ import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 
 /**
  * Turns execution reports back into acks and fills. Their quantities come from LeavesQty and CumQty, so that the checker
@@ -28,14 +26,14 @@ import java.util.Objects;
  */
 final class ReportReader {
     private final Answers answers;
-    private final Map<String, Instrument> instruments = new HashMap<>();
+    private final Listing listing;
     private final long[] lastNumbers;
     private final Group[] streams;
     private final Group repeats = new Group();
 
-    ReportReader(Dialect.Logon logon, Answers answers) {
+    ReportReader(Dialect.Logon logon, Answers answers, Listing listing) {
         this.answers = answers;
-        logon.venue().instruments().forEach(instrument -> instruments.put(instrument.symbol(), instrument));
+        this.listing = listing;
         lastNumbers = new long[logon.venue().shardCount()];
         logon.cursors().forEach(cursor -> lastNumbers[cursor.shard()] = cursor.number());
         streams = new Group[lastNumbers.length];
@@ -48,7 +46,7 @@ final class ReportReader {
             return; // The rest of an order is cancelled, as its ack's outcome has said.
         }
         int symbolTag = MsgType.of(message) == MsgType.CANCEL_REJECT ? Tag.ORDER_SYMBOL : Tag.SYMBOL;
-        Instrument instrument = Objects.requireNonNull(instruments.get(text(message, symbolTag)));
+        Instrument instrument = listing.bySymbol(text(message, symbolTag));
         int shard = Sharding.shardOf(instrument.id(), streams.length);
         long number = numberOrZero(message, Tag.REPORT_NUMBER);
         if (number != 0 && number <= lastNumbers[shard]) {

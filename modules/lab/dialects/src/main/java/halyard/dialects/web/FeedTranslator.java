@@ -14,17 +14,18 @@ import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SnapshotPartEncoder;
 import halyard.clientprotocol.sbe.SubscribedEncoder;
+import halyard.dialects.Listing;
 import halyard.load.dialect.Answers;
 import halyard.venue.Instrument;
 import java.util.List;
 
 /** Takes a WebSocket's feed and heartbeats to a load's client. */
 final class FeedTranslator {
-    private final Translator.Listing listing;
+    private final Listing listing;
     private final Answers answers;
     private final FeedUpdateEncoder update = new FeedUpdateEncoder();
 
-    FeedTranslator(Translator.Listing listing, Answers answers) {
+    FeedTranslator(Listing listing, Answers answers) {
         this.listing = listing;
         this.answers = answers;
     }
@@ -55,7 +56,10 @@ final class FeedTranslator {
         List<JsonNode> idle = known(message, "sequences");
         var instruments = out.instrumentsCount(idle.size());
         for (JsonNode entry : idle) {
-            instruments.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
+            instruments
+                    .next()
+                    .instrument(listing.bySymbol(Translator.symbol(entry)).id())
+                    .sequence(wide(entry, "sequence"));
         }
         answers.send(out);
     }
@@ -70,12 +74,15 @@ final class FeedTranslator {
         List<JsonNode> books = known(message, "sequences");
         var sequences = out.sequencesCount(books.size());
         for (JsonNode entry : books) {
-            sequences.next().instrument(listing.of(entry).id()).sequence(wide(entry, "sequence"));
+            sequences
+                    .next()
+                    .instrument(listing.bySymbol(Translator.symbol(entry)).id())
+                    .sequence(wide(entry, "sequence"));
         }
         List<JsonNode> resting = known(message, "orders");
         var orders = out.ordersCount(resting.size());
         for (JsonNode order : resting) {
-            Instrument instrument = listing.of(order);
+            Instrument instrument = listing.bySymbol(Translator.symbol(order));
             orders.next()
                     .orderId(wide(order, "order_id"))
                     .priority(wide(order, "priority"))
@@ -88,10 +95,10 @@ final class FeedTranslator {
     }
 
     void onUpdate(JsonNode message) {
-        if (!listing.has(message)) {
+        if (!listing.has(Translator.symbol(message))) {
             return;
         }
-        Instrument instrument = listing.of(message);
+        Instrument instrument = listing.bySymbol(Translator.symbol(message));
         var events = answers.begin(update)
                 .position(wide(message, "position"))
                 .sequence(wide(message, "sequence"))
@@ -112,7 +119,10 @@ final class FeedTranslator {
     }
 
     private List<JsonNode> known(JsonNode message, String array) {
-        return message.required(array).valueStream().filter(listing::has).toList();
+        return message.required(array)
+                .valueStream()
+                .filter(each -> listing.has(Translator.symbol(each)))
+                .toList();
     }
 
     private static Bool bool(JsonNode message, String name) {

@@ -2,6 +2,8 @@ package halyard.dialects.web;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.clientprotocol.sbe.CloseCode;
+import halyard.dialects.GatewayHealth;
+import halyard.dialects.Listing;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Conversation;
 import halyard.load.dialect.Dialect;
@@ -24,17 +26,17 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A session's actions as HTTP requests, over a pool of connections that each carry one at a time. Only when all are busy
- * does it pipeline. One more connection polls the gateway, in place of heartbeats.
+ * A session's actions as HTTP requests, over a pool of connections that each carry one at a time. When all are busy it
+ * pipelines, and opens another. One more connection polls the gateway, in place of heartbeats.
  */
 final class HttpConversation implements Conversation {
-    private static final int CONNECTIONS = 32;
+    private static final int MAX_CONNECTIONS = 32;
     private static final int MAX_RESPONSE_BYTES = 64 << 20;
-    private static final long POLL_MS = 100;
+
     /** Well within the gateway's limit for idle connections. */
     private static final long REFRESH_NS = 20_000_000_000L;
 
@@ -46,30 +48,34 @@ final class HttpConversation implements Conversation {
     private final Translator translator;
     private final String host;
     private final String authorization;
+    private final GatewayHealth health;
     private final Connection watcher;
     private final List<Connection> pool = new ArrayList<>();
     /** The last to be used is the next, as in most clients' pools. */
     private final ArrayDeque<Connection> idle = new ArrayDeque<>();
 
     private final Set<Connection> written = new LinkedHashSet<>();
-    private int greeted;
+    private @Nullable Connection opening;
+    private boolean isAccepted;
     private int turn;
 
-    HttpConversation(Dialect.Logon logon, Answers answers, Translator.Listing listing) {
+    HttpConversation(Dialect.Logon logon, Answers answers, Listing listing) {
         this.logon = logon;
         this.answers = answers;
         translator = new Translator(listing, answers);
         host = logon.address().toString();
         authorization = "Bearer " + logon.key();
+        health = GatewayHealth.of(logon);
         watcher = new Connection();
-        while (pool.size() < CONNECTIONS) {
-            pool.add(new Connection());
-        }
+        opening = new Connection();
     }
 
     @Override
     public void submit(long request, Action action, boolean resubmission) {
-        turn = (turn + 1) % CONNECTIONS;
+        if (idle.isEmpty() && opening == null && pool.size() < MAX_CONNECTIONS) {
+            opening = new Connection();
+        }
+        turn = (turn + 1) % pool.size();
         Connection connection = idle.isEmpty() ? pool.get(turn) : idle.removeLast();
         byte[] body = translator
                 .write(JsonOut.start(), action, resubmission)
@@ -95,19 +101,23 @@ final class HttpConversation implements Conversation {
 
     @Override
     public int backlog() {
-        Connection next = pool.get((turn + 1) % CONNECTIONS);
-        return watcher.backlog() + (idle.isEmpty() ? next.backlog() : 0);
+        boolean pipelines = idle.isEmpty() && !pool.isEmpty();
+        return watcher.backlog()
+                + (pipelines ? pool.get((turn + 1) % pool.size()).backlog() : 0);
     }
 
     @Override
     public void close() {
         watcher.close();
+        if (opening != null) {
+            opening.close();
+        }
         pool.forEach(Connection::close);
     }
 
     private final class Connection extends Line {
         private final LongArrayQueue requests = new LongArrayQueue();
-        private boolean hasAnswered;
+
         private long sentNs;
 
         Connection() {
@@ -121,7 +131,6 @@ final class HttpConversation implements Conversation {
         }
 
         @Override
-        @SuppressWarnings("FutureReturnValueIgnored") // A poll on a closed channel does nothing.
         void onMessage(Object message) {
             var response = (FullHttpResponse) message;
             if (response.decoderResult().isFailure()) {
@@ -130,9 +139,11 @@ final class HttpConversation implements Conversation {
             }
             long request = requests.pollLong();
             JsonNode body = Translator.parse(response.content());
-            if (equals(watcher)) {
-                channel().eventLoop().schedule(this::poll, POLL_MS, TimeUnit.MILLISECONDS);
-            } else if (requests.isEmpty()) {
+            if (equals(opening)) {
+                opening = null;
+                pool.add(this);
+            }
+            if (requests.isEmpty() && !equals(watcher)) {
                 idle.add(this);
             }
             if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
@@ -169,12 +180,14 @@ final class HttpConversation implements Conversation {
                 answers.ended(CloseCode.UNAVAILABLE, venue.toString());
                 return;
             }
-            if (!hasAnswered && ++greeted > CONNECTIONS) {
+            if (!isAccepted && !pool.isEmpty() && watcher.sentNs != 0) {
+                isAccepted = true;
                 answers.accepted();
+                health.watch(watcher.channel(), answers, watcher::poll);
             }
-            hasAnswered = true;
-            if (greeted > CONNECTIONS) {
-                answers.heartbeat(
+            if (isAccepted) {
+                health.onAnswer(
+                        answers,
                         shard -> Translator.flag(venue.required("shards").required(shard), "reachable"));
             }
         }

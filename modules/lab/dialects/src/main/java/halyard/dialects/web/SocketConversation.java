@@ -3,6 +3,7 @@ package halyard.dialects.web;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.CloseCode;
+import halyard.dialects.Listing;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Conversation;
 import halyard.load.dialect.Dialect;
@@ -25,14 +26,14 @@ import java.util.List;
 final class SocketConversation extends Line implements Conversation {
     private static final int MAX_MESSAGE_BYTES = 1 << 20;
 
-    private final Translator.Listing listing;
+    private final Listing listing;
     private final Translator translator;
     private final FeedTranslator feed;
     private final WebSocketClientHandshaker handshake;
     /** The gateway's clock less the loop's, at the least. */
     private long clockOffsetNs;
 
-    SocketConversation(Dialect.Logon logon, Answers answers, Translator.Listing listing) {
+    SocketConversation(Dialect.Logon logon, Answers answers, Listing listing) {
         super(logon, answers);
         this.listing = listing;
         translator = new Translator(listing, answers);

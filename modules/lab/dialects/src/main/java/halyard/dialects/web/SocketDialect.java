@@ -1,13 +1,20 @@
 package halyard.dialects.web;
 
+import halyard.dialects.TextDialect;
 import halyard.load.dialect.Answers;
 import halyard.load.dialect.Conversation;
+import halyard.venue.Service;
 
 /** Offers {@code halyard load --via websocket}. */
-public final class SocketDialect extends WebDialect {
+public final class SocketDialect extends TextDialect {
     @Override
     public String name() {
         return "websocket";
+    }
+
+    @Override
+    public Service service() {
+        return Service.HTTP;
     }
 
     @Override

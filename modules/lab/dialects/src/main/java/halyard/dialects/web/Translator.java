@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import halyard.client.Ack;
 import halyard.client.FillReport;
+import halyard.dialects.Listing;
 import halyard.load.dialect.Answers;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -14,7 +15,6 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
-import halyard.venue.Venue;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
 import halyard.web.json.Requests;
@@ -22,40 +22,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Objects;
 
 /** A load's side of the JSON that HTTP and WebSocket share. An answer that it can't read throws, and ends the run. */
 final class Translator {
     private static final ObjectMapper JSON = new ObjectMapper();
-
-    /** A venue's instruments. Building it for each connection would delay the move to another gateway. */
-    static final class Listing {
-        private final Map<Integer, Instrument> byId = new HashMap<>();
-        private final Map<String, Instrument> bySymbol = new HashMap<>();
-
-        Listing(Venue venue) {
-            for (Instrument instrument : venue.instruments()) {
-                byId.put(instrument.id(), instrument);
-                bySymbol.put(instrument.symbol(), instrument);
-            }
-        }
-
-        Instrument byId(int id) {
-            return Objects.requireNonNull(byId.get(id));
-        }
-
-        /** The whole venue's feed also has the instruments that an operator has listed, which no load trades. */
-        boolean has(JsonNode message) {
-            return bySymbol.containsKey(message.required("instrument").asText());
-        }
-
-        Instrument of(JsonNode message) {
-            return Objects.requireNonNull(
-                    bySymbol.get(message.required("instrument").asText()));
-        }
-    }
 
     private final Listing listing;
     private final Answers answers;
@@ -73,6 +44,10 @@ final class Translator {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    static String symbol(JsonNode message) {
+        return message.required("instrument").asText();
     }
 
     static long wide(JsonNode message, String name) {
@@ -117,7 +92,7 @@ final class Translator {
 
     /** Report number 0 marks what is outside the session's stream. */
     void onAck(JsonNode message, long reportNumber) {
-        Instrument instrument = listing.of(message);
+        Instrument instrument = listing.bySymbol(symbol(message));
         ack.position = wide(message, "position");
         ack.reportNumber = reportNumber;
         ack.repeat = reportNumber == 0;
@@ -140,7 +115,7 @@ final class Translator {
 
     /** Over HTTP, {@code head} is the ack that holds the trade. Over a WebSocket they are one message. */
     void onFill(JsonNode head, JsonNode trade, long reportNumber) {
-        Instrument instrument = listing.of(head);
+        Instrument instrument = listing.bySymbol(symbol(head));
         fill.position = wide(head, "position");
         fill.reportNumber = reportNumber;
         fill.repeat = reportNumber == 0;
