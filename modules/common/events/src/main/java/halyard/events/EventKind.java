@@ -6,11 +6,14 @@ import halyard.orders.Action;
 public enum EventKind {
     /** A new primary's first entry. No action of an earlier epoch follows it. */
     EPOCH_START,
-    /** An action and its result. Its {@code fillCount} fills follow, in the same group. */
+    /** A step: an action and its result. Its fills and cuts follow, in the same group. */
     ACTION,
     FILL,
-    /** A control that cancelled no order. It is a group by itself, and has no sequence number. */
-    CONTROL;
+    /** A control that cancelled no order, or a notice. It has no sequence number. */
+    CONTROL,
+    CUT,
+    /** A trade is undone. It takes a sequence number. */
+    BUST;
 
     // An action's own first byte is its tag.
     static final int EPOCH_START_TAG = Action.FIRST_OTHER_TAG;
@@ -21,4 +24,17 @@ public enum EventKind {
     static final int SKIP_TAG = Action.FIRST_OTHER_TAG + 4;
     /** An epoch's start, and then {@link EventReader#positionsInDoubt}. */
     static final int DOUBTING_START_TAG = Action.FIRST_OTHER_TAG + 5;
+
+    /** Follows an event, in its block, that would otherwise end its group. */
+    static final int MORE_TAG = Action.FIRST_OTHER_TAG + 6;
+
+    /** The same between a quote's two steps, which are one answer. */
+    static final int MORE_OF_ANSWER_TAG = Action.FIRST_OTHER_TAG + 7;
+
+    /** A step of another kind than an action's first or a cancel. */
+    static final int STEP_TAG = Action.FIRST_OTHER_TAG + 8;
+
+    static final int CUT_TAG = Action.FIRST_OTHER_TAG + 9;
+    static final int LAST_CUT_TAG = Action.FIRST_OTHER_TAG + 10;
+    static final int BUST_TAG = Action.FIRST_OTHER_TAG + 11;
 }

@@ -5,9 +5,14 @@ import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MalformedDataException;
+import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
 import halyard.orders.Result;
 import halyard.orders.Side;
+import halyard.orders.StepKind;
 import halyard.orders.TimeInForce;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -16,14 +21,19 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader {
     public static final int NO_OWNER = 0;
 
+    private static final StepKind[] STEP_KINDS = StepKind.values();
+
     public final Action action = new Action();
     public final Result result = new Result();
     public final Fill fill = new Fill();
+    public final Cut cut = new Cut();
 
     public EventKind kind = EventKind.EPOCH_START;
+    public StepKind stepKind = StepKind.ACTION;
+
     /** Why the venue made the action, which is then a cancel without a client ID. */
     public CancelCause cancelCause = CancelCause.NONE;
-    /** If it ends a mass cancel, {@link #action} becomes that one's stand-in, which holds its ID. */
+    /** If it ends a mass cancel, {@link #action} becomes that one's stand-in, which holds its ID. A bust is here too. */
     public @Nullable Control control;
 
     public long position;
@@ -31,9 +41,15 @@ public final class EventReader {
     public long timeMicros;
     /** Whether this event is the last of its position's group. */
     public boolean endsGroup;
-    /** The number of the ack, or of the taker's fill, among the reports of the action's session on this shard. */
+
+    /** Whether no more fills or cuts of the latest step follow. */
+    public boolean endsStep;
+
+    /** The same, but false from a quote's bid until its offer ends. What a repeat holds ends here. */
+    public boolean endsAnswer;
+    /** The number of the ack, or of the taker's fill, among the reports of the action's session. Likewise for a cut's order, and a bust's buyer. */
     public long reportNumber;
-    /** The number of the fill among the reports of the maker's session on this shard. */
+    /** The number of the fill among the reports of the maker's session on this shard. Likewise for a bust's seller. */
     public long makerReportNumber;
     /** The session that sent the taker's new, if the fill came of another session's replace. Else {@link #NO_OWNER}. */
     public int owner;
@@ -57,12 +73,19 @@ public final class EventReader {
         in.wrap(buffer, offset, length);
         position = firstPosition;
         endsGroup = false;
+        endsStep = false;
+        endsAnswer = false;
         return this;
     }
 
     /** Where the next event starts in the buffer. */
     public int offset() {
         return in.offset();
+    }
+
+    /** Where the latest event ends, without the mark that its group goes on. Events cut off here read as a whole group. */
+    public int endOfEvent() {
+        return in.offset() - (endsStep && !endsGroup ? 1 : 0);
     }
 
     /** Passes over any groups that an excerpt leaves out here. Call it before each {@link #next} of an excerpt. */
@@ -86,6 +109,7 @@ public final class EventReader {
         if (Action.isTag(tag)) {
             cancelCause = CancelCause.NONE;
             action.read(in);
+            stepKind = action.isQuote() ? StepKind.BID : StepKind.ACTION;
             readResult();
         } else if (tag == EventKind.FILL_TAG || tag == EventKind.LAST_FILL_TAG) {
             in.readByte();
@@ -99,16 +123,17 @@ public final class EventReader {
                 reportNumber = in.readVarLong();
             }
             makerReportNumber = in.readVarLong();
-            endsGroup = tag == EventKind.LAST_FILL_TAG;
+            endsStep = tag == EventKind.LAST_FILL_TAG;
         } else {
             readRare(tag);
         }
+        readEnd();
         return true;
     }
 
     /** Passes over the next event if it is an action without fills, in half the time of {@link #next}. Only the position is read. */
     public boolean skim() {
-        if (!in.hasMore() || !Action.isTag(in.peekByte())) {
+        if (!in.hasMore() || !Action.isTag(in.peekByte()) || Action.hasTerms(in.peekByte())) {
             return false;
         }
         int start = in.offset();
@@ -116,11 +141,20 @@ public final class EventReader {
         if (Result.skipIfUnfilled(in)) {
             in.readVarLong();
             position += endsGroup ? 1 : 0;
-            endsGroup = true;
+            endsStep = true;
+            readEnd();
             return true;
         }
         in.rewindTo(start);
         return false;
+    }
+
+    /** The trade of a {@link EventKind#BUST}, whose instrument and sequence number are in the action and the result. */
+    public MarketControl.Bust bust() {
+        if (control instanceof MarketControl.Bust bust) {
+            return bust;
+        }
+        throw new MalformedDataException("a bust names no trade");
     }
 
     /** The mass cancel that this event ends, if it ends one. */
@@ -132,21 +166,45 @@ public final class EventReader {
                 : null;
     }
 
+    private void readEnd() {
+        int next = in.hasMore() ? in.peekByte() : 0;
+        boolean goesOn = next == EventKind.MORE_TAG || next == EventKind.MORE_OF_ANSWER_TAG;
+        if (goesOn) {
+            in.readByte();
+        }
+        endsGroup = endsStep && !goesOn;
+        endsAnswer = endsStep && next != EventKind.MORE_OF_ANSWER_TAG;
+    }
+
     private void readResult() {
         kind = EventKind.ACTION;
         result.read(in);
         reportNumber = in.readVarLong();
-        endsGroup = result.fillCount == 0;
+        endsStep = (result.fillCount | result.cutCount) == 0;
     }
 
     private void readRare(int tag) {
-        endsGroup = true;
+        endsStep = true;
         if (tag == EventKind.EPOCH_START_TAG || tag == EventKind.DOUBTING_START_TAG) {
             in.readByte();
             positionsInDoubt = tag == EventKind.EPOCH_START_TAG ? 0 : in.readVarInt();
             kind = EventKind.EPOCH_START;
         } else if (tag == EventKind.VENUE_CANCEL_TAG) {
-            readVenueCancel();
+            in.readByte();
+            stepKind = StepKind.CANCEL;
+            cancelCause = CancelCause.of(in.readByte());
+            readVenueAction(ActionKind.CANCEL);
+            readResult();
+        } else if (tag == EventKind.STEP_TAG) {
+            readStep();
+        } else if (tag == EventKind.CUT_TAG || tag == EventKind.LAST_CUT_TAG) {
+            in.readByte();
+            kind = EventKind.CUT;
+            cut.read(in);
+            reportNumber = in.readVarLong();
+            endsStep = tag == EventKind.LAST_CUT_TAG;
+        } else if (tag == EventKind.BUST_TAG) {
+            readBust();
         } else {
             kind = EventKind.CONTROL;
             control = Control.read(in);
@@ -157,10 +215,30 @@ public final class EventReader {
         }
     }
 
-    private void readVenueCancel() {
+    private void readStep() {
         in.readByte();
-        cancelCause = CancelCause.of(in.readByte());
-        action.kind = ActionKind.CANCEL;
+        stepKind = ByteReader.constant(STEP_KINDS, in.readByte());
+        cancelCause = CancelCause.NONE;
+        if (stepKind == StepKind.OFFER) {
+            action.read(in);
+        } else {
+            readVenueAction(ActionKind.REPLACE);
+        }
+        readResult();
+    }
+
+    private void readBust() {
+        in.readByte();
+        kind = EventKind.BUST;
+        control = Control.read(in);
+        action.instrument = bust().instrument();
+        result.begin(in.readVarLong());
+        reportNumber = in.readVarLong();
+        makerReportNumber = in.readVarLong();
+    }
+
+    private void readVenueAction(ActionKind actionKind) {
+        action.kind = actionKind;
         action.session = in.readVarInt();
         action.account = in.readVarInt();
         action.instrument = in.readVarInt();
@@ -168,10 +246,11 @@ public final class EventReader {
         action.refId.read(in);
         action.side = Side.BUY;
         action.timeInForce = TimeInForce.GTC;
-        action.price = 0;
-        action.quantity = 0;
+        action.price = action.hasPrice() ? in.readVarLong() : 0;
+        action.quantity = action.hasQuantity() ? in.readVarLong() : 0;
         action.reservation = false;
+        action.tellsOwner = false;
         action.attemptTag = Action.NO_ATTEMPT;
-        readResult();
+        action.setTerms(OrderTerms.PLAIN);
     }
 }

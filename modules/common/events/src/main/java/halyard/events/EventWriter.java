@@ -5,8 +5,11 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
+import halyard.orders.StepKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -20,7 +23,8 @@ public final class EventWriter {
     /** Stored histories' blocks end where this made them, so it never changes. A longer event asks for its room apart. */
     private static final int MAX_EVENT_LENGTH = 192;
 
-    private static final int TRAIL_LENGTH = Result.MAX_ENCODED_LENGTH - Result.MAX_LENGTH_WITHOUT_TRAIL;
+    /** The further room of any event that format 5 had no place for. */
+    private static final int EXTENDED_LENGTH = 192;
 
     private final BlockSink sink;
     private final EventBlock header = new EventBlock();
@@ -30,7 +34,11 @@ public final class EventWriter {
     private int epoch;
     private long timeMicros;
     private int groupsEnded;
-    private int fillsLeft;
+
+    /** The fills and cuts that the latest step still needs. */
+    private int partsLeft;
+
+    private boolean continuesGroup;
 
     public EventWriter(BlockSink sink) {
         this.sink = sink;
@@ -43,13 +51,25 @@ public final class EventWriter {
         this.timeMicros = timeMicros;
     }
 
+    /**
+     * Puts the next event in the group of the last, which must not have been flushed.
+     *
+     * @param asOneAnswer see {@link EventReader#endsAnswer}
+     */
+    public void continueGroup(boolean asOneAnswer) {
+        out.writeByte(asOneAnswer ? EventKind.MORE_OF_ANSWER_TAG : EventKind.MORE_TAG);
+        continuesGroup = true;
+        groupsEnded--;
+        position--;
+    }
+
     public void epochStart() {
         epochStart(0);
     }
 
     /** See {@link EventReader#positionsInDoubt}. */
     public void epochStart(int positionsInDoubt) {
-        makeRoom(false);
+        makeRoom(0);
         if (positionsInDoubt == 0) {
             out.writeByte(EventKind.EPOCH_START_TAG);
         } else {
@@ -59,9 +79,9 @@ public final class EventWriter {
         endGroupIfDone();
     }
 
-    /** The result's fills must follow. Returns where the event starts in its block. */
+    /** The result's fills and cuts must follow. Returns where the event starts in its block. */
     public int action(Action action, Result result, long reportNumber) {
-        makeRoom(result.trail.exists);
+        makeRoom(extraRoomFor(result));
         int start = out.offset();
         action.write(out);
         endAction(result, reportNumber);
@@ -70,7 +90,7 @@ public final class EventWriter {
 
     /** The same for an action that lies encoded between two offsets, which a reader has passed. */
     public int action(ByteReader entries, int from, int to, Result result, long reportNumber) {
-        makeRoom(result.trail.exists);
+        makeRoom(extraRoomFor(result));
         int start = out.offset();
         out.copy(entries, from, to);
         endAction(result, reportNumber);
@@ -84,9 +104,9 @@ public final class EventWriter {
 
     /** The same, with the report for the session whose order another session's replace has made trade. */
     public int fill(Fill fill, long takerReportNumber, int owner, long ownerReportNumber, long makerReportNumber) {
-        makeRoom(fill.makerTrail.exists);
+        makeRoom(extraRoom(fill.makerDetails.exists, fill.makerTrail.exists));
         int start = out.offset();
-        out.writeByte(--fillsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
+        out.writeByte(--partsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
         fill.write(out);
         if (owner != EventReader.NO_OWNER) {
             out.writeVarLong(0); // No report has this number.
@@ -101,23 +121,59 @@ public final class EventWriter {
 
     /** A cancel that the venue made, which is read as an action. Returns where the event starts in its block. */
     public int venueCancel(CancelCause cause, Action cancel, Result result, long reportNumber) {
-        makeRoom(result.trail.exists);
+        makeRoom(extraRoomFor(result));
         int start = out.offset();
         out.writeByte(EventKind.VENUE_CANCEL_TAG);
         out.writeByte(cause.ordinal());
-        out.writeVarLong(cancel.session);
-        out.writeVarLong(cancel.account);
-        out.writeVarLong(cancel.instrument);
-        cancel.refId.write(out);
-        result.write(out);
+        writeNamedOrder(cancel);
+        endAction(result, reportNumber);
+        return start;
+    }
+
+    /** A quote's offer, a trigger, or a buy in an uncross. Returns where the event starts in its block. */
+    public int step(StepKind kind, Action action, Result result, long reportNumber) {
+        makeRoom(EXTENDED_LENGTH);
+        int start = out.offset();
+        out.writeByte(EventKind.STEP_TAG);
+        out.writeByte(kind.ordinal());
+        if (kind == StepKind.OFFER) {
+            action.write(out);
+        } else {
+            writeNamedOrder(action);
+            out.writeVarLong(action.price);
+            out.writeVarLong(action.quantity);
+        }
+        endAction(result, reportNumber);
+        return start;
+    }
+
+    /** Returns where the event starts in its block. */
+    public int cut(Cut cut, long reportNumber) {
+        makeRoom(EXTENDED_LENGTH);
+        int start = out.offset();
+        out.writeByte(--partsLeft == 0 ? EventKind.LAST_CUT_TAG : EventKind.CUT_TAG);
+        cut.write(out);
         out.writeVarLong(reportNumber);
         endGroupIfDone();
         return start;
     }
 
     /** Returns where the event starts in its block. */
+    public int bust(MarketControl.Bust trade, long sequence, long buyerReportNumber, long sellerReportNumber) {
+        makeRoom(EXTENDED_LENGTH);
+        int start = out.offset();
+        out.writeByte(EventKind.BUST_TAG);
+        trade.write(out);
+        out.writeVarLong(sequence);
+        out.writeVarLong(buyerReportNumber);
+        out.writeVarLong(sellerReportNumber);
+        endGroupIfDone();
+        return start;
+    }
+
+    /** Returns where the event starts in its block. */
     public int control(Control control) {
-        makeRoom(false);
+        makeRoom(0);
         int start = out.offset();
         control.write(out);
         endGroupIfDone();
@@ -136,23 +192,39 @@ public final class EventWriter {
     private void endAction(Result result, long reportNumber) {
         result.write(out);
         out.writeVarLong(reportNumber);
-        fillsLeft = result.fillCount;
+        partsLeft = result.fillCount + result.cutCount;
         endGroupIfDone();
     }
 
-    private void makeRoom(boolean forTrail) {
-        if (out.offset() > EventBlock.MAX_LENGTH - MAX_EVENT_LENGTH - (forTrail ? TRAIL_LENGTH : 0)) {
+    private void writeNamedOrder(Action action) {
+        out.writeVarLong(action.session);
+        out.writeVarLong(action.account);
+        out.writeVarLong(action.instrument);
+        action.refId.write(out);
+    }
+
+    private static int extraRoomFor(Result result) {
+        return extraRoom(result.isExtended(), result.trail.exists);
+    }
+
+    private static int extraRoom(boolean isExtended, boolean hasTrail) {
+        return isExtended ? EXTENDED_LENGTH : hasTrail ? Result.MAX_TRAIL_LENGTH : 0;
+    }
+
+    private void makeRoom(int extra) {
+        if (out.offset() > EventBlock.MAX_LENGTH - MAX_EVENT_LENGTH - extra) {
             flush();
         }
         if (out.offset() == 0) {
-            EventBlock.begin(block, position, epoch, timeMicros, fillsLeft > 0);
+            EventBlock.begin(block, position, epoch, timeMicros, partsLeft > 0 || continuesGroup);
             out.wrap(block, EventBlock.HEADER_LENGTH);
             groupsEnded = 0;
         }
     }
 
     private void endGroupIfDone() {
-        if (fillsLeft == 0) {
+        if (partsLeft == 0) {
+            continuesGroup = false;
             groupsEnded++;
             position++;
         }

@@ -16,10 +16,13 @@ public final class Action {
     public static final int NO_ATTEMPT = 0;
     public static final int MAX_ATTEMPT_TAG = (1 << 29) - 1;
 
-    /** These bits of the first byte begin a prefix that holds the {@link #attemptTag}. The next is kept for order terms. */
+    /** These bits of the first byte begin a prefix that holds the {@link #attemptTag}. */
     private static final int PREFIX = 0xC0;
 
-    private static final int PREFIX_MASK = 0xE0;
+    /** In the prefix: terms follow the action. */
+    private static final int TERMS_BIT = 0x20;
+
+    private static final int PREFIX_MASK = PREFIX | TERMS_BIT;
     private static final int TAG_BITS_IN_FIRST_BYTE = 5;
 
     private static final ActionKind[] KINDS = ActionKind.values();
@@ -62,14 +65,51 @@ public final class Action {
      */
     public int attemptTag;
 
+    // Made only when needed, so that a plain action takes no more memory or time.
+    private OrderTerms terms = OrderTerms.PLAIN;
+    private boolean hasTerms;
+
+    /** Whether an action with this first byte has terms. */
+    public static boolean hasTerms(int firstByte) {
+        return (firstByte & PREFIX_MASK) == PREFIX_MASK;
+    }
+
     /** Whether an entry or event with this first byte is an action. */
     public static boolean isTag(int firstByte) {
         return (firstByte & PREFIX) != FIRST_OTHER_TAG;
     }
 
-    /** Whether this is a cancel that the venue made. It has no ID of its own, and is only ever seen in events. */
+    public boolean hasTerms() {
+        return hasTerms;
+    }
+
+    /** Only to be read. */
+    public OrderTerms terms() {
+        return hasTerms ? terms : OrderTerms.PLAIN;
+    }
+
+    /** Copies them. */
+    public void setTerms(OrderTerms given) {
+        hasTerms = !given.isPlain();
+        if (hasTerms) {
+            ownTerms().set(given);
+        }
+    }
+
+    /** See {@link OrderTerms#quote}. */
+    public boolean isQuote() {
+        return hasTerms && terms.quote;
+    }
+
+    /** Whether this is a step that the venue made. It has no ID of its own, and is only ever seen in events. */
     public boolean isByVenue() {
         return clientId.isEmpty();
+    }
+
+    /** Whether what is left of a new order may rest or be parked. A plain market order is ioc. */
+    public boolean mayStayOpen() {
+        return timeInForce.mayRest()
+                && (price != MARKET_PRICE || (hasTerms && (terms.hasStop() || terms.auctionOnly || terms.quote)));
     }
 
     public boolean hasRef() {
@@ -98,10 +138,16 @@ public final class Action {
         if (hasRef() && refId.isEmpty()) {
             return "the ref ID must be 1 to 36 printable ASCII characters";
         }
+        if (hasTerms) {
+            String problem = terms.problem(this);
+            if (problem != null || terms.quote) {
+                return problem;
+            }
+        }
         if (hasQuantity() && (quantity < 1 || quantity > MAX_QUANTITY)) {
             return "the quantity must be 1 to 10^12 lots";
         }
-        if (kind == ActionKind.NEW && price == MARKET_PRICE) {
+        if (price == MARKET_PRICE && (kind == ActionKind.NEW || terms().hasStop())) {
             return timeInForce.isPostOnly() ? "a market order can't be post-only" : null;
         }
         return hasPrice() && (price < 1 || price > MAX_PRICE) ? "the price must be 1 to 10^15 ticks" : null;
@@ -121,17 +167,21 @@ public final class Action {
         reservation = other.reservation;
         tellsOwner = other.tellsOwner;
         attemptTag = other.attemptTag;
+        hasTerms = other.hasTerms;
+        if (hasTerms) {
+            ownTerms().set(other.terms);
+        }
     }
 
     public void write(ByteWriter out) {
-        if (attemptTag != NO_ATTEMPT) {
-            int firstByte = PREFIX | (attemptTag & ~PREFIX_MASK & 0xFF);
+        if (attemptTag != NO_ATTEMPT || hasTerms) {
+            int firstByte = PREFIX | (hasTerms ? TERMS_BIT : 0) | (attemptTag & ~PREFIX_MASK & 0xFF);
             out.writeWord(firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
         }
         int time = timeInForce.ordinal();
-        int terms = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
-        terms |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
-        out.writeByte(kind.ordinal() | terms | (reservation ? RESERVATION_BIT : 0));
+        int flags = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
+        flags |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
+        out.writeByte(kind.ordinal() | flags | (reservation ? RESERVATION_BIT : 0));
         out.writeVarLong(session);
         out.writeVarLong(account);
         out.writeVarLong(instrument);
@@ -145,10 +195,14 @@ public final class Action {
         if (hasQuantity()) {
             out.writeVarLong(quantity);
         }
+        if (hasTerms) {
+            terms.write(out);
+        }
     }
 
     /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
     public void read(ByteReader in) {
+        hasTerms = hasTerms(in.peekByte());
         attemptTag = readAttemptTag(in);
         int flags = in.readByte();
         int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
@@ -171,9 +225,13 @@ public final class Action {
         }
         price = hasPrice() ? in.readVarLong() : 0;
         quantity = hasQuantity() ? in.readVarLong() : 0;
+        if (hasTerms) {
+            ownTerms().read(in);
+            hasTerms = !terms.isPlain();
+        }
     }
 
-    /** Passes over what {@link #write} wrote. */
+    /** Passes over an action without terms. */
     public static void skip(ByteReader in) {
         readAttemptTag(in);
         ActionKind kind = KINDS[in.readByte() & 3];
@@ -187,8 +245,15 @@ public final class Action {
         }
     }
 
+    private OrderTerms ownTerms() {
+        if (terms.equals(OrderTerms.PLAIN)) {
+            terms = new OrderTerms();
+        }
+        return terms;
+    }
+
     private static int readAttemptTag(ByteReader in) {
-        if ((in.peekByte() & PREFIX_MASK) != PREFIX) {
+        if ((in.peekByte() & PREFIX) != PREFIX) {
             return NO_ATTEMPT;
         }
         int prefix = (int) in.readWord(Integer.BYTES);
@@ -199,6 +264,6 @@ public final class Action {
     public String toString() {
         return kind + " " + clientId + (hasRef() ? " of " + refId : " " + side + " " + timeInForce) + " account "
                 + account + " instrument " + instrument + (hasQuantity() ? " quantity " + quantity : "")
-                + (hasPrice() ? " price " + price : "");
+                + (hasPrice() ? " price " + price : "") + (hasTerms ? " " + terms : "");
     }
 }

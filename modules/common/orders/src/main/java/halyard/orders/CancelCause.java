@@ -10,7 +10,16 @@ public enum CancelCause {
     /** An operator blocked the firm. */
     BLOCK,
     /** An operator ended the day, and the order was only for the day. */
-    END_OF_DAY;
+    END_OF_DAY,
+    /** A good-till-date order's time had come. */
+    EXPIRY,
+    /** It was only for an auction, which is over. */
+    END_OF_AUCTION,
+    /** It was a quote, and its account's protection tripped. */
+    PROTECTION,
+    /** An operator cancelled this one order. */
+    OPERATOR,
+    DELISTING;
 
     private static final CancelCause[] ALL = values();
 

@@ -10,6 +10,8 @@ import java.util.Queue;
  */
 public sealed interface Control
         permits Setting,
+                MarketControl,
+                Notice,
                 Control.StartMassCancel,
                 Control.Disconnect,
                 Control.Signature,
@@ -99,6 +101,15 @@ public sealed interface Control
     /** Throws {@link MalformedDataException} unless it is well formed. */
     static Control read(ByteReader in) {
         return ControlCodec.read(in);
+    }
+
+    /** The same, if it must be of one kind. */
+    static <T extends Control> T read(ByteReader in, Class<T> kind) {
+        Control control = read(in);
+        if (!kind.isInstance(control)) {
+            throw new MalformedDataException("a " + kind.getSimpleName() + " was expected");
+        }
+        return kind.cast(control);
     }
 
     /** It needs no more room than an action, unless it states a length of its own. */

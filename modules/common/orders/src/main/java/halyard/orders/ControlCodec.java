@@ -32,6 +32,9 @@ final class ControlCodec {
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final int DIRECTORY_FENCE = FIRST_TAG + 26;
+    private static final int MARKET = 0x70;
+    private static final int NOTICE = 0x71;
+
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -67,6 +70,12 @@ final class ControlCodec {
             write(out, SWEPT, swept.sweep(), swept.cause().ordinal(), swept.session());
             swept.request().write(out);
             out.writeVarLong(swept.cancelled());
+        } else if (control instanceof MarketControl market) {
+            out.writeByte(MARKET);
+            MarketControlCodec.write(market, out);
+        } else if (control instanceof Notice notice) {
+            out.writeByte(NOTICE);
+            NoticeCodec.write(notice, out);
         } else {
             writeSetting((Setting) control, out);
         }
@@ -76,6 +85,8 @@ final class ControlCodec {
         int tag = in.readByte();
         try {
             return switch (tag) {
+                case MARKET -> MarketControlCodec.read(in);
+                case NOTICE -> NoticeCodec.read(in);
                 case LISTING -> readListing(in);
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);
@@ -126,6 +137,10 @@ final class ControlCodec {
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException(String.valueOf(e.getMessage()));
         }
+    }
+
+    static <T> T readConstant(T[] values, ByteReader in) {
+        return ByteReader.constant(values, in.readVarInt());
     }
 
     static ClientId readId(ByteReader in) {

@@ -31,12 +31,12 @@ public final class EncodedLists {
         return items;
     }
 
-    static <T> void writeCounted(List<T> items, BiConsumer<T, ByteWriter> writer, ByteWriter out) {
+    public static <T> void writeCounted(Collection<T> items, BiConsumer<T, ByteWriter> writer, ByteWriter out) {
         out.writeVarLong(items.size());
         items.forEach(item -> writer.accept(item, out));
     }
 
-    static <T> List<T> readCounted(ByteReader in, Function<ByteReader, T> reader) {
+    public static <T> List<T> readCounted(ByteReader in, Function<ByteReader, T> reader) {
         var items = new ArrayList<T>();
         for (int left = in.readVarInt(); left > 0; left--) {
             items.add(reader.apply(in));

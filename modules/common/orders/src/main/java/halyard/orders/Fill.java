@@ -2,10 +2,13 @@ package halyard.orders;
 
 /** One trade against a resting order, the maker. Mutable and reused. */
 public final class Fill {
-    public static final int MAX_ENCODED_LENGTH = 96 + Trail.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 96 + Trail.MAX_ENCODED_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
 
     /** It comes before the price of a fill that ends with a trail. No price is 0. */
     private static final int HAS_TRAIL = 0;
+
+    /** Likewise before the quantity, and followed by the details. */
+    private static final int HAS_DETAILS = 0;
 
     public long price;
     public long quantity;
@@ -23,11 +26,18 @@ public final class Fill {
     /** The maker's, just before this fill. */
     public final Trail makerTrail = new Trail();
 
+    /** The maker's, just after this fill. */
+    public final OrderDetails makerDetails = new OrderDetails();
+
     public void write(ByteWriter out) {
         if (makerTrail.exists) {
             out.writeByte(HAS_TRAIL);
         }
         out.writeVarLong(price);
+        if (makerDetails.exists) {
+            out.writeByte(HAS_DETAILS);
+            makerDetails.write(out);
+        }
         out.writeVarLong(quantity);
         out.writeVarLong(makerOrderId);
         out.writeVarLong(makerAccount);
@@ -45,6 +55,12 @@ public final class Fill {
         boolean hasTrail = price == HAS_TRAIL;
         price = hasTrail ? in.readVarLong() : price;
         quantity = in.readVarLong();
+        if (quantity == HAS_DETAILS) {
+            makerDetails.read(in);
+            quantity = in.readVarLong();
+        } else {
+            makerDetails.clear();
+        }
         makerOrderId = in.readVarLong();
         makerAccount = in.readVarInt();
         makerSession = in.readVarInt();

@@ -1,8 +1,8 @@
 package halyard.orders;
 
-/** A resting order, as queries and checkpoints see it. Mutable and reused. */
+/** A resting or parked order, as queries and checkpoints see it. Mutable and reused. */
 public final class OpenOrder {
-    public static final int MAX_ENCODED_LENGTH = 112 + Trail.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 112 + Trail.MAX_ENCODED_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
 
     public int instrument;
     public int account;
@@ -10,7 +10,7 @@ public final class OpenOrder {
     public final ClientId clientId = new ClientId();
     /** See {@link Result#orderId}. */
     public long orderId;
-    /** The sequence number at which the order joined its price level. Lower trades first. */
+    /** The sequence number at which it joined its price level, or a higher number if that one was given out. Lower trades first. */
     public long priority;
 
     public Side side = Side.BUY;
@@ -21,6 +21,9 @@ public final class OpenOrder {
     public long filledQuantity;
     public final Trail trail = new Trail();
 
+    /** They exist if it has terms. */
+    public final OrderDetails details = new OrderDetails();
+
     public TimeInForce timeInForce() {
         if (forTheDay) {
             return postOnly ? TimeInForce.DAY_POST : TimeInForce.DAY;
@@ -29,7 +32,11 @@ public final class OpenOrder {
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(side.ordinal() | (postOnly ? 2 : 0) | (forTheDay ? 4 : 0) | (trail.exists ? 8 : 0));
+        out.writeByte(side.ordinal()
+                | (postOnly ? 2 : 0)
+                | (forTheDay ? 4 : 0)
+                | (trail.exists ? 8 : 0)
+                | (details.exists ? 16 : 0));
         out.writeVarLong(instrument);
         out.writeVarLong(account);
         out.writeVarLong(session);
@@ -41,6 +48,9 @@ public final class OpenOrder {
         out.writeVarLong(filledQuantity);
         if (trail.exists) {
             trail.write(out);
+        }
+        if (details.exists) {
+            details.write(out);
         }
     }
 
@@ -62,6 +72,11 @@ public final class OpenOrder {
             trail.read(in);
         } else {
             trail.clear(filledQuantity);
+        }
+        if ((flags & 16) != 0) {
+            details.read(in);
+        } else {
+            details.clear();
         }
     }
 

@@ -16,6 +16,21 @@ public final class OrderTerms {
 
     public static final long MAX_LIFE_MICROS = TimeUnit.DAYS.toMicros(360);
 
+    public static final int MAX_ENCODED_LENGTH = 40;
+
+    /** Never to be changed. */
+    public static final OrderTerms PLAIN = new OrderTerms();
+
+    private static final SelfTradeMode[] MODES = SelfTradeMode.values();
+
+    // The first byte has the self-trade mode, and above it these bits.
+    private static final int MODE_MASK = 3;
+    private static final int HAS_STOP = 4;
+    private static final int HAS_PEAK = 8;
+    private static final int EXPIRES = 16;
+    private static final int AUCTION_ONLY = 32;
+    private static final int QUOTE = 64;
+
     /** The only term that a replace may have. Without it, a parked stop keeps its own. */
     public long stopPrice = NO_STOP;
     /** The most that an iceberg shows. */
@@ -27,6 +42,15 @@ public final class OrderTerms {
     /** The order is taken only in a call, and the uncross cancels what is left of it. */
     public boolean auctionOnly;
 
+    /**
+     * An order is one side of its account's quote. An action is a new that sets both sides: its own price and quantity are the
+     * bid's. Each quantity is what is to be open, and 0 removes that side.
+     */
+    public boolean quote;
+
+    public long offerPrice;
+    public long offerQuantity;
+
     /** Whether an order with this peak may have this total. */
     public static boolean peakAllows(long peak, long quantity) {
         return peak == NO_PEAK || quantity <= peak * MAX_PEAKS;
@@ -37,12 +61,19 @@ public final class OrderTerms {
         return stopPrice == NO_STOP && isPlainButForStop();
     }
 
+    public boolean hasStop() {
+        return stopPrice != NO_STOP;
+    }
+
     public void clear() {
         stopPrice = NO_STOP;
         peak = NO_PEAK;
         expiresMicros = NEVER;
         selfTrade = SelfTradeMode.CANCEL_INCOMING;
         auctionOnly = false;
+        quote = false;
+        offerPrice = 0;
+        offerQuantity = 0;
     }
 
     public void set(OrderTerms other) {
@@ -51,6 +82,46 @@ public final class OrderTerms {
         expiresMicros = other.expiresMicros;
         selfTrade = other.selfTrade;
         auctionOnly = other.auctionOnly;
+        quote = other.quote;
+        offerPrice = other.offerPrice;
+        offerQuantity = other.offerQuantity;
+    }
+
+    void write(ByteWriter out) {
+        out.writeByte(selfTrade.ordinal()
+                | (hasStop() ? HAS_STOP : 0)
+                | (peak != NO_PEAK ? HAS_PEAK : 0)
+                | (expiresMicros != NEVER ? EXPIRES : 0)
+                | (auctionOnly ? AUCTION_ONLY : 0)
+                | (quote ? QUOTE : 0));
+        if (hasStop()) {
+            out.writeVarLong(stopPrice);
+        }
+        if (peak != NO_PEAK) {
+            out.writeVarLong(peak);
+        }
+        if (expiresMicros != NEVER) {
+            out.writeVarLong(expiresMicros);
+        }
+        if (quote) {
+            out.writeVarLong(offerPrice);
+            out.writeVarLong(offerQuantity);
+        }
+    }
+
+    void read(ByteReader in) {
+        int bits = in.readByte();
+        if (bits >= 2 * QUOTE) {
+            throw new MalformedDataException("an order has an unknown term");
+        }
+        selfTrade = MODES[bits & MODE_MASK];
+        stopPrice = (bits & HAS_STOP) != 0 ? in.readVarLong() : NO_STOP;
+        peak = (bits & HAS_PEAK) != 0 ? in.readVarLong() : NO_PEAK;
+        expiresMicros = (bits & EXPIRES) != 0 ? in.readVarLong() : NEVER;
+        auctionOnly = (bits & AUCTION_ONLY) != 0;
+        quote = (bits & QUOTE) != 0;
+        offerPrice = quote ? in.readVarLong() : 0;
+        offerQuantity = quote ? in.readVarLong() : 0;
     }
 
     /**
@@ -58,6 +129,14 @@ public final class OrderTerms {
      * terms that were once well-formed stay so, and a resubmission gets its first outcome.
      */
     public @Nullable String problem(Action action, long nowMicros) {
+        String problem = problem(action);
+        boolean isTooFar = expiresMicros != NEVER && expiresMicros - nowMicros > MAX_LIFE_MICROS;
+        return problem == null && isTooFar ? "the expiry must be at most 360 days ahead" : problem;
+    }
+
+    /** All that doesn't depend on the time. */
+    @Nullable
+    String problem(Action action) {
         if (stopPrice < 0 || stopPrice > Action.MAX_PRICE) {
             return "the stop price must be 1 to 10^15 ticks";
         }
@@ -67,24 +146,41 @@ public final class OrderTerms {
         if (action.kind != ActionKind.NEW) {
             return isPlain() ? null : "a cancel or reduce can't change an order's terms";
         }
-        String problem = problemWithLife(action, nowMicros);
+        if (quote) {
+            return problemWithQuote(action);
+        }
+        String problem = problemWithLife(action);
         if (problem == null && stopPrice != NO_STOP) {
             problem = problemWithStop(action);
         }
         return problem == null && peak != NO_PEAK ? problemWithPeak(action) : problem;
     }
 
-    private @Nullable String problemWithLife(Action action, long nowMicros) {
+    private @Nullable String problemWithLife(Action action) {
         boolean expires = expiresMicros != NEVER;
         if ((expires && auctionOnly) || ((expires || auctionOnly) && action.timeInForce != TimeInForce.GTC)) {
             return "an order can have only one time in force";
         }
-        if (expiresMicros < 0) {
-            return "the expiry can't be negative";
+        return expiresMicros < 0 ? "the expiry can't be negative" : null;
+    }
+
+    private @Nullable String problemWithQuote(Action action) {
+        if (hasStop() || !isPlainButForStopAndQuote() || action.timeInForce != TimeInForce.DAY) {
+            return "a quote is for the day, and has no other terms";
         }
-        return expires && expiresMicros - nowMicros > MAX_LIFE_MICROS
-                ? "the expiry must be at most 360 days ahead"
-                : null;
+        if (!isQuoteSide(action.quantity, action.price) || !isQuoteSide(offerQuantity, offerPrice)) {
+            return "each side of a quote must be 0 to 10^12 lots, at 1 to 10^15 ticks";
+        }
+        return action.quantity == 0 || offerQuantity == 0 || action.price < offerPrice
+                ? null
+                : "a quote's bid must be below its offer";
+    }
+
+    private static boolean isQuoteSide(long quantity, long price) {
+        return quantity >= 0
+                && quantity <= Action.MAX_QUANTITY
+                && price >= Math.min(quantity, 1)
+                && price <= Action.MAX_PRICE;
     }
 
     private @Nullable String problemWithStop(Action action) {
@@ -109,6 +205,10 @@ public final class OrderTerms {
     }
 
     private boolean isPlainButForStop() {
+        return !quote && isPlainButForStopAndQuote();
+    }
+
+    private boolean isPlainButForStopAndQuote() {
         return peak == NO_PEAK && expiresMicros == NEVER && selfTrade == SelfTradeMode.CANCEL_INCOMING && !auctionOnly;
     }
 
@@ -118,6 +218,7 @@ public final class OrderTerms {
                 + (stopPrice == NO_STOP ? "" : " stop " + stopPrice)
                 + (peak == NO_PEAK ? "" : " peak " + peak)
                 + (expiresMicros == NEVER ? "" : " expires " + expiresMicros)
-                + (auctionOnly ? " auction only" : "");
+                + (auctionOnly ? " auction only" : "")
+                + (quote ? " quote, offering " + offerQuantity + " at " + offerPrice : "");
     }
 }

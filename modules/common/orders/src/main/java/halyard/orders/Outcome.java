@@ -29,15 +29,29 @@ public enum Outcome {
     /** The quantity is above the instrument's limit. */
     REFUSED_TOO_LARGE,
     /** The price, or that of the first trade, is outside the instrument's band. */
-    REFUSED_PRICE_BAND;
+    REFUSED_PRICE_BAND,
+    /** A stop order is open, and waits off the book for its trigger. */
+    PARKED,
+    /** The time in force doesn't suit a call, or suits nothing else. */
+    REFUSED_PHASE,
+    /** The expiry is not after the order's own stamp. */
+    REFUSED_EXPIRED,
+    /** The last price has reached the stop price, or a replace gives one to an order that is not parked. */
+    REFUSED_STOP_PRICE,
+    /** The account's protection has tripped. */
+    REFUSED_FROZEN,
+    /** It would take the account over a risk limit. */
+    REFUSED_RISK,
+    /** The book has all the stops, good-till-date orders or hidden peaks that it takes. */
+    REFUSED_TOO_MANY;
 
     /** Whether the action was turned down, and changed nothing. */
     public boolean isRefusal() {
-        return compareTo(REFUSED_WOULD_CROSS) >= 0;
+        return compareTo(REFUSED_WOULD_CROSS) >= 0 && this != PARKED;
     }
 
     /** Whether it was one of an operator's {@link Rules} that turned the action down. */
     public boolean isByRule() {
-        return compareTo(REFUSED_HALTED) >= 0;
+        return compareTo(REFUSED_HALTED) >= 0 && compareTo(REFUSED_PRICE_BAND) <= 0;
     }
 }

@@ -2,11 +2,13 @@ package halyard.orders;
 
 /** What matching made of one action. Mutable and reused. */
 public final class Result {
-    public static final int MAX_LENGTH_WITHOUT_TRAIL = 48;
-    public static final int MAX_ENCODED_LENGTH =
-            MAX_LENGTH_WITHOUT_TRAIL + 1 + Trail.MAX_ENCODED_LENGTH + TradedValue.MAX_ENCODED_LENGTH;
+    public static final int MAX_TRAIL_LENGTH = 1 + Trail.MAX_ENCODED_LENGTH + TradedValue.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 72 + MAX_TRAIL_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
 
-    /** It comes before the flags of a result that ends with a trail. No outcome has this number. */
+    /** It begins an extension, which comes before all else. Outcomes from this number up are kept there. */
+    private static final int EXTENDED = 0xE;
+
+    /** It comes before the flags of a result that ends with a trail.  */
     private static final int HAS_TRAIL = 0xF;
 
     // In place of a BookChange, for a result that goes on to describe its order. That saves a byte on every cancel.
@@ -33,6 +35,9 @@ public final class Result {
     public long filledQuantity;
     /** The fills that this action made. */
     public int fillCount;
+    /** The {@link Cut}s that it made. */
+    public int cutCount;
+
     /** If this action made fills, what the order had filled before them. Otherwise 0. */
     public long filledBefore;
     /**
@@ -53,17 +58,47 @@ public final class Result {
     /** Of all the order's fills, this action's included. */
     public final TradedValue value = new TradedValue();
 
+    /** The order's, after this action. */
+    public final OrderDetails details = new OrderDetails();
+
+    /** Begins the result of a step, in which nothing has happened yet. */
+    public void begin(long stepSequence) {
+        sequence = stepSequence;
+        change = BookChange.NONE;
+        orderId = 0;
+        side = Side.BUY;
+        openQuantity = 0;
+        filledQuantity = 0;
+        fillCount = 0;
+        cutCount = 0;
+        filledBefore = 0;
+        orderPrice = 0;
+        cancelledQuantity = 0;
+        trail.clear(0);
+        value.setZero();
+        details.clear();
+    }
+
+    /** Whether it has more than a result of format 5 could hold. */
+    public boolean isExtended() {
+        return details.exists || cutCount > 0 || outcome.ordinal() >= EXTENDED;
+    }
+
     public void write(ByteWriter out) {
+        boolean extended = isExtended();
+        if (extended) {
+            writeExtension(out);
+        }
         if (trail.exists) {
             out.writeByte(HAS_TRAIL);
         }
         int described = change == BookChange.REMOVED ? DESCRIBED_REMOVED : DESCRIBED_RESIZED;
-        int changeCode = orderPrice == 0 ? change.ordinal() : described;
-        out.writeByte(outcome.ordinal() | changeCode << 4 | side.ordinal() << 7);
+        int changeCode = orderPrice == 0 || extended ? change.ordinal() : described;
+        out.writeByte((extended ? 0 : outcome.ordinal()) | changeCode << 4 | side.ordinal() << 7);
         out.writeVarLong(sequence);
         out.writeVarLong(orderId == 0 ? 0 : sequence - orderId + 1);
         out.writeVarLong(changeCode == DESCRIBED_REMOVED ? cancelledQuantity : openQuantity);
-        if (orderPrice != 0) {
+        if (changeCode >= DESCRIBED_REMOVED) {
             out.writeVarLong(orderPrice);
         }
         out.writeVarLong(filledQuantity << 1 | (fillCount > 0 ? 1 : 0));
@@ -79,10 +114,10 @@ public final class Result {
         }
     }
 
-    /** Passes over a result. If it has fills or a trail, it stops anywhere and returns false. */
+    /** Passes over a result. If it has fills, a trail or an extension, it stops anywhere and returns false. */
     public static boolean skipIfUnfilled(ByteReader in) {
         int flags = in.readByte();
-        if (flags == HAS_TRAIL) {
+        if (flags == HAS_TRAIL || flags == EXTENDED) {
             return false;
         }
         in.skipVarLongs(changeCodeIn(flags) >= DESCRIBED_REMOVED ? 4 : 3);
@@ -92,6 +127,44 @@ public final class Result {
     }
 
     public void read(ByteReader in) {
+        if (in.peekByte() == EXTENDED) {
+            readExtended(in);
+        } else {
+            cutCount = 0;
+            details.clear();
+            readUsualPart(in);
+        }
+    }
+
+    private void writeExtension(ByteWriter out) {
+        out.writeByte(EXTENDED);
+        out.writeByte(outcome.ordinal() << 1 | (details.exists ? 1 : 0));
+        out.writeVarLong(cutCount);
+        out.writeVarLong(orderPrice);
+        out.writeVarLong(cancelledQuantity);
+        if (details.exists) {
+            details.write(out);
+        }
+    }
+
+    private void readExtended(ByteReader in) {
+        in.readByte();
+        int head = in.readByte();
+        cutCount = in.readVarInt();
+        long price = in.readVarLong();
+        long cancelled = in.readVarLong();
+        if ((head & 1) != 0) {
+            details.read(in);
+        } else {
+            details.clear();
+        }
+        readUsualPart(in);
+        outcome = ByteReader.constant(OUTCOMES, head >>> 1);
+        orderPrice = price;
+        cancelledQuantity = cancelled;
+    }
+
+    private void readUsualPart(ByteReader in) {
         int flags = in.readByte();
         boolean hasTrail = flags == HAS_TRAIL;
         flags = hasTrail ? in.readByte() : flags;

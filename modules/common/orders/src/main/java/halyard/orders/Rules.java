@@ -64,6 +64,11 @@ public final class Rules {
         return restricts && limits.get(instrument) instanceof Setting.Limits set && set.boundsTrades() ? set : null;
     }
 
+    public boolean allowsTradeAt(int instrument, long price) {
+        Setting.Limits band = tradeBand(instrument);
+        return band == null || (price >= band.minPrice() && price <= band.maxPrice());
+    }
+
     /** The limits that release 0.1.0 stored with a band, which doesn't bound trades. */
     public List<Setting.Limits> oldBands() {
         return limits.values().stream()

@@ -52,6 +52,19 @@ public final class TradedValue {
         }
     }
 
+    /** Takes out a fill that was added. */
+    public void subtract(long price, long quantity) {
+        if (isKnown()) {
+            long product = price * quantity;
+            long difference = low - (product & Long.MAX_VALUE);
+            long newHigh = high
+                    - (Math.multiplyHigh(price, quantity) << 1)
+                    - (product >>> LOW_BITS)
+                    - (difference >>> LOW_BITS);
+            setWords(Math.max(0, newHigh), newHigh > 0 ? difference & Long.MAX_VALUE : 0);
+        }
+    }
+
     /** It must be known. */
     public BigInteger toBigInteger() {
         return BigInteger.valueOf(high - 1).shiftLeft(LOW_BITS).add(BigInteger.valueOf(low));

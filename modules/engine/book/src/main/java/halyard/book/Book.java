@@ -17,6 +17,10 @@ final class Book {
     private static final int SEQUENCE = 3;
     private static final int ORDER_COUNT = 7;
 
+    // Behind the bids' shortcuts.
+    private static final int LAST_PRICE = 12;
+    private static final int STATIC_REFERENCE = 13;
+
     private Book() {}
 
     static long ladder(long book, Side side) {
@@ -50,5 +54,23 @@ final class Book {
 
     static void countOrders(long book, int change) {
         Memory.set(book, ORDER_COUNT, Memory.get(book, ORDER_COUNT) + change);
+    }
+
+    /** 0 if there is none. */
+    static long lastPrice(long book) {
+        return Memory.get(book, LAST_PRICE);
+    }
+
+    static void setLastPrice(long book, long price) {
+        Memory.set(book, LAST_PRICE, price);
+    }
+
+    /** 0 if there is none. */
+    static long staticReference(long book) {
+        return Memory.get(book, STATIC_REFERENCE);
+    }
+
+    static void setStaticReference(long book, long price) {
+        Memory.set(book, STATIC_REFERENCE, price);
     }
 }

@@ -5,9 +5,12 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.Side;
 import java.util.Arrays;
 
-/** Tours chosen books by instrument, side, price and time, at a cost that doesn't depend on the other books. */
+/** Tours chosen books by instrument, ladder, price and time, at a cost that doesn't depend on the other books. */
 final class BookWalk implements OrderCursor {
     private static final Side[] SIDES = Side.values();
+
+    /** The sides, and then their parked stops. */
+    private static final int LADDERS = 2 * SIDES.length;
 
     private final RestingOrders resting;
     private final OrderTable orders;
@@ -61,8 +64,8 @@ final class BookWalk implements OrderCursor {
         if (instrument != Order.instrument(here)) {
             return instrument > Order.instrument(here);
         }
-        if (Order.side(at) != Order.side(here)) {
-            return Order.side(at).compareTo(Order.side(here)) > 0;
+        if (ladderNumber(at) != ladderNumber(here)) {
+            return ladderNumber(at) > ladderNumber(here);
         }
         if (Order.level(at) != Order.level(here)) {
             return Node.rank(resting.levelOf(at)) > Node.rank(resting.levelOf(here));
@@ -70,10 +73,18 @@ final class BookWalk implements OrderCursor {
         return Order.priority(at) >= Order.priority(here);
     }
 
+    private int ladderNumber(long at) {
+        return Order.side(at).ordinal() + (resting.terms().isParked(at) ? SIDES.length : 0);
+    }
+
     private void skipFinishedLadders() {
-        while (current == NONE && laddersBegun < instruments.length * SIDES.length) {
-            long book = resting.existingBook(instruments[laddersBegun / SIDES.length]);
-            current = resting.first(Book.ladder(book, SIDES[laddersBegun % SIDES.length]));
+        while (current == NONE && laddersBegun < instruments.length * LADDERS) {
+            int instrument = instruments[laddersBegun / LADDERS];
+            Side side = SIDES[laddersBegun % SIDES.length];
+            current = resting.first(
+                    laddersBegun % LADDERS < SIDES.length
+                            ? Book.ladder(resting.existingBook(instrument), side)
+                            : resting.stopLadder(instrument, side));
             laddersBegun++;
         }
     }

@@ -1,13 +1,27 @@
 package halyard.book;
 
 import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.EncodedLists;
+import halyard.orders.MarketControl;
+import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Rules;
+import halyard.orders.SessionKey;
+import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.orders.StepKind;
 import java.lang.ref.Reference;
+import java.math.BigInteger;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
 @SuppressWarnings(
@@ -16,13 +30,21 @@ public final class Books {
     /** The most actions that {@link #prefetch} takes. */
     public static final int PREFETCH_GROUP = 32;
 
-    /** The direct memory that the books take at worst, for each order of the most that they ever held. */
+    /** The direct memory that the books take at worst, for each plain order of the most that they ever held. */
     public static final int MOST_BYTES_AN_ORDER = 328;
 
-    private final Rules rules = new Rules();
+    private final Parts parts;
     private final Prefetcher prefetcher;
     private final RestingOrders resting;
+    private final Markets markets;
+    private final Steps steps;
     private final Matcher matcher;
+    private final Consequences consequences;
+    private final Quotes quotes;
+    private final Auctions auctions;
+    private final Busts busts;
+    private final Desk desk;
+    private final DueEntries dueEntries;
 
     /** The seed keeps clients from choosing IDs that collide. It affects neither results nor the state hash. */
     public Books(long hashSeed) {
@@ -35,13 +57,23 @@ public final class Books {
 
     Books(RestingOrders resting) {
         this.resting = resting;
-        this.matcher = new Matcher(resting, rules);
-        this.prefetcher = new Prefetcher(resting);
+        parts = Parts.of(resting);
+        markets = resting.markets();
+        steps = parts.steps();
+        matcher = parts.matcher();
+        consequences = new Consequences(parts);
+        quotes = new Quotes(parts, consequences);
+        auctions = new Auctions(parts, consequences);
+        busts = new Busts(resting, steps);
+        desk = new Desk(parts, consequences, auctions, busts);
+        dueEntries = new DueEntries(parts);
+        prefetcher = new Prefetcher(resting);
     }
 
     /** Makes the next {@code count} actions quicker to match. It changes nothing, and may be left out. */
     public void prefetch(Action[] actions, int count) {
         prefetcher.prefetch(actions, count);
+        resting.exposures().prefetch(actions, count);
         Reference.reachabilityFence(resting);
     }
 
@@ -50,9 +82,133 @@ public final class Books {
      * ID new, and its {@link Action#reservation} decided. The result has its sequence number before the first fill,
      * and the rest after the last.
      */
-    public void apply(Action action, Result result, FillListener fills) {
-        matcher.apply(action, result, fills);
+    public void apply(Action action, Result result, StepListener listener) {
+        steps.listener = listener;
+        Market market = action.hasTerms() ? resting.market(action.instrument) : markets.of(action.instrument);
+        long book = resting.book(action.instrument);
+        if (!market.isPlain()) {
+            consequences.expire(market, book);
+        }
+        if (action.isQuote()) {
+            quotes.enter(market, book, action, result);
+        } else {
+            matcher.apply(market, book, action, result);
+            listener.onStep(StepKind.ACTION, CancelCause.NONE, action, result);
+        }
+        if (!market.isPlain()) {
+            consequences.note(market, book, result);
+            consequences.run(market, book);
+            consequences.endEntry();
+        }
         Reference.reachabilityFence(resting);
+    }
+
+    /** Carries out the entry at a position of the journal. The caller starts the sweep of a block or a delisting. */
+    public void apply(MarketControl control, long position, StepListener listener) {
+        steps.listener = listener;
+        desk.apply(control, position);
+        Reference.reachabilityFence(resting);
+    }
+
+    /** Like {@link Rules#apply}, but a call hears of a reopening or a wider band. It must not be one that {@link #declines}. */
+    public boolean apply(Setting setting, StepListener listener) {
+        steps.listener = listener;
+        boolean changed = desk.apply(setting);
+        Reference.reachabilityFence(resting);
+        return changed;
+    }
+
+    /** Whether it would change a delisted instrument's state. */
+    public boolean declines(Setting setting) {
+        return (setting instanceof Setting.Trading || setting instanceof Setting.AskedState)
+                && isDelisted(setting.subject());
+    }
+
+    /** Cancels an order, or one side of a quote, for a sweep. Returns false if it is not open, or has just expired. */
+    public boolean cancel(int account, int instrument, ClientId id, CancelCause cause, StepListener listener) {
+        if (openOrderCount(instrument) == 0) {
+            return false;
+        }
+        steps.listener = listener;
+        long book = resting.book(instrument);
+        consequences.expire(markets.of(instrument), book);
+        int order = resting.index().findOrderOrQuote(account, instrument, id, 0);
+        if (order != Slab.NONE) {
+            steps.cancel(book, order, cause);
+        }
+        Reference.reachabilityFence(resting);
+        return order != Slab.NONE;
+    }
+
+    /** Whether {@link #cancel} would find anything. Unlike {@link #isOpen}, it knows quotes. */
+    public boolean hasOrderOrQuote(int account, int instrument, ClientId id) {
+        boolean found = resting.index().findOrderOrQuote(account, instrument, id, 0) != Slab.NONE;
+        Reference.reachabilityFence(resting);
+        return found;
+    }
+
+    /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
+    public void setClock(long stampMicros) {
+        markets.setClock(stampMicros);
+    }
+
+    /** Each last price becomes the static reference, and bought and sold count from this position. */
+    public void endDay(long position) {
+        resting.exposures().endDay(position);
+        for (int instrument = 1; instrument < resting.instrumentLimit(); instrument++) {
+            long book = resting.existingBook(instrument);
+            if (Book.lastPrice(book) != 0) {
+                resting.setStaticReference(instrument, book, Book.lastPrice(book));
+            }
+        }
+        Reference.reachabilityFence(resting);
+    }
+
+    /** Whether time alone could make anything due. */
+    public boolean needsTicks() {
+        return !markets.all().isEmpty();
+    }
+
+    /** Some of what a primary should journal with this stamp. Ask again once they have been matched. */
+    public List<Control> dueEntries(long stampMicros, RandomGenerator random) {
+        List<Control> entries = dueEntries.next(stampMicros, random);
+        Reference.reachabilityFence(resting);
+        return entries;
+    }
+
+    public boolean isDelisted(int instrument) {
+        return markets.of(instrument).isDelisted;
+    }
+
+    public boolean isAccountBlocked(int account) {
+        return parts.refusals().isAccountBlocked(account);
+    }
+
+    /** An account's long use for a buy, and its short use for a sell. It is 0 until its firm has had a risk limit. */
+    public BigInteger riskUse(int firm, int account, int instrument, Side side) {
+        BigInteger use = resting.exposures()
+                .use(SessionKey.of(firm, 0), account, instrument, side)
+                .toBigInteger();
+        Reference.reachabilityFence(resting);
+        return use;
+    }
+
+    public MarketStatus statusOf(int instrument) {
+        Market market = markets.of(instrument);
+        long book = resting.existingBook(instrument);
+        var status = new MarketStatus(
+                instrument,
+                market.shownPhase(),
+                market.callKind(),
+                market.isDelisted,
+                Book.lastPrice(book),
+                Book.staticReference(book),
+                market.interruptionMicros,
+                Arrays.stream(market.widths).boxed().toList(),
+                auctions.indicative(instrument, book),
+                List.copyOf(market.officialPrices.values()));
+        Reference.reachabilityFence(resting);
+        return status;
     }
 
     /** From now on, orders get a {@link halyard.orders.Trail}. Journals from before format 5 must replay without. */
@@ -60,9 +216,9 @@ public final class Books {
         resting.trails().keep();
     }
 
-    /** From now on, results have a {@link Result#orderPrice}. Journals from before format 6 must replay without. */
+    /** From now on, results have a {@link Result#orderPrice}, and trades set the last price. Journals from before format 6 must replay without. */
     public void describeOrders() {
-        matcher.describeOrders();
+        steps.describesOrders = true;
     }
 
     /** Gives an open order what its trail lacks, as far as the entry still holds for it. */
@@ -77,7 +233,7 @@ public final class Books {
 
     /** What {@link #apply} refuses. They are no part of {@link #stateHash}. */
     public Rules rules() {
-        return rules;
+        return parts.rules();
     }
 
     /** No instrument from this one up has had an action. */
@@ -139,9 +295,57 @@ public final class Books {
         return resting.views().open(resting, filter, consumer);
     }
 
-    /** A hash of every open order and sequence number, however they came about. It takes no time to read. */
+    /** The same for the accounts' positions. */
+    public PositionView viewPositions(Consumer<AccountPosition> consumer) {
+        return resting.exposures().view(consumer);
+    }
+
+    /** A hash of all that a checkpoint keeps of the books, however it came about. Its cost doesn't depend on the orders. */
     public long stateHash() {
-        return resting.stateHash();
+        return resting.stateHash()
+                + markets.hash()
+                + resting.exposures().hash()
+                + parts.refusals().hash()
+                + parts.protections().hash()
+                + busts.hash();
+    }
+
+    /** Writes all but the rules, the sequence numbers, the orders and the positions, for {@link BooksLoader#markets}. */
+    public void writeMarkets(ByteWriter out) {
+        out.writeVarLong(markets.nowMicros());
+        for (int instrument = 1; instrument < resting.instrumentLimit(); instrument++) {
+            long book = resting.existingBook(instrument);
+            if (Book.lastPrice(book) != 0 || Book.staticReference(book) != 0) {
+                out.writeVarLong(instrument);
+                out.writeVarLong(Book.lastPrice(book));
+                out.writeVarLong(Book.staticReference(book));
+            }
+        }
+        out.writeByte(0);
+        EncodedLists.writeCounted(markets.all(), Markets::write, out);
+        EncodedLists.writeCounted(parts.refusals().limitsAndBlocks(), Control::write, out);
+        resting.exposures().writeFirms(out);
+        parts.protections().write(out);
+        busts.write(out);
+        Reference.reachabilityFence(resting);
+    }
+
+    void readMarkets(ByteReader in) {
+        markets.setClock(in.readVarLong());
+        for (int instrument = in.readVarInt(); instrument != 0; instrument = in.readVarInt()) {
+            long book = resting.book(BooksLoader.checked(instrument));
+            resting.setLastPrice(instrument, book, in.readVarLong());
+            resting.setStaticReference(instrument, book, in.readVarLong());
+        }
+        for (int left = in.readVarInt(); left > 0; left--) {
+            resting.market(BooksLoader.checked(in.readVarInt())).read(in);
+        }
+        EncodedLists.readCounted(in, from -> Control.read(from, MarketControl.class))
+                .forEach(parts.refusals()::set);
+        resting.exposures().readFirms(in);
+        parts.protections().read(in);
+        busts.read(in);
+        Reference.reachabilityFence(resting);
     }
 
     private int find(int account, int instrument, ClientId id) {

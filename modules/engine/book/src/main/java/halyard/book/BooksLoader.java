@@ -1,17 +1,19 @@
 package halyard.book;
 
 import halyard.orders.Action;
+import halyard.orders.ByteReader;
 import halyard.orders.MalformedDataException;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderTerms;
+import halyard.orders.SessionKey;
 import java.lang.ref.Reference;
 
 /** Rebuilds {@link Books} from a view of all orders and the sequence numbers of the same moment, in any order. */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw.
 public final class BooksLoader {
-    private static final int DIGIT_BITS = 11;
-    private static final int DIGIT_MASK = (1 << DIGIT_BITS) - 1;
 
     private final RestingOrders resting;
+    private final Books books;
     private int count;
     private boolean finished;
 
@@ -21,6 +23,7 @@ public final class BooksLoader {
 
     public BooksLoader(long hashSeed, BookMemory memory) {
         resting = new RestingOrders(hashSeed, memory);
+        books = new Books(resting);
     }
 
     public void sequence(int instrument, long sequence) {
@@ -29,12 +32,26 @@ public final class BooksLoader {
         Reference.reachabilityFence(resting);
     }
 
+    /** Takes what {@link Books#writeMarkets} wrote, before any position or any order with terms. */
+    public void markets(ByteReader in) {
+        requireUnfinished();
+        books.readMarkets(in);
+    }
+
+    public void position(AccountPosition position) {
+        if (position.account() < 1 || !resting.exposures().isCounted(SessionKey.of(position.firm(), 0))) {
+            throw new MalformedDataException("a firm without risk limits has a position");
+        }
+        resting.exposures().restore(position);
+        Reference.reachabilityFence(resting);
+    }
+
     /** Copies the order, or throws {@link MalformedDataException} if no book could have held it. */
     public void order(OpenOrder order) {
         long book = book(order.instrument);
         if (order.account < 1
                 || order.priority < 1
-                || order.price < 1
+                || !hasPossibleTerms(order)
                 || order.price > Action.MAX_PRICE
                 || order.openQuantity < 1
                 || order.openQuantity > Action.MAX_QUANTITY) {
@@ -49,13 +66,14 @@ public final class BooksLoader {
         if (order.trail.exists) {
             resting.trails().write(at, order.trail.latestId, order.trail.value);
         }
+        if (order.details.exists) {
+            resting.giveTerms(created, at, order.details.terms, order.price);
+        }
+        long ladder = resting.ladderOf(book, at);
+        long price =
+                resting.terms().isParked(at) ? order.details.terms.stopPrice : Ladder.filingPrice(ladder, order.price);
         resting.place(
-                Book.ladder(book, order.side),
-                at,
-                order.price,
-                order.priority,
-                order.openQuantity,
-                order.filledQuantity);
+                ladder, at, price, order.priority, order.openQuantity, order.filledQuantity, order.details.reserve);
         count++;
         Reference.reachabilityFence(resting);
     }
@@ -74,66 +92,44 @@ public final class BooksLoader {
             long at = resting.table().at(order);
             resting.enqueue(resting.levelOf(at), order, at);
         }
-        return new Books(resting);
+        resting.exposures().sumOpenOrders();
+        return books;
     }
 
-    /** A radix sort, since the JDK can't sort one primitive array by another. */
     private int[] ordersByPriority() {
-        OrderTable table = resting.table();
-        var from = new Column(new long[count], new int[count]);
-        var to = new Column(new long[count], new int[count]);
-        long usedBits = 0;
+        int[] orders = new int[count];
         for (int i = 0, order = Slab.NONE; i < count; i++) {
-            order = table.recordAfter(order);
-            from.orders[i] = order;
-            from.priorities[i] = Order.priority(table.at(order));
-            usedBits |= from.priorities[i];
+            order = resting.table().recordAfter(order);
+            orders[i] = order;
         }
-        for (int shift = 0; shift < Long.SIZE && usedBits >>> shift != 0; shift += DIGIT_BITS) {
-            from.sortByDigitInto(to, shift);
-            Column sorted = to;
-            to = from;
-            from = sorted;
-        }
-        return from.orders;
+        return OrderSort.sorted(orders, resting.table(), Order::priority);
+    }
+
+    private boolean hasPossibleTerms(OpenOrder order) {
+        OrderTerms terms = order.details.terms;
+        return order.details.exists
+                ? !resting.markets().of(order.instrument).isPlain()
+                        && terms.stopPrice <= Action.MAX_PRICE
+                        && terms.peak <= Action.MAX_QUANTITY
+                        && order.details.reserve < order.openQuantity
+                : order.price >= 1;
     }
 
     private long book(int instrument) {
         requireUnfinished();
+        return resting.book(checked(instrument));
+    }
+
+    static int checked(int instrument) {
         if (instrument < 1 || instrument > Action.MAX_INSTRUMENT) {
             throw new MalformedDataException("there is no instrument " + instrument);
         }
-        return resting.book(instrument);
+        return instrument;
     }
 
     private void requireUnfinished() {
         if (finished) {
             throw new IllegalStateException("the books are already loaded");
-        }
-    }
-
-    private static final class Column {
-        final long[] priorities;
-        final int[] orders;
-
-        Column(long[] priorities, int[] orders) {
-            this.priorities = priorities;
-            this.orders = orders;
-        }
-
-        void sortByDigitInto(Column target, int shift) {
-            int[] starts = new int[DIGIT_MASK + 2];
-            for (long priority : priorities) {
-                starts[1 + ((int) (priority >>> shift) & DIGIT_MASK)]++;
-            }
-            for (int digit = 1; digit < starts.length; digit++) {
-                starts[digit] += starts[digit - 1];
-            }
-            for (int i = 0; i < orders.length; i++) {
-                int place = starts[(int) (priorities[i] >>> shift) & DIGIT_MASK]++;
-                target.priorities[place] = priorities[i];
-                target.orders[place] = orders[i];
-            }
         }
     }
 }

@@ -3,6 +3,8 @@ package halyard.book;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.Action;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Side;
 
 /**
  * Decides whether a fill-or-kill can fill. One that can pays for its walk with its fills. One that can't pays for nothing, so
@@ -20,11 +22,53 @@ final class FillOrKill {
         this.resting = resting;
     }
 
-    boolean canFill(long book, long makers, long limit, Action action) {
-        if (Book.orderCount(book) <= MAX_ORDERS_FOR_EXACT_TOTALS
-                && resting.ladders().quantityThrough(makers, limit) < action.quantity) {
-            return false;
+    boolean canFill(Market market, long book, long makers, long limit, Action action) {
+        if (market.isPlain()) {
+            return hasEnough(book, makers, limit, action) && hasEnoughAheadOfOwn(makers, limit, action);
         }
+        long lowest = Math.max(1, market.lowestInCorridors(book));
+        long highest = Math.min(Action.MAX_PRICE, market.highestInCorridors(book));
+        long nearest = Ladder.rankOf(makers, action.side == Side.BUY ? lowest : highest);
+        long furthest = Math.min(limit, Ladder.rankOf(makers, action.side == Side.BUY ? highest : lowest));
+        boolean passesOwn = action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING;
+        return hasEnough(book, makers, furthest, action)
+                && (passesOwn
+                        || (!Ladder.hasLevelThrough(makers, nearest - 1)
+                                && hasEnoughAheadOfOwn(makers, furthest, action)))
+                && fillsInDryRun(makers, nearest, furthest, action, passesOwn);
+    }
+
+    private boolean hasEnough(long book, long makers, long limit, Action action) {
+        return Book.orderCount(book) > MAX_ORDERS_FOR_EXACT_TOTALS
+                || resting.ladders().quantityThrough(makers, limit) >= action.quantity;
+    }
+
+    /** A level's reserves trade after all its orders, so not at all if one of those stops the match. */
+    private boolean fillsInDryRun(long makers, long nearest, long furthest, Action action, boolean passesOwn) {
+        long needed = action.quantity;
+        long reserves = 0;
+        for (int maker = resting.first(makers); needed > 0 && maker != NONE; ) {
+            long at = resting.table().at(maker);
+            long rank = Node.rank(resting.levelOf(at));
+            boolean isOwn = Order.account(at) == action.account;
+            if (rank > furthest || (isOwn ? !passesOwn : rank < nearest)) {
+                return false;
+            }
+            if (!isOwn) {
+                long reserve = resting.terms().reserve(at);
+                needed -= Order.openQuantity(at) - reserve;
+                reserves += reserve;
+            }
+            if (Order.next(at) == NONE) {
+                needed -= reserves;
+                reserves = 0;
+            }
+            maker = resting.behind(at);
+        }
+        return needed <= 0;
+    }
+
+    private boolean hasEnoughAheadOfOwn(long makers, long limit, Action action) {
         OrderTable orders = resting.table();
         long needed = action.quantity;
         int walked = 0;

@@ -1,5 +1,10 @@
 package halyard.book;
 
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
+import java.util.List;
+import java.util.zip.CRC32C;
+
 /** The mixing step of the state hash. */
 final class Hashing {
     private Hashing() {}
@@ -7,5 +12,15 @@ final class Hashing {
     static long hash(long value) {
         long mixed = (value ^ value >>> 32) * 0xD6E8FEB86659FD93L;
         return mixed ^ mixed >>> 32;
+    }
+
+    static long hash(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return hash(checksum.getValue());
+    }
+
+    static long hash(Control control) {
+        return hash(EncodedLists.encode(List.of(control), Control::write));
     }
 }

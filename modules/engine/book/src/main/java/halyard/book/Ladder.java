@@ -1,5 +1,7 @@
 package halyard.book;
 
+import halyard.orders.Action;
+
 /** The head of one side of a {@link Book}, by its place in memory. The best price has the lowest rank. */
 final class Ladder {
     /** Worse than every price. */
@@ -20,12 +22,26 @@ final class Ladder {
         return price ^ (Book.bidMask(ladder) & (WORST_RANK - 1));
     }
 
+    /** The price at which an order is filed. A market order, which rests only in a call, has the rank 0. */
+    static long filingPrice(long ladder, long limit) {
+        return limit == Action.MARKET_PRICE ? rankOf(ladder, 0) : limit;
+    }
+
+    /** The limit of a level's orders. */
+    static long limit(long ladder, long level) {
+        return Node.rank(level) == 0 ? Action.MARKET_PRICE : price(ladder, level);
+    }
+
     static long price(long ladder, long level) {
         return rankOf(ladder, Node.rank(level));
     }
 
     static boolean hasLevelThrough(long ladder, long rank) {
-        return Long.MAX_VALUE - Memory.get(ladder, BEST_RANK) <= rank;
+        return bestRank(ladder) <= rank;
+    }
+
+    static long bestRank(long ladder) {
+        return Long.MAX_VALUE - Memory.get(ladder, BEST_RANK);
     }
 
     static int best(long ladder) {

@@ -5,152 +5,176 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
-import halyard.orders.ClientId;
-import halyard.orders.Fill;
+import halyard.orders.OrderDetails;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
-import halyard.orders.Side;
 import halyard.orders.TimeInForce;
-import halyard.orders.TradedValue;
+import org.jspecify.annotations.Nullable;
 
-/** The matching rules. */
+/** What a new, cancel, reduce, replace or trigger does to its own order. */
 final class Matcher {
     private final RestingOrders resting;
     private final Rules rules;
     private final OrderTable orders;
     private final OrderIndex index;
-    private final SweepPrefetcher sweeps;
-    private final FillOrKill fillOrKill;
+    private final TermsTable terms;
     private final Trails trails;
-    private final Fill fill = new Fill();
-    private final TradedValue makerValue = new TradedValue();
-    private boolean describesOrders;
+    private final FillOrKill fillOrKill;
+    private final Refusals refusals;
+    private final Steps steps;
+    private final Match match;
 
-    Matcher(RestingOrders resting, Rules rules) {
+    Matcher(RestingOrders resting, Rules rules, Refusals refusals, Steps steps, Match match) {
         this.rules = rules;
         this.resting = resting;
-        this.orders = resting.table();
-        this.index = resting.index();
-        this.trails = resting.trails();
-        this.sweeps = new SweepPrefetcher(resting);
-        this.fillOrKill = new FillOrKill(resting);
+        this.refusals = refusals;
+        this.steps = steps;
+        this.match = match;
+        orders = resting.table();
+        index = resting.index();
+        terms = resting.terms();
+        trails = resting.trails();
+        fillOrKill = new FillOrKill(resting);
     }
 
-    void describeOrders() {
-        describesOrders = true;
+    void apply(Market market, long book, Action action, Result result) {
+        steps.begin(action.instrument, book, result);
+        result.outcome = action.kind == ActionKind.NEW
+                ? enter(market, book, action, result)
+                : amend(market, book, action, result);
     }
 
-    void apply(Action action, Result result, FillListener fills) {
-        long book = resting.book(action.instrument);
-        result.sequence = resting.advanceSequence(action.instrument, book, 1);
-        result.change = BookChange.NONE;
-        result.openQuantity = 0;
-        result.filledQuantity = 0;
-        result.fillCount = 0;
-        result.filledBefore = 0;
-        result.orderPrice = 0;
-        result.cancelledQuantity = 0;
-        result.trail.clear(0);
-        result.value.setZero();
-        result.outcome =
-                action.kind == ActionKind.NEW ? enter(book, action, result, fills) : amend(book, action, result, fills);
+    /** A stop that has left its queue is an incoming order. Where the band would refuse one, it is cancelled. */
+    Outcome trigger(Market market, long book, int order, Action action, Result result) {
+        long at = orders.at(order);
+        terms.setStop(at, OrderTerms.NO_STOP, 0);
+        result.details.terms.stopPrice = OrderTerms.NO_STOP;
+        long makers = Book.opposite(Book.ladder(book, result.side));
+        boolean limitIsOutsideBand =
+                action.price != Action.MARKET_PRICE && !rules.allowsTradeAt(action.instrument, action.price);
+        if (limitIsOutsideBand
+                || (meets(market, makers, limitRank(makers, action), result)
+                        && startsOutsideBand(makers, action.instrument))) {
+            steps.discard(book, order, at, result);
+            return Outcome.CANCELLED_UNFILLED;
+        }
+        return comeIn(market, book, order, action, Order.openQuantity(at), result);
     }
 
-    private Outcome enter(long book, Action action, Result result, FillListener fills) {
+    static void describeNew(Action action, Result result) {
         result.orderId = result.sequence;
         result.side = action.side;
+        if (action.hasTerms()) {
+            result.details.exists = true;
+            result.details.terms.set(action.terms());
+            result.details.price = action.price;
+        }
+    }
+
+    /** Whether an order of this rank is beyond the band's near end, as one that is older than the band can be. */
+    boolean isBeforeBand(long makers, long rank, int instrument) {
+        Setting.Limits band = rules.tradeBand(instrument);
+        return band != null
+                && rank < Math.min(Ladder.rankOf(makers, band.minPrice()), Ladder.rankOf(makers, band.maxPrice()));
+    }
+
+    /**
+     * Brings in an order that nothing refuses, at the action's price and with the terms in the result's details.
+     *
+     * @param withdrawn its record, or none for a new order
+     */
+    Outcome comeIn(Market market, long book, int withdrawn, Action action, long quantity, Result result) {
+        long makers = Book.opposite(Book.ladder(book, result.side));
+        long limit = limitRank(makers, action);
+        match.open = quantity;
+        match.reserve = Peaks.firstReserve(quantity, result.details.terms.peak);
+        Outcome ending =
+                meets(market, makers, limit, result) ? match.run(market, book, makers, limit, action, result) : null;
+        boolean mayWait = action.price != Action.MARKET_PRICE
+                || market.isInCall()
+                || match.interrupts
+                || result.details.terms.hasStop();
+        if (ending == null && mayWait && (withdrawn != NONE || action.mayStayOpen())) {
+            boolean wasShown = withdrawn != NONE && Steps.wasShown(result);
+            return rest(
+                    market,
+                    book,
+                    withdrawn != NONE ? withdrawn : create(book, action, result),
+                    action,
+                    wasShown,
+                    result);
+        }
+        if (withdrawn != NONE) {
+            steps.discard(book, withdrawn, orders.at(withdrawn), result);
+        }
+        return ending != null ? ending : Outcome.CANCELLED_UNFILLED;
+    }
+
+    private Outcome enter(Market market, long book, Action action, Result result) {
+        describeNew(action, result);
         if (action.reservation) {
             return Outcome.CANCELLED_ON_ARRIVAL;
         }
-        Outcome refusal = rules.refusal(action);
-        if (refusal != null) {
-            return refusal;
-        }
-        long ladder = Book.ladder(book, action.side);
-        long makers = Book.opposite(ladder);
-        boolean market = action.price == Action.MARKET_PRICE;
-        long limit = market ? marketLimit(makers, action.instrument) : Ladder.rankOf(makers, action.price);
-        TimeInForce timeInForce = action.timeInForce;
-        long open = action.quantity;
-        if (Ladder.hasLevelThrough(makers, limit)) {
-            if (timeInForce.isPostOnly()) {
-                return Outcome.REFUSED_WOULD_CROSS;
-            }
-            if (startsOutsideBand(makers, action.instrument)) {
-                return Outcome.REFUSED_PRICE_BAND;
-            }
-            if (timeInForce == TimeInForce.FOK && !fillOrKill.canFill(book, makers, limit, action)) {
+        Outcome refusal = refusals.ofNew(market, book, action);
+        long makers = Book.opposite(Book.ladder(book, action.side));
+        long limit = limitRank(makers, action);
+        if (meets(market, makers, limit, result)) {
+            refusal = Refusals.firstOf(refusal, refusalOnMeeting(makers, action, action.timeInForce.isPostOnly()));
+            if (refusal == null
+                    && action.timeInForce == TimeInForce.FOK
+                    && !fillOrKill.canFill(market, book, makers, limit, action)) {
                 return Outcome.CANCELLED_UNFILLED;
             }
-            open = trade(book, makers, limit, action.account, open, result, fills);
-            if (open == 0 || Ladder.hasLevelThrough(makers, limit)) {
-                return endOfTrading(open);
-            }
         }
-        if (market || !timeInForce.mayRest()) {
-            return Outcome.CANCELLED_UNFILLED;
-        }
-        int order = orders.create(
-                action.account,
-                action.instrument,
-                action.clientId,
-                action.side,
-                timeInForce.isPostOnly(),
-                timeInForce.isForTheDay());
-        long at = orders.at(order);
-        int hash = index.hash(action.account, action.instrument, action.clientId);
-        resting.admit(book, order, at, hash, action.session, result.sequence);
-        index.add(order, at);
-        result.change = BookChange.ADDED;
-        if (result.fillCount > 0) {
-            extendTrail(at, result.trail.latestId, result.value);
-        }
-        return rest(ladder, order, at, action.price, open, result);
+        return refusal != null ? refusal : comeIn(market, book, NONE, action, action.quantity, result);
     }
 
-    private Outcome amend(long book, Action action, Result result, FillListener fills) {
+    private Outcome amend(Market market, long book, Action action, Result result) {
         int order = index.find(action.account, action.instrument, action.refId);
         if (order == NONE) {
-            result.orderId = 0;
-            result.side = Side.BUY;
             boolean reserves = action.kind == ActionKind.CANCEL && action.reservation;
             return reserves ? Outcome.RESERVED : Outcome.REFUSED_NO_OPEN_ORDER;
         }
         long at = orders.at(order);
-        Side side = Order.side(at);
-        result.orderId = Order.orderId(at);
-        result.side = side;
-        result.filledQuantity = Order.filledQuantity(at);
-        trails.read(at, result.trail);
-        result.value.set(result.trail.value);
-        Outcome refusal = rules.refusal(action);
+        steps.describe(at, result);
+        Outcome refusal = refusals.ofAmendment(market, book, action, at);
+        long open = openQuantityAskedFor(action, at);
+        if (open > 0 && action.kind == ActionKind.REPLACE && !keepsPriority(book, at, action.price, open)) {
+            return move(market, book, order, action, refusal, result);
+        }
         if (refusal != null) {
             result.openQuantity = Order.openQuantity(at);
             return refusal;
         }
-        long ladder = Book.ladder(book, side);
-        long open = openQuantityAskedFor(action, at);
-        if (describesOrders && (open <= 0 || action.kind == ActionKind.REDUCE)) {
-            result.orderPrice = Ladder.price(ladder, resting.levelOf(at));
-            result.cancelledQuantity = open <= 0 ? Order.openQuantity(at) : 0;
-        }
         if (open <= 0) {
-            resting.withdraw(ladder, order, at);
-            resting.discard(book, order, at);
-            result.change = BookChange.REMOVED;
+            steps.remove(book, order, at, result);
             return Outcome.CANCELLED;
         }
-        if (action.kind == ActionKind.REDUCE
-                || (action.price == Ladder.price(ladder, resting.levelOf(at)) && open <= Order.openQuantity(at))) {
-            resting.resize(ladder, order, at, open, result.filledQuantity);
-            extendTrail(at, action.clientId, result.value);
-            result.change = BookChange.RESIZED;
-            result.openQuantity = open;
-            return Outcome.RESTED;
+        if (steps.describesOrders && action.kind == ActionKind.REDUCE) {
+            result.orderPrice = resting.limitOf(resting.ladderOf(book, at), at);
         }
-        return move(book, order, action, open, result, fills);
+        return shrink(book, order, action, open, result);
+    }
+
+    /** A replace always makes a parked stop the youngest. */
+    boolean keepsPriority(long book, long at, long price, long open) {
+        return !terms.isParked(at)
+                && price == resting.limitOf(resting.ladderOf(book, at), at)
+                && open <= Order.openQuantity(at);
+    }
+
+    /** Something must stay open. */
+    Outcome shrink(long book, int order, Action action, long open, Result result) {
+        long at = orders.at(order);
+        result.details.reserve = Peaks.reserveAfterLoss(result.details.reserve, Order.openQuantity(at) - open);
+        resting.resize(resting.ladderOf(book, at), order, at, open, result.filledQuantity, result.details.reserve);
+        trails.extend(at, action.clientId, result.value);
+        result.change = Steps.wasShown(result) ? BookChange.RESIZED : BookChange.NONE;
+        result.openQuantity = open;
+        return terms.isParked(at) ? Outcome.PARKED : Outcome.RESTED;
     }
 
     private static long openQuantityAskedFor(Action action, long at) {
@@ -162,109 +186,118 @@ final class Matcher {
                 : action.quantity - Order.filledQuantity(at);
     }
 
-    private Outcome move(long book, int order, Action action, long quantity, Result result, FillListener fills) {
+    private Outcome move(
+            Market market, long book, int order, Action action, @Nullable Outcome bySettings, Result result) {
         long at = orders.at(order);
-        long ladder = Book.ladder(book, result.side);
-        long makers = Book.opposite(ladder);
-        long limit = Ladder.rankOf(makers, action.price);
-        boolean crosses = Ladder.hasLevelThrough(makers, limit);
-        if (crosses && (Order.has(at, Order.POST_ONLY) || startsOutsideBand(makers, action.instrument))) {
+        long makers = Book.opposite(Book.ladder(book, result.side));
+        Outcome refusal = meets(market, makers, limitRank(makers, action), result)
+                ? Refusals.firstOf(bySettings, refusalOnMeeting(makers, action, Order.has(at, Order.POST_ONLY)))
+                : bySettings;
+        if (refusal != null) {
             result.openQuantity = Order.openQuantity(at);
-            return Order.has(at, Order.POST_ONLY) ? Outcome.REFUSED_WOULD_CROSS : Outcome.REFUSED_PRICE_BAND;
+            return refusal;
         }
-        resting.withdraw(ladder, order, at);
+        resting.withdraw(resting.ladderOf(book, at), order, at);
         result.orderSession = Order.session(at);
-        long open = crosses ? trade(book, makers, limit, action.account, quantity, result, fills) : quantity;
-        if (open == 0 || Ladder.hasLevelThrough(makers, limit)) {
-            resting.discard(book, order, at);
-            result.change = BookChange.REMOVED;
-            return endOfTrading(open);
+        if (result.details.exists) {
+            OrderTerms after = result.details.terms;
+            after.stopPrice = action.hasTerms() ? action.terms().stopPrice : after.stopPrice;
+            result.details.price = action.price;
+            terms.setStop(at, after.stopPrice, action.price);
         }
-        extendTrail(at, action.clientId, result.value);
-        result.change = BookChange.MOVED;
-        return rest(ladder, order, at, action.price, open, result);
+        return comeIn(market, book, order, action, openQuantityAskedFor(action, at), result);
     }
 
-    /** The band's far end. A limit order needs none, since its own price is in the band. */
-    private long marketLimit(long makers, int instrument) {
-        Setting.Limits band = rules.tradeBand(instrument);
+    /** A market order's is the band's far end. A limit order needs no such bound, since its own price is in the band. */
+    private long limitRank(long makers, Action action) {
+        if (action.price != Action.MARKET_PRICE) {
+            return Ladder.rankOf(makers, action.price);
+        }
+        Setting.Limits band = rules.tradeBand(action.instrument);
         return band == null
                 ? Ladder.WORST_RANK
                 : Math.max(Ladder.rankOf(makers, band.minPrice()), Ladder.rankOf(makers, band.maxPrice()));
     }
 
-    /** Whether the best order is beyond the band's near end, as one that is older than the band can be. */
+    private static boolean meets(Market market, long makers, long limit, Result result) {
+        return Ladder.hasLevelThrough(makers, limit) && !market.isInCall() && !result.details.terms.hasStop();
+    }
+
+    private @Nullable Outcome refusalOnMeeting(long makers, Action action, boolean postOnly) {
+        if (postOnly) {
+            return Outcome.REFUSED_WOULD_CROSS;
+        }
+        return startsOutsideBand(makers, action.instrument) ? Outcome.REFUSED_PRICE_BAND : null;
+    }
+
     private boolean startsOutsideBand(long makers, int instrument) {
-        Setting.Limits band = rules.tradeBand(instrument);
-        return band != null
-                && Ladder.hasLevelThrough(
-                        makers,
-                        Math.min(Ladder.rankOf(makers, band.minPrice()), Ladder.rankOf(makers, band.maxPrice())) - 1);
+        return isBeforeBand(makers, Ladder.bestRank(makers), instrument);
     }
 
-    /** Trades until the quantity, the limit or one of the account's own orders is reached. Returns what is left. */
-    private long trade(
-            long book, long makers, long limit, int account, long quantity, Result result, FillListener fills) {
-        long left = quantity;
-        int prefetchedFills = SweepPrefetcher.FIRST_FILLS;
-        while (left > 0 && Ladder.hasLevelThrough(makers, limit)) {
-            if (result.fillCount == prefetchedFills) {
-                prefetchedFills += sweeps.prefetch(makers, limit, left, result.fillCount);
-            }
-            int maker = resting.first(makers);
-            long at = orders.at(maker);
-            if (Order.account(at) == account) {
-                break;
-            }
-            long traded = Math.min(left, Order.openQuantity(at));
-            fillMaker(book, makers, maker, at, traded);
-            left -= traded;
-            result.filledQuantity += traded;
-            result.value.add(fill.price, traded);
-            result.trail.exists = trails.areKept();
-            result.fillCount++;
-            fills.onFill(fill);
+    private int create(long book, Action action, Result result) {
+        TimeInForce timeInForce = action.timeInForce;
+        int order = orders.create(
+                action.account,
+                action.instrument,
+                action.clientId,
+                action.side,
+                timeInForce.isPostOnly(),
+                timeInForce.isForTheDay());
+        long at = orders.at(order);
+        resting.admit(
+                book,
+                order,
+                at,
+                index.hash(action.account, action.instrument, action.clientId),
+                action.session,
+                result.sequence);
+        if (action.hasTerms()) {
+            resting.giveTerms(order, at, action.terms(), action.price);
         }
-        result.filledBefore = left == quantity ? 0 : result.filledQuantity - (quantity - left);
-        return left;
+        index.add(order, at);
+        return order;
     }
 
-    private void fillMaker(long book, long makers, int maker, long at, long quantity) {
-        fill.price = Ladder.price(makers, resting.levelOf(at));
-        fill.quantity = quantity;
-        fill.makerOrderId = Order.orderId(at);
-        fill.makerAccount = Order.account(at);
-        fill.makerSession = Order.session(at);
-        orders.readId(at, fill.makerId);
-        fill.makerOpenQuantity = Order.openQuantity(at) - quantity;
-        fill.makerFilledQuantity = Order.filledQuantity(at) + quantity;
-        trails.read(at, fill.makerTrail);
-        if (fill.makerOpenQuantity > 0) {
-            resting.resize(makers, maker, at, fill.makerOpenQuantity, fill.makerFilledQuantity);
-            makerValue.set(fill.makerTrail.value);
-            makerValue.add(fill.price, quantity);
-            extendTrail(at, fill.makerTrail.latestId, makerValue);
-        } else {
-            resting.withdraw(makers, maker, at);
-            resting.discard(book, maker, at);
+    /** Queues what the match has left of an order. */
+    private Outcome rest(Market market, long book, int order, Action action, boolean wasShown, Result result) {
+        long at = orders.at(order);
+        boolean isAmended = action.hasRef() && !action.isByVenue();
+        if (isAmended || result.fillCount > 0) {
+            trails.extend(at, isAmended ? action.clientId : result.trail.latestId, result.value);
         }
-    }
-
-    private void extendTrail(long at, ClientId latestId, TradedValue value) {
-        if (trails.areKept()) {
-            trails.write(at, latestId, value);
+        boolean isParked = terms.isParked(at);
+        long ladder = resting.ladderOf(book, at);
+        long price = isParked ? terms.stopPrice(at) : Ladder.filingPrice(ladder, action.price);
+        long priority = isParked ? result.sequence : market.takePriority(result.sequence);
+        result.openQuantity = match.open;
+        result.change = wasShown ? BookChange.MOVED : BookChange.ADDED;
+        if (result.details.exists || priority != result.sequence) {
+            completeDetails(order, action.price, priority, result);
         }
+        resting.enqueue(
+                resting.place(ladder, at, price, priority, match.open, result.filledQuantity, match.reserve),
+                order,
+                at);
+        return isParked ? Outcome.PARKED : Outcome.RESTED;
     }
 
-    private Outcome rest(long ladder, int order, long at, long price, long open, Result result) {
-        long level = resting.place(ladder, at, price, result.sequence, open, result.filledQuantity);
-        resting.enqueue(level, order, at);
-        result.openQuantity = open;
-        return Outcome.RESTED;
-    }
-
-    /** An order that still crosses with quantity left can only have met one of its own account. */
-    private static Outcome endOfTrading(long open) {
-        return open == 0 ? Outcome.TRADED : Outcome.CANCELLED_SELF_TRADE;
+    /** An order with no limit stays in the book only for the auction. */
+    private void completeDetails(int order, long price, long priority, Result result) {
+        long at = orders.at(order);
+        OrderDetails details = result.details;
+        if (!details.exists && result.change == BookChange.MOVED) {
+            details.shownBefore = Order.openQuantity(at);
+        }
+        details.exists = true;
+        details.price = price;
+        details.priority = priority;
+        details.reserve = match.reserve;
+        if (price == Action.MARKET_PRICE && !details.terms.hasStop()) {
+            terms.setAuctionOnly(order, at);
+            details.terms.auctionOnly = true;
+        }
+        if (details.shownOf(match.open) == 0) {
+            result.change = BookChange.NONE;
+        }
     }
 }

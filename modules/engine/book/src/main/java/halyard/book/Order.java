@@ -16,7 +16,10 @@ final class Order {
     /** Above the instrument, because stored state hashes cover the place of the other bits. */
     static final int FOR_THE_DAY = 1 << 30;
 
-    private static final int INSTRUMENT_MASK = -1 >>> FLAG_BITS;
+    /** It lies within the {@link #scope}, so that no client ID finds a quote. */
+    static final int QUOTE = 1 << 29;
+
+    private static final int INSTRUMENT_MASK = (QUOTE >>> FLAG_BITS) - 1;
     private static final int LINKS = 0;
     private static final int INDEX = 1;
     private static final int PLACE = 6;
@@ -26,7 +29,7 @@ final class Order {
     private static final int PRIORITY = 10;
     private static final int STAMP = 11;
     private static final int SIBLINGS = 12;
-    private static final int TRAIL = 13;
+    private static final int EXTRAS = 13;
 
     private static final int PREVIOUS_HALF = 2 * LINKS;
     private static final int NEXT_HALF = 2 * LINKS + 1;
@@ -37,6 +40,8 @@ final class Order {
 
     private static final int NEWER_HALF = 2 * SIBLINGS;
     private static final int OLDER_HALF = 2 * SIBLINGS + 1;
+    private static final int TRAIL_HALF = 2 * EXTRAS;
+    private static final int TERMS_HALF = 2 * EXTRAS + 1;
     private static final Side[] SIDES = Side.values();
 
     private Order() {}
@@ -153,11 +158,28 @@ final class Order {
 
     /** Its record among the {@link Trails}, if it has one. */
     static int trail(long at) {
-        return (int) Memory.get(at, TRAIL);
+        return Memory.getHalf(at, TRAIL_HALF);
     }
 
     static void setTrail(long at, int trail) {
-        Memory.set(at, TRAIL, trail);
+        Memory.setHalf(at, TRAIL_HALF, trail);
+    }
+
+    /** Its record in the {@link TermsTable}, if it has one. */
+    static int terms(long at) {
+        return Memory.getHalf(at, TERMS_HALF);
+    }
+
+    static void setTerms(long at, int terms) {
+        Memory.setHalf(at, TERMS_HALF, terms);
+    }
+
+    static void clearTrailAndTerms(long at) {
+        Memory.set(at, EXTRAS, 0);
+    }
+
+    static void markAsQuote(long at) {
+        Memory.set(at, OWNER, Memory.get(at, OWNER) | QUOTE);
     }
 
     /** See {@link OpenViews}. */

@@ -3,6 +3,7 @@ package halyard.book;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.ClientId;
+import halyard.orders.Side;
 
 /**
  * Finds a resting order by its account, instrument and client ID. It grows by linear hashing, splitting one bucket at a
@@ -10,9 +11,14 @@ import halyard.orders.ClientId;
  */
 final class OrderIndex {
     private static final int BUCKETS_PER_ORDER = 2;
+    private static final Side[] SIDES = Side.values();
+
+    /** A quote is filed under its side, since both sides have one ID. */
+    private static final ClientId[] QUOTE_KEYS = {ClientId.of("bid"), ClientId.of("offer")};
 
     private final OrderTable orders;
     private final long seed;
+    private final ClientId name = new ClientId();
     // Two buckets to a word. One-word records have consecutive numbers.
     private final Slab buckets;
     private final int firstWord;
@@ -47,6 +53,41 @@ final class OrderIndex {
             order = Order.chain(at);
         }
         return order;
+    }
+
+    int hashOfQuote(int account, int instrument, Side side) {
+        return hash(account, instrument, QUOTE_KEYS[side.ordinal()]);
+    }
+
+    int findQuote(int account, int instrument, Side side) {
+        int order = head(bucketAt(hashOfQuote(account, instrument, side)));
+        while (order != NONE) {
+            long at = orders.at(order);
+            if (Order.has(at, Order.QUOTE)
+                    && Order.account(at) == account
+                    && Order.instrument(at) == instrument
+                    && Order.side(at) == side) {
+                break;
+            }
+            order = Order.chain(at);
+        }
+        return order;
+    }
+
+    /** For the venue, which can also name a quote. An order ID of 0 stands for any, so for the bid before the offer. */
+    int findOrderOrQuote(int account, int instrument, ClientId id, long orderId) {
+        int order = find(account, instrument, id);
+        if (order != NONE) {
+            return hasOrderId(order, orderId) ? order : NONE;
+        }
+        for (Side side : SIDES) {
+            int quote = findQuote(account, instrument, side);
+            orders.readId(orders.at(quote), name);
+            if (quote != NONE && name.equals(id) && hasOrderId(quote, orderId)) {
+                return quote;
+            }
+        }
+        return NONE;
     }
 
     /** The order must have its hash. */
@@ -85,6 +126,10 @@ final class OrderIndex {
     /** The first order in a bucket, if any. */
     static int head(long bucket) {
         return Memory.getHalf(bucket, 0);
+    }
+
+    private boolean hasOrderId(int order, long orderId) {
+        return orderId == 0 || Order.orderId(orders.at(order)) == orderId;
     }
 
     private void splitOneBucket() {

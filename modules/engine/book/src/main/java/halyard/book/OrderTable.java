@@ -52,6 +52,10 @@ final class OrderTable {
         records.free(order, Order.WORDS);
     }
 
+    static boolean isFree(long at) {
+        return Order.stamp(at) == Long.MAX_VALUE;
+    }
+
     /** See {@link Slab#after}. */
     int recordAfter(int order) {
         return records.after(order, Order.WORDS);

@@ -3,18 +3,24 @@ package halyard.book;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderDetails;
+import halyard.orders.OrderTerms;
+import halyard.orders.Side;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 
 /**
  * The state of a shard's books. Every change goes through here, which keeps the queues, the level totals, the index, the
- * open views, the surveys and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
+ * open views, the surveys, the exposures and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
  */
 final class RestingOrders {
     private final OrderTable orders;
     private final Ladders ladders;
     private final OpenViews views;
-    private final Surveys surveys = new Surveys();
+    private final Surveys surveys;
+    private final Markets markets = new Markets();
+    private final TermsTable terms;
+    private final Exposures exposures;
     /** The budget counts only what grows with the orders. */
     private final Slab bookRecords = new Slab(new Pages(BookMemory.UNBOUNDED));
 
@@ -23,6 +29,10 @@ final class RestingOrders {
     private final Trails trails;
     private final OrderIndex index;
     private int[] books = new int[4];
+
+    /** A second record for each instrument with a {@link Market}. Its ladders hold the parked stops by stop price. */
+    private int[] stopBooks = new int[4];
+
     private long stateHash;
     private long walked;
 
@@ -33,6 +43,9 @@ final class RestingOrders {
         views = new OpenViews(orders);
         sessions = new SessionLists(orders);
         trails = new Trails(pages);
+        terms = new TermsTable(pages, markets);
+        surveys = new Surveys(terms);
+        exposures = new Exposures(orders, owners.byFirm(), hashSeed, pages);
         index = new OrderIndex(orders, hashSeed, pages);
     }
 
@@ -72,6 +85,18 @@ final class RestingOrders {
         return trails;
     }
 
+    TermsTable terms() {
+        return terms;
+    }
+
+    Markets markets() {
+        return markets;
+    }
+
+    Exposures exposures() {
+        return exposures;
+    }
+
     long stateHash() {
         return stateHash;
     }
@@ -92,8 +117,35 @@ final class RestingOrders {
         return bookRecords.at(book != NONE ? book : addBook(instrument));
     }
 
+    /** The instrument's own, which is made if it was plain. That makes books. */
+    Market market(int instrument) {
+        Market market = markets.of(instrument);
+        if (!market.isPlain()) {
+            return market;
+        }
+        book(instrument);
+        stopBooks[instrument] = bookRecords.allocate(Book.WORDS);
+        return markets.add(instrument);
+    }
+
+    /** Buy stops go from the lowest price, as offers do. */
+    long stopLadder(int instrument, Side side) {
+        int stopBook = instrument >= 0 && instrument < stopBooks.length ? stopBooks[instrument] : NONE;
+        return Book.ladder(bookRecords.at(stopBook), side.opposite());
+    }
+
     long ladderOf(long at) {
-        return Book.ladder(existingBook(Order.instrument(at)), Order.side(at));
+        return ladderOf(existingBook(Order.instrument(at)), at);
+    }
+
+    long ladderOf(long book, long at) {
+        return terms.isParked(at)
+                ? stopLadder(Order.instrument(at), Order.side(at))
+                : Book.ladder(book, Order.side(at));
+    }
+
+    long limitOf(long ladder, long at) {
+        return terms.isParked(at) ? terms.limitOfParked(at) : Ladder.limit(ladder, levelOf(at));
     }
 
     long levelOf(long at) {
@@ -122,6 +174,34 @@ final class RestingOrders {
         return sequence;
     }
 
+    void setLastPrice(int instrument, long book, long price) {
+        stateHash += (price - Book.lastPrice(book)) * (Hashing.hash(instrument) | 1);
+        Book.setLastPrice(book, price);
+    }
+
+    void setStaticReference(int instrument, long book, long price) {
+        stateHash += (price - Book.staticReference(book)) * (Hashing.hash(-instrument) | 1);
+        Book.setStaticReference(book, price);
+    }
+
+    /** They exist only if the order has terms. */
+    void readDetailsIfAny(long at, OrderDetails out) {
+        if (Order.terms(at) != NONE || Order.has(at, Order.QUOTE)) {
+            readDetails(at, out);
+        } else {
+            out.clear();
+        }
+    }
+
+    void readDetails(long at, OrderDetails out) {
+        out.exists = true;
+        terms.read(at, out.terms);
+        out.price = limitOf(ladderOf(at), at);
+        out.priority = Order.priority(at);
+        out.reserve = terms.reserve(at);
+        out.shownBefore = out.shownOf(Order.openQuantity(at));
+    }
+
     void read(int order, OpenOrder out) {
         long at = orders.at(order);
         out.instrument = Order.instrument(at);
@@ -133,17 +213,28 @@ final class RestingOrders {
         out.side = Order.side(at);
         out.postOnly = Order.has(at, Order.POST_ONLY);
         out.forTheDay = Order.has(at, Order.FOR_THE_DAY);
-        out.price = Ladder.price(ladderOf(at), levelOf(at));
+        out.price = limitOf(ladderOf(at), at);
         out.openQuantity = Order.openQuantity(at);
         out.filledQuantity = Order.filledQuantity(at);
         trails.read(at, out.trail);
+        readDetailsIfAny(at, out.details);
+    }
+
+    /** Follows {@link #admit}, for an order with terms. Its instrument must have a {@link #market}. */
+    void giveTerms(int order, long at, OrderTerms given, long limit) {
+        if (given.quote) {
+            Order.markAsQuote(at);
+            Order.setHash(at, index.hashOfQuote(Order.account(at), Order.instrument(at), Order.side(at)));
+        } else {
+            terms.create(order, at, given, limit);
+        }
     }
 
     /** Follows {@link OrderTable#create}. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow it. */
     void admit(long book, int order, long at, int hash, int session, long orderId) {
         Order.setOrigin(at, session, orderId);
         Order.setHash(at, hash);
-        Order.setTrail(at, NONE);
+        Order.clearTrailAndTerms(at);
         sessions.add(order, at);
         views.stamp(at);
         Book.countOrders(book, 1);
@@ -151,13 +242,15 @@ final class RestingOrders {
     }
 
     /** Sets the level and quantities of an order that is in no queue, and returns the level's place. */
-    long place(long ladder, long at, long price, long priority, long open, long filled) {
+    long place(long ladder, long at, long price, long priority, long open, long filled, long reserve) {
         int level = ladders.levelAt(ladder, Ladder.rankOf(ladder, price));
         long levelAt = ladders.at(level);
         Order.setPlace(at, level, priority);
         Order.setQuantities(at, open, filled);
+        terms.setReserve(at, reserve);
         ladders.addQuantity(ladder, levelAt, open);
-        stateHash += orders.digest(at, price);
+        exposures.addOpen(at, open);
+        stateHash += digest(at, price);
         return levelAt;
     }
 
@@ -176,15 +269,17 @@ final class RestingOrders {
     }
 
     /** Changes a queued order's quantities, keeping its place. Something must stay open. */
-    void resize(long ladder, int order, long at, long open, long filled) {
+    void resize(long ladder, int order, long at, long open, long filled, long reserve) {
         views.beforeChange(order);
         surveys.beforeResize(order, at, open);
         long level = levelOf(at);
         long price = Ladder.price(ladder, level);
-        stateHash -= orders.digest(at, price);
+        stateHash -= digest(at, price);
+        exposures.addOpen(at, open - Order.openQuantity(at));
         ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
         Order.setQuantities(at, open, filled);
-        stateHash += orders.digest(at, price);
+        terms.setReserve(at, reserve);
+        stateHash += digest(at, price);
     }
 
     /** Takes an order out of its queue, to be placed again or discarded. */
@@ -192,7 +287,8 @@ final class RestingOrders {
         views.beforeChange(order);
         surveys.beforeWithdrawal(order, at);
         long level = levelOf(at);
-        stateHash -= orders.digest(at, Ladder.price(ladder, level));
+        stateHash -= digest(at, Ladder.price(ladder, level));
+        exposures.addOpen(at, -Order.openQuantity(at));
         ladders.addQuantity(ladder, level, -Order.openQuantity(at));
         int previous = Order.previous(at);
         int next = Order.next(at);
@@ -218,6 +314,9 @@ final class RestingOrders {
         views.beforeChange(order); // A replace's trades may have brought a tour of its session to it since.
         sessions.remove(order, at);
         trails.free(at);
+        if (Order.terms(at) != NONE) {
+            terms.free(order, at);
+        }
         index.remove(order, at);
         orders.free(order, at);
         Book.countOrders(book, -1);
@@ -226,6 +325,11 @@ final class RestingOrders {
     /** The order that trades first on this side, if any. */
     int first(long ladder) {
         return Node.head(ladders.at(Ladder.best(ladder)));
+    }
+
+    /** The same, if it is at this price or a better one. */
+    int firstThrough(long ladder, long price) {
+        return Ladder.hasLevelThrough(ladder, Ladder.rankOf(ladder, price)) ? first(ladder) : NONE;
     }
 
     /** The order that trades after the one at this place, if any. */
@@ -240,9 +344,15 @@ final class RestingOrders {
         return walked;
     }
 
+    private long digest(long at, long price) {
+        long digest = orders.digest(at, price);
+        return Order.terms(at) == NONE ? digest : terms.digest(at, digest);
+    }
+
     private int addBook(int instrument) {
         if (instrument >= books.length) {
             books = Arrays.copyOf(books, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
+            stopBooks = Arrays.copyOf(stopBooks, books.length);
         }
         books[instrument] = bookRecords.allocate(Book.WORDS);
         return books[instrument];

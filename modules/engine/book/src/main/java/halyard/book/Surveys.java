@@ -8,6 +8,12 @@ final class Surveys {
     private final Int2ObjectHashMap<Survey> bySide = new Int2ObjectHashMap<>();
     private final HeapLinks links = new HeapLinks();
 
+    private final TermsTable terms;
+
+    Surveys(TermsTable terms) {
+        this.terms = terms;
+    }
+
     /** The survey of the side that the order at this place is on. */
     @Nullable
     Survey of(long at) {
@@ -49,7 +55,10 @@ final class Surveys {
         return null;
     }
 
-    private static int key(long at) {
-        return 2 * Order.instrument(at) + Order.side(at).ordinal();
+    /** Parked stops are on no side that has a survey. */
+    private int key(long at) {
+        return terms.isParked(at)
+                ? 0
+                : 2 * Order.instrument(at) + Order.side(at).ordinal();
     }
 }

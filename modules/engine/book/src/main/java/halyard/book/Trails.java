@@ -54,6 +54,12 @@ final class Trails {
         }
     }
 
+    void extend(long order, ClientId latestId, TradedValue value) {
+        if (kept) {
+            write(order, latestId, value);
+        }
+    }
+
     void restore(long order, Control.RestoreTrail past) {
         var trail = new Trail();
         read(order, trail);

@@ -19,7 +19,7 @@ import org.agrona.ExpandableArrayBuffer;
 
 /** Times the books alone. docs/scenarios.md has the command. */
 public final class BookBenchmark {
-    private static final FillListener IGNORE_FILLS = fill -> {};
+    private static final StepListener IGNORE_FILLS = fill -> {};
     private static final int MILLION = 1_000_000;
 
     private final Action action = new Action();

@@ -90,7 +90,7 @@ class ExtremesTest {
         var flow = new BenchmarkFlow(1, length);
         var action = new Action();
         var result = new Result();
-        FillListener fills = fill -> {};
+        StepListener fills = fill -> {};
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = 0;
         for (int i = 0; i < length; i++) {

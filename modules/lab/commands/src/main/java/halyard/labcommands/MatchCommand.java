@@ -1,7 +1,7 @@
 package halyard.labcommands;
 
 import halyard.book.Books;
-import halyard.book.FillListener;
+import halyard.book.StepListener;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
@@ -74,7 +74,7 @@ public final class MatchCommand implements Callable<Integer> {
     private static void match(FlowSource flow, SeenIds ids, Books books, TradePrinter trades) {
         var result = new Result();
         var action = new Action();
-        FillListener printer = fill -> trades.print(
+        StepListener printer = fill -> trades.print(
                 action.instrument,
                 result.sequence,
                 fill,

@@ -1,6 +1,8 @@
 package halyard.referencebook;
 
+import halyard.orders.CallKind;
 import halyard.orders.Setting;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import java.math.BigInteger;
 import java.util.EnumMap;
@@ -16,7 +18,7 @@ final class Calls {
     long interruptionMicros = TimeUnit.MINUTES.toMicros(2);
 
     private final Market market;
-    private Phase phase = Phase.CONTINUOUS;
+    private TradingPhase phase = TradingPhase.CONTINUOUS;
     private boolean heldByBand;
     /** Null unless the call under way is an operator's. */
     private Input.@Nullable StartCall request;
@@ -25,8 +27,8 @@ final class Calls {
         this.market = market;
     }
 
-    Phase phase() {
-        return heldByBand ? Phase.HELD : phase;
+    TradingPhase phase() {
+        return heldByBand ? TradingPhase.HELD : phase;
     }
 
     /** It takes over any other call, so that a close can't be lost to an interruption. A repeat does nothing. */
@@ -34,13 +36,13 @@ final class Calls {
         if (!call.equals(request)) {
             request = call;
             timer.start(market.nowMicros(), call.minimumMicros());
-            enter(Phase.CALL);
+            enter(TradingPhase.CALL);
         }
     }
 
     void interrupt() {
         timer.start(market.nowMicros(), interruptionMicros);
-        enter(Phase.VOLATILITY);
+        enter(TradingPhase.VOLATILITY);
     }
 
     /** Nobody could enter orders meanwhile, so a call has its whole time again. */
@@ -57,7 +59,7 @@ final class Calls {
     }
 
     boolean isDue() {
-        boolean runs = phase() == Phase.CALL || phase() == Phase.VOLATILITY;
+        boolean runs = phase() == TradingPhase.CALL || phase() == TradingPhase.VOLATILITY;
         return runs && market.state() == TradingState.OPEN && timer.isUp(market.nowMicros());
     }
 
@@ -69,10 +71,10 @@ final class Calls {
         if (isOutside(market.band(), auction)) {
             heldByBand = true;
             announce();
-        } else if (phase == Phase.CALL && isOutside(market.prices.corridors(), auction)) {
+        } else if (phase == TradingPhase.CALL && isOutside(market.prices.corridors(), auction)) {
             interrupt();
-        } else if (phase == Phase.VOLATILITY && isOutside(market.prices.wideCorridor(), auction)) {
-            enter(Phase.HELD);
+        } else if (phase == TradingPhase.VOLATILITY && isOutside(market.prices.wideCorridor(), auction)) {
+            enter(TradingPhase.HELD);
         } else {
             uncross(auction);
         }
@@ -103,7 +105,7 @@ final class Calls {
         if (request != null) {
             market.shard.settings.set(new Setting.Trading(market.instrument, request.after()));
         }
-        enter(Phase.CONTINUOUS);
+        enter(TradingPhase.CONTINUOUS);
         request = null;
         market.consequences.noteTrades(trades);
         market.consequences.run();
@@ -120,7 +122,7 @@ final class Calls {
         }
     }
 
-    private void enter(Phase next) {
+    private void enter(TradingPhase next) {
         phase = next;
         heldByBand = false;
         announce();

@@ -1,10 +1,9 @@
 package halyard.referencebook;
 
 import halyard.orders.Outcome;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Every {@link Outcome}, and those that no protocol carries yet. Of two refusals that apply, the earlier is given. */
+/** Every {@link Outcome}, in the order of the rules. Of two refusals that apply, the earlier is given. */
 public enum Decision {
     RESTED,
     /** A stop waits for its trigger. */
@@ -30,12 +29,11 @@ public enum Decision {
     /** The account's protection has tripped. */
     REFUSED_FROZEN,
     REFUSED_RISK,
+    /** Never given here: it is the engine's bound on a book's work and memory. */
+    REFUSED_TOO_MANY,
     REFUSED_WOULD_CROSS;
 
-    private final @Nullable Outcome outcome = Arrays.stream(Outcome.values())
-            .filter(known -> known.name().equals(name()))
-            .findAny()
-            .orElse(null);
+    private final Outcome outcome = Outcome.valueOf(name());
 
     static @Nullable Decision of(@Nullable Outcome outcome) {
         return outcome == null ? null : valueOf(outcome.name());
@@ -49,11 +47,7 @@ public enum Decision {
         return compareTo(REFUSED_NO_OPEN_ORDER) >= 0;
     }
 
-    /** Throws {@link IllegalStateException} if no protocol carries it. */
     public Outcome outcome() {
-        if (outcome == null) {
-            throw new IllegalStateException("no protocol has the outcome " + this);
-        }
         return outcome;
     }
 }

@@ -1,6 +1,7 @@
 package halyard.referencebook;
 
 import halyard.orders.Action;
+import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.OrderTerms;
 import halyard.orders.Setting;

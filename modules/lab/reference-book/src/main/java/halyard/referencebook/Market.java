@@ -1,8 +1,10 @@
 package halyard.referencebook;
 
 import halyard.orders.Action;
+import halyard.orders.CallKind;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import java.math.BigInteger;
 import java.util.List;
@@ -37,7 +39,7 @@ public final class Market {
         return sequence;
     }
 
-    public Phase phase() {
+    public TradingPhase phase() {
         return calls.phase();
     }
 
@@ -173,7 +175,7 @@ public final class Market {
     }
 
     boolean isInCall() {
-        return phase() != Phase.CONTINUOUS;
+        return phase() != TradingPhase.CONTINUOUS;
     }
 
     Band band() {

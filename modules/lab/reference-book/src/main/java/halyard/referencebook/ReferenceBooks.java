@@ -23,14 +23,14 @@ public final class ReferenceBooks {
 
     /** Takes the journal's next entry with its stamp, and gives all that it makes happen, in order. */
     public List<Step> apply(long timeMicros, Input input) {
-        shard.nowMicros = Math.max(shard.nowMicros, timeMicros);
+        shard.setClock(timeMicros);
         shard.steps = new ArrayList<>(1);
         if (input instanceof Input.OfInstrument named) {
             market(named.instrument()).apply(named);
         } else if (input instanceof Input.Configure configure) {
             configure(configure.setting());
         } else if (input instanceof Input.LimitRisk limit) {
-            shard.riskLimits.set(limit);
+            limit(limit);
         } else if (input instanceof Input.BlockAccount block) {
             block(block);
         } else if (input instanceof Input.PullQuotes pull) {
@@ -82,6 +82,13 @@ public final class ReferenceBooks {
         }
         if (setting instanceof Setting.Block block && block.blocked()) {
             sweep(Cause.BLOCK, order -> SessionKey.firm(order.owner().session()) == block.firm());
+        }
+    }
+
+    private void limit(Input.LimitRisk row) {
+        shard.riskLimits.set(row);
+        if (row.limit() != null && shard.limitedFirms.add(row.firm())) {
+            markets.values().forEach(market -> market.trades.startCounting(row.firm(), market.sequence()));
         }
     }
 

@@ -6,15 +6,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 
 /** What the instruments of a shard have in common. */
 final class ShardState {
     final ReferenceRules settings = new ReferenceRules();
     final RiskLimits riskLimits = new RiskLimits();
+    /** Those that have had a risk limit. Their earlier trades don't count towards use (R2). */
+    final Set<Integer> limitedFirms = new HashSet<>();
+
     /** Those whose protection the present input has tripped. */
     final Queue<Integer> accountsToPull = new ArrayDeque<>();
     /** Those of the present input. */
@@ -23,6 +28,12 @@ final class ShardState {
     long nowMicros;
 
     private final Map<Integer, Set<Authority>> accountBlocks = new HashMap<>();
+
+    /** A stamp over a minute behind shows that the clock was wrong. */
+    void setClock(long stampMicros) {
+        nowMicros =
+                nowMicros - stampMicros > TimeUnit.MINUTES.toMicros(1) ? stampMicros : Math.max(nowMicros, stampMicros);
+    }
 
     void set(Input.BlockAccount block) {
         Set<Authority> blockers =

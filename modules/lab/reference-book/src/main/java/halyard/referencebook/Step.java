@@ -1,5 +1,7 @@
 package halyard.referencebook;
 
+import halyard.orders.CallKind;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,7 @@ public sealed interface Step {
     sealed interface Notice extends Step {}
 
     /** A call of this kind has begun, changed or ended. */
-    record PhaseChange(int instrument, long sequence, Phase phase, CallKind kind, TradingState state)
+    record PhaseChange(int instrument, long sequence, TradingPhase phase, CallKind kind, TradingState state)
             implements Notice {}
 
     /** What an uncross would give now. If that is nothing, the best limits, with 0 for a side that has none. */

@@ -6,6 +6,7 @@ import halyard.orders.Corridor;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ final class Invariants {
     private final Map<Corridor, Long> widths = new EnumMap<>(Corridor.class);
     private final Set<Long> reachedStops = new HashSet<>();
     private Setting.Limits limits;
-    private Phase phase = Phase.CONTINUOUS;
+    private TradingPhase phase = TradingPhase.CONTINUOUS;
     private TradingState state = TradingState.OPEN;
     private long last;
     private long staticReference;
@@ -51,7 +52,7 @@ final class Invariants {
             } else if (step instanceof Step.PhaseChange change) {
                 phase = change.phase();
                 state = change.state();
-                if (phase == Phase.CONTINUOUS) {
+                if (phase == TradingPhase.CONTINUOUS) {
                     checkUncross(beforeUncross, auctionTrades);
                 }
             }
@@ -96,7 +97,7 @@ final class Invariants {
 
     private void checkContinuousStep(Input input, Step.OfOrder step, List<Execution> trades) {
         for (Execution trade : trades) {
-            assertThat(phase).isEqualTo(Phase.CONTINUOUS);
+            assertThat(phase).isEqualTo(TradingPhase.CONTINUOUS);
             assertThat(trade.buyer().owner().account())
                     .isNotEqualTo(trade.seller().owner().account());
             checkInside(Corridor.DYNAMIC, last, trade.price());
@@ -165,7 +166,7 @@ final class Invariants {
                 assertThat(quotes).noneMatch(quote -> quote.owner().account() == freeze.account());
             }
         }
-        if (phase == Phase.CONTINUOUS) {
+        if (phase == TradingPhase.CONTINUOUS) {
             assertThat(follower.open.values())
                     .allMatch(order -> order.isParked()
                             || (order.isPublic() && !order.instructions().auctionOnly()));

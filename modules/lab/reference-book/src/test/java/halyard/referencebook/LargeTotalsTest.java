@@ -2,6 +2,7 @@ package halyard.referencebook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
 import halyard.orders.TradingState;

@@ -3,6 +3,7 @@ package halyard.referencebook;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Outcome;
+import halyard.orders.TradingPhase;
 import halyard.referencebook.random.Feature;
 import halyard.referencebook.random.RandomInputs;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ class RulebookPropertyTest {
                 books.apply(entry.timeMicros(), entry.input()).forEach(step -> note(step, seen));
             }
         }
-        for (Object[] kinds : List.of(Decision.values(), Cause.values(), Phase.values(), Step.Reason.values())) {
+        for (Object[] kinds : List.of(Decision.values(), Cause.values(), TradingPhase.values(), Step.Reason.values())) {
             assertThat(seen).contains(kinds);
         }
         for (Class<?> family : List.of(Input.class, Input.OfInstrument.class, Step.class, Step.Notice.class)) {

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Corridor;
 import halyard.orders.OrderTerms;

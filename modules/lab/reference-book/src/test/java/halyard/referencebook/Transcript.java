@@ -3,6 +3,7 @@ package halyard.referencebook;
 import static java.util.stream.Collectors.joining;
 
 import halyard.orders.Side;
+import halyard.orders.TradingPhase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -60,7 +61,7 @@ final class Transcript {
         if (step instanceof Step.OfOrder own) {
             addOrder(own);
         } else if (step instanceof Step.PhaseChange change) {
-            String word = change.phase() == Phase.VOLATILITY
+            String word = change.phase() == TradingPhase.VOLATILITY
                     ? "interruption"
                     : change.phase().name().toLowerCase(Locale.ROOT);
             // The cases tell of an interruption before the outcome of the order that began it.

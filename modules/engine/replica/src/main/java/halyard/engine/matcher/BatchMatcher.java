@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
 import halyard.book.Books;
-import halyard.book.FillListener;
+import halyard.book.StepListener;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;
@@ -48,7 +48,7 @@ public final class BatchMatcher {
     private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
     private final ByteWriter fillsOut = new ByteWriter().wrap(heldFills, 0);
     private final ByteReader fillsIn = new ByteReader();
-    private final FillListener holdFill = made -> made.write(fillsOut);
+    private final StepListener holdFill = made -> made.write(fillsOut);
     private final Fill fill = new Fill();
     private @Nullable MatchedState current;
 

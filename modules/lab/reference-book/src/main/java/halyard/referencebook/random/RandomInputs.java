@@ -1,10 +1,10 @@
 package halyard.referencebook.random;
 
 import halyard.orders.Setting;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import halyard.referencebook.Input;
 import halyard.referencebook.Market;
-import halyard.referencebook.Phase;
 import halyard.referencebook.ReferenceBooks;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -68,7 +68,7 @@ public final class RandomInputs {
         if (market.state() != TradingState.OPEN && draw.oneIn(4)) {
             return new Input.Configure(new Setting.Trading(instrument, TradingState.OPEN));
         }
-        if (market.phase() != Phase.CONTINUOUS && draw.oneIn(market.phase() == Phase.HELD ? 5 : 25)) {
+        if (market.phase() != TradingPhase.CONTINUOUS && draw.oneIn(market.phase() == TradingPhase.HELD ? 5 : 25)) {
             return new Input.ForceUncross(instrument);
         }
         if (!followUps.isEmpty() && draw.oneIn(20)) {

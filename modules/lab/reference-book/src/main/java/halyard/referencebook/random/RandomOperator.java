@@ -1,10 +1,10 @@
 package halyard.referencebook.random;
 
 import halyard.orders.Action;
+import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
-import halyard.referencebook.CallKind;
 import halyard.referencebook.Cause;
 import halyard.referencebook.Input;
 import halyard.referencebook.Market;

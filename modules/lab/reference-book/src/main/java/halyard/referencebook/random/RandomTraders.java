@@ -7,9 +7,9 @@ import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingPhase;
 import halyard.referencebook.Input;
 import halyard.referencebook.Market;
-import halyard.referencebook.Phase;
 import halyard.referencebook.RestingOrder;
 import java.util.List;
 
@@ -40,7 +40,7 @@ final class RandomTraders {
         if (!open.isEmpty() && draw.oneIn(4)) {
             amend(draw.oneOf(open), action, terms);
         } else {
-            place(market.phase() != Phase.CONTINUOUS, nowMicros, action, terms);
+            place(market.phase() != TradingPhase.CONTINUOUS, nowMicros, action, terms);
         }
         action.session = Draws.sessionOf(action.account);
         return new Input.Order(action, terms);

@@ -1,7 +1,7 @@
-package halyard.referencebook;
+package halyard.orders;
 
-/** How an instrument's orders meet, whatever its trading state. All but the first are calls, in which nothing trades. */
-public enum Phase {
+/** How an instrument's orders meet, whatever its trading state. All but the first are calls, in which nothing trades. The order is stored. */
+public enum TradingPhase {
     CONTINUOUS,
     /** An operator's call. */
     CALL,

@@ -1,0 +1,180 @@
+package halyard.orders;
+
+import static halyard.orders.ControlCodec.readConstant;
+
+import org.jspecify.annotations.Nullable;
+
+/** The stored form of a {@link MarketControl}, after its tag: its kind, and then its fields. */
+final class MarketControlCodec {
+    private static final int TICK = 0;
+    private static final int DRAW_END = 1;
+    private static final int ANNOUNCE_STATE = 2;
+    private static final int START_CALL = 3;
+    private static final int UNCROSS = 4;
+    private static final int SET_CORRIDOR = 5;
+    private static final int SET_LAST_PRICE = 6;
+    private static final int SET_STATIC_REFERENCE = 7;
+    private static final int SET_INTERRUPTION = 8;
+    private static final int CANCEL = 9;
+    private static final int BUST = 10;
+    private static final int DELIST = 11;
+    private static final int PROTECT = 12;
+    private static final int UNFREEZE = 13;
+    private static final int PULL_QUOTES = 14;
+    private static final int LIMIT_RISK = 15;
+    private static final int BLOCK_ACCOUNT = 16;
+
+    private MarketControlCodec() {}
+
+    static void write(MarketControl control, ByteWriter out) {
+        if (control instanceof MarketControl.Tick tick) {
+            ControlCodec.write(out, TICK, tick.instrument());
+        } else if (control instanceof MarketControl.DrawEnd draw) {
+            ControlCodec.write(out, DRAW_END, draw.instrument(), draw.draw(), draw.extraMicros());
+        } else if (control instanceof MarketControl.AnnounceState announce) {
+            ControlCodec.write(out, ANNOUNCE_STATE, announce.instrument());
+        } else if (control instanceof MarketControl.StartCall call) {
+            ControlCodec.write(
+                    out,
+                    START_CALL,
+                    call.instrument(),
+                    call.kind().ordinal(),
+                    call.minimumMicros(),
+                    call.after().ordinal(),
+                    call.forVenue() ? 1 : 0);
+        } else if (control instanceof MarketControl.Uncross uncross) {
+            ControlCodec.write(out, UNCROSS, uncross.instrument());
+        } else if (control instanceof MarketControl.SetCorridor width) {
+            ControlCodec.write(
+                    out, SET_CORRIDOR, width.instrument(), width.corridor().ordinal(), width.basisPoints());
+        } else if (control instanceof MarketControl.SetLastPrice last) {
+            ControlCodec.write(out, SET_LAST_PRICE, last.instrument(), last.price());
+        } else if (control instanceof MarketControl.SetStaticReference reference) {
+            ControlCodec.write(out, SET_STATIC_REFERENCE, reference.instrument(), reference.price());
+        } else if (control instanceof MarketControl.SetInterruption length) {
+            ControlCodec.write(out, SET_INTERRUPTION, length.instrument(), length.minimumMicros());
+        } else if (control instanceof MarketControl.Cancel cancel) {
+            ControlCodec.write(out, CANCEL, cancel.instrument(), cancel.account());
+            cancel.id().write(out);
+            out.writeVarLong(cancel.orderId());
+        } else if (control instanceof MarketControl.Bust bust) {
+            ControlCodec.write(
+                    out,
+                    BUST,
+                    bust.instrument(),
+                    bust.sequence(),
+                    bust.index(),
+                    bust.position(),
+                    bust.price(),
+                    bust.quantity());
+            writeParty(bust.buyer(), out);
+            writeParty(bust.seller(), out);
+        } else if (control instanceof MarketControl.Delist delist) {
+            ControlCodec.write(out, DELIST, delist.instrument());
+        } else if (control instanceof MarketControl.Protect protect) {
+            ControlCodec.write(
+                    out,
+                    PROTECT,
+                    protect.instrument(),
+                    protect.account(),
+                    protect.windowMicros(),
+                    protect.maxVolume(),
+                    protect.maxNet(),
+                    protect.freezeMicros());
+        } else if (control instanceof MarketControl.Unfreeze unfreeze) {
+            ControlCodec.write(out, UNFREEZE, unfreeze.instrument(), unfreeze.account());
+        } else if (control instanceof MarketControl.PullQuotes pull) {
+            ControlCodec.write(out, PULL_QUOTES, pull.account());
+        } else if (control instanceof MarketControl.LimitRisk risk) {
+            ControlCodec.write(out, LIMIT_RISK, risk.by().ordinal(), risk.firm(), risk.account(), risk.instrument());
+            writeLimit(risk.limit(), out);
+        } else if (control instanceof MarketControl.BlockAccount block) {
+            ControlCodec.write(
+                    out, BLOCK_ACCOUNT, block.by().ordinal(), block.firm(), block.account(), block.blocked() ? 1 : 0);
+        } else {
+            throw new IllegalArgumentException(control + " has no stored form");
+        }
+    }
+
+    static MarketControl read(ByteReader in) {
+        int kind = in.readByte();
+        return switch (kind) {
+            case TICK -> new MarketControl.Tick(in.readVarInt());
+            case DRAW_END -> new MarketControl.DrawEnd(in.readVarInt(), in.readVarLong(), in.readVarLong());
+            case ANNOUNCE_STATE -> new MarketControl.AnnounceState(in.readVarInt());
+            case START_CALL ->
+                new MarketControl.StartCall(
+                        in.readVarInt(),
+                        readConstant(CallKind.values(), in),
+                        in.readVarLong(),
+                        readConstant(TradingState.values(), in),
+                        in.readVarInt() != 0);
+            case UNCROSS -> new MarketControl.Uncross(in.readVarInt());
+            case SET_CORRIDOR ->
+                new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
+            case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());
+            case SET_STATIC_REFERENCE -> new MarketControl.SetStaticReference(in.readVarInt(), in.readVarLong());
+            case SET_INTERRUPTION -> new MarketControl.SetInterruption(in.readVarInt(), in.readVarLong());
+            case CANCEL ->
+                new MarketControl.Cancel(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());
+            case BUST ->
+                new MarketControl.Bust(
+                        in.readVarInt(),
+                        in.readVarLong(),
+                        in.readVarInt(),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        readParty(in),
+                        readParty(in));
+            case DELIST -> new MarketControl.Delist(in.readVarInt());
+            case PROTECT ->
+                new MarketControl.Protect(
+                        in.readVarInt(),
+                        in.readVarInt(),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        in.readVarLong(),
+                        in.readVarLong());
+            case UNFREEZE -> new MarketControl.Unfreeze(in.readVarInt(), in.readVarInt());
+            case PULL_QUOTES -> new MarketControl.PullQuotes(in.readVarInt());
+            case LIMIT_RISK ->
+                new MarketControl.LimitRisk(
+                        readConstant(MarketControl.Authority.values(), in),
+                        in.readVarInt(),
+                        in.readVarInt(),
+                        in.readVarInt(),
+                        readLimit(in));
+            case BLOCK_ACCOUNT ->
+                new MarketControl.BlockAccount(
+                        readConstant(MarketControl.Authority.values(), in),
+                        in.readVarInt(),
+                        in.readVarInt(),
+                        in.readVarInt() != 0);
+            default -> throw new MalformedDataException("unknown kind of control " + kind);
+        };
+    }
+
+    private static void writeParty(MarketControl.Party party, ByteWriter out) {
+        out.writeVarLong(party.account());
+        out.writeVarLong(party.session());
+        party.id().write(out);
+        out.writeVarLong(party.orderId());
+    }
+
+    private static MarketControl.Party readParty(ByteReader in) {
+        return new MarketControl.Party(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());
+    }
+
+    private static void writeLimit(MarketControl.@Nullable RiskLimit limit, ByteWriter out) {
+        if (limit == null) {
+            out.writeByte(0);
+        } else {
+            ControlCodec.write(out, 1, limit.maxLong(), limit.maxShort());
+        }
+    }
+
+    private static MarketControl.@Nullable RiskLimit readLimit(ByteReader in) {
+        return in.readByte() == 0 ? null : new MarketControl.RiskLimit(in.readVarLong(), in.readVarLong());
+    }
+}

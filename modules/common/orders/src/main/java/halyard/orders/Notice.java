@@ -1,0 +1,47 @@
+package halyard.orders;
+
+/** Only an event: news of an instrument that changes no order. Volumes are unsigned, since a side's total may need 64 bits. */
+public sealed interface Notice extends Control {
+    int instrument();
+
+    /** The instrument's last sequence number. A notice takes none. */
+    long sequence();
+
+    /** A call of this kind has begun, changed or ended. */
+    record PhaseChange(int instrument, long sequence, TradingPhase phase, CallKind kind, TradingState state)
+            implements Notice {}
+
+    /** The state in force, told shortly after an uncross or a delisting has changed it. */
+    record StateChange(int instrument, long sequence, TradingState state) implements Notice {}
+
+    /** What an uncross would give now. If that is nothing, the price is 0 and it has the best limits, with 0 for a side that has none. */
+    record Indicative(int instrument, long sequence, long price, long demand, long supply, long bid, long offer)
+            implements Notice {}
+
+    /** What a call ended at. With no volume, it is the last price. */
+    record OfficialPrice(int instrument, long sequence, CallKind kind, long price, long volume, long timeMicros)
+            implements Notice {}
+
+    /** An account's protection has tripped. Only its firm may see this. */
+    record Freeze(int instrument, long sequence, int account) implements Notice {}
+
+    /** The instrument is halted for good. */
+    record Delisting(int instrument, long sequence) implements Notice {}
+
+    /** A bust was asked for again. The first took the sequence number {@code first}. */
+    record RepeatedBust(int instrument, long sequence, long first) implements Notice {}
+
+    /** An operator asked for what can't be done. For a {@link Setting}, this stands in place of its event. */
+    record Declined(int instrument, long sequence, Reason reason) implements Notice {}
+
+    /** The order of the constants is stored. */
+    enum Reason {
+        NO_OPEN_ORDER,
+        NO_SUCH_TRADE,
+        NOT_OPEN,
+        PRICE_OUTSIDE_BAND,
+        DELISTED,
+        /** The shard has all the risk limits or protections that it takes. */
+        TOO_MANY
+    }
+}

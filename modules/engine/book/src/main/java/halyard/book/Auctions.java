@@ -1,0 +1,223 @@
+package halyard.book;
+
+import static halyard.book.Slab.NONE;
+
+import halyard.orders.ActionKind;
+import halyard.orders.BookChange;
+import halyard.orders.CancelCause;
+import halyard.orders.Corridor;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.Rules;
+import halyard.orders.Side;
+import halyard.orders.StepKind;
+import halyard.orders.TradingPhase;
+import halyard.orders.TradingState;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
+
+/** Ends calls: extends or holds one whose price is out of bounds, and otherwise uncrosses its book. Meanwhile it publishes that price. */
+final class Auctions {
+    private static final long INDICATIVE_GAP_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private final RestingOrders resting;
+    private final OrderTable orders;
+    private final Markets markets;
+    private final Rules rules;
+    private final Steps steps;
+    private final Fills fills;
+    private final Phases phases;
+    private final Consequences consequences;
+    private final AuctionPrice auction;
+    private final SweepPrefetcher prefetcher;
+
+    Auctions(Parts parts, Consequences consequences) {
+        this.consequences = consequences;
+        resting = parts.resting();
+        orders = resting.table();
+        markets = resting.markets();
+        rules = parts.rules();
+        steps = parts.steps();
+        fills = parts.fills();
+        phases = parts.phases();
+        auction = new AuctionPrice(resting.ladders());
+        prefetcher = new SweepPrefetcher(resting);
+    }
+
+    void tick(Market market, long book) {
+        if (phases.isEndDue(market, markets.nowMicros())) {
+            end(market, book);
+        }
+        if (isIndicativeDue(market, book, markets.nowMicros())) {
+            market.nextIndicativeMicros = markets.nowMicros() + INDICATIVE_GAP_MICROS;
+            market.indicatedSequence = Book.sequence(book);
+            market.indicatedLastPrice = Book.lastPrice(book);
+            steps.listener.onNotice(indicative(market.instrument, book));
+        }
+    }
+
+    static boolean isIndicativeDue(Market market, long book, long nowMicros) {
+        return market.isInCall()
+                && nowMicros >= market.nextIndicativeMicros
+                && (market.indicatedSequence != Book.sequence(book)
+                        || market.indicatedLastPrice != Book.lastPrice(book));
+    }
+
+    Notice.Indicative indicative(int instrument, long book) {
+        auction.find(book);
+        long bid = auction.price == 0 ? bestLimit(Book.ladder(book, Side.BUY)) : 0;
+        long offer = auction.price == 0 ? bestLimit(Book.ladder(book, Side.SELL)) : 0;
+        return new Notice.Indicative(
+                instrument, Book.sequence(book), auction.price, auction.demand, auction.supply, bid, offer);
+    }
+
+    /** It passes the corridors, but not the band or a halt. */
+    void force(Market market, long book) {
+        if (!market.isInCall()) {
+            return;
+        }
+        auction.find(book);
+        if (rules.stateOf(market.instrument) != TradingState.OPEN) {
+            steps.decline(market.instrument, Notice.Reason.NOT_OPEN);
+        } else if (auction.price != 0 && !rules.allowsTradeAt(market.instrument, auction.price)) {
+            steps.decline(market.instrument, Notice.Reason.PRICE_OUTSIDE_BAND);
+        } else {
+            uncross(market, book, auction.price);
+        }
+    }
+
+    private void end(Market market, long book) {
+        auction.find(book);
+        long price = auction.price;
+        long last = Book.lastPrice(book);
+        if (price == 0) {
+            uncross(market, book, price);
+        } else if (!rules.allowsTradeAt(market.instrument, price)) {
+            phases.holdForBand(market, book);
+        } else if (market.phase == TradingPhase.CALL
+                && (price < market.lowestInCorridors(book) || price > market.highestInCorridors(book))) {
+            phases.interrupt(market, book);
+        } else if (market.phase == TradingPhase.VOLATILITY
+                && Math.abs(price - last) > market.reach(Corridor.WIDE, last)) {
+            phases.enter(market, book, TradingPhase.HELD);
+        } else {
+            uncross(market, book, price);
+        }
+    }
+
+    private void uncross(Market market, long book, long price) {
+        if (price != 0) {
+            trade(market, book, price);
+            resting.setLastPrice(market.instrument, book, price);
+            resting.setStaticReference(market.instrument, book, price);
+        }
+        cancelLeftovers(market, book);
+        if (Book.lastPrice(book) != 0) {
+            var official = new Notice.OfficialPrice(
+                    market.instrument,
+                    Book.sequence(book),
+                    market.callKind(),
+                    Book.lastPrice(book),
+                    auction.volume(),
+                    markets.nowMicros());
+            market.officialPrices.put(official.kind(), official);
+            steps.listener.onNotice(official);
+        }
+        MarketControl.StartCall request = market.request;
+        if (request != null && request.after() != TradingState.OPEN) {
+            phases.restrict(market, request.after(), request.forVenue());
+        }
+        phases.enter(market, book, TradingPhase.CONTINUOUS);
+        market.request = null;
+        if (price != 0) {
+            consequences.noteTrades(market, price, price);
+            consequences.run(market, book);
+        }
+    }
+
+    /** Each buy in turn takes from the sells. A sell keeps its turn even when a new peak has sent it to the back. */
+    private void trade(Market market, long book, long price) {
+        long bids = Book.ladder(book, Side.BUY);
+        long offers = Book.opposite(bids);
+        Result result = steps.result;
+        int sell = resting.firstThrough(offers, price);
+        int buys = 0;
+        int sells = 0;
+        int prefetchedBuys = 0;
+        int prefetchedSells = 0;
+        for (int buy = resting.firstThrough(bids, price);
+                buy != NONE && sell != NONE;
+                buy = resting.firstThrough(bids, price)) {
+            prefetchedBuys = prefetch(bids, price, buys++, prefetchedBuys);
+            long at = orders.at(buy);
+            steps.beginFor(book, at, ActionKind.REPLACE);
+            resting.readDetails(at, result.details);
+            result.filledBefore = result.filledQuantity;
+            result.openQuantity = Order.openQuantity(at);
+            while (result.openQuantity > 0 && sell != NONE) {
+                long quantity = Math.min(result.openQuantity, Order.openQuantity(orders.at(sell)));
+                result.openQuantity -= quantity;
+                if (!fills.trade(market, book, offers, sell, price, quantity, result)) {
+                    prefetchedSells = prefetch(offers, price, sells++, prefetchedSells);
+                    sell = resting.firstThrough(offers, price);
+                }
+            }
+            endBuy(market, book, buy, result);
+        }
+    }
+
+    private void endBuy(Market market, long book, int buy, Result result) {
+        long priority = result.details.priority;
+        fills.fillQueued(
+                market,
+                book,
+                Book.ladder(book, Side.BUY),
+                buy,
+                result.filledQuantity - result.filledBefore,
+                result.details);
+        boolean isOpen = result.openQuantity > 0;
+        if (isOpen) {
+            resting.trails().extend(orders.at(buy), result.trail.latestId, result.value);
+        }
+        if (Steps.wasShown(result)) {
+            result.change = !isOpen
+                    ? BookChange.REMOVED
+                    : priority == result.details.priority ? BookChange.RESIZED : BookChange.MOVED;
+        }
+        result.outcome = isOpen ? Outcome.RESTED : Outcome.TRADED;
+        steps.end(StepKind.UNCROSS);
+    }
+
+    /** Returns how many of the side's orders have been loaded. */
+    private int prefetch(long ladder, long price, int done, int prefetched) {
+        return done < prefetched
+                ? prefetched
+                : done
+                        + prefetcher.prefetch(
+                                ladder,
+                                Ladder.rankOf(ladder, price),
+                                Long.MAX_VALUE,
+                                done + SweepPrefetcher.FIRST_FILLS);
+    }
+
+    private void cancelLeftovers(Market market, long book) {
+        if (market.auctionOnly.isEmpty()) {
+            return;
+        }
+        var leftovers = new IntArrayList();
+        market.auctionOnly.forEachInt(leftovers::addInt);
+        market.auctionOnly = new IntHashSet();
+        for (int order : OrderSort.sorted(leftovers.toIntArray(), orders, Order::orderId)) {
+            steps.cancel(book, order, CancelCause.END_OF_AUCTION);
+        }
+    }
+
+    private long bestLimit(long ladder) {
+        Ladders ladders = resting.ladders();
+        int level = Ladder.bestRank(ladder) == 0 ? ladders.after(ladders.at(Ladder.best(ladder))) : Ladder.best(ladder);
+        return Ladder.limit(ladder, ladders.at(level));
+    }
+}

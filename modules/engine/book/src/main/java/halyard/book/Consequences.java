@@ -1,0 +1,143 @@
+package halyard.book;
+
+import static halyard.book.Slab.NONE;
+
+import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
+import halyard.orders.Notice;
+import halyard.orders.Result;
+import halyard.orders.Rules;
+import halyard.orders.Side;
+import halyard.orders.StepKind;
+import halyard.orders.TradingState;
+import org.agrona.collections.IntArrayQueue;
+
+/** The venue's own steps around an entry: the expiries before it, and after a trade the tripped protections and the triggered stops. */
+final class Consequences {
+    private static final Side[] SIDES = Side.values();
+
+    private final RestingOrders resting;
+    private final OrderTable orders;
+    private final Rules rules;
+    private final Refusals refusals;
+    private final Protections protections;
+    private final Steps steps;
+    private final Match match;
+    private final Matcher matcher;
+    private final Phases phases;
+    private final IntArrayQueue trippedAccounts = new IntArrayQueue();
+    private final IntArrayQueue accountsToPull = new IntArrayQueue();
+
+    /** They have left their ladders, and stay open until they run. */
+    private final IntArrayQueue triggeredStops = new IntArrayQueue();
+
+    Consequences(Parts parts) {
+        resting = parts.resting();
+        orders = resting.table();
+        rules = parts.rules();
+        refusals = parts.refusals();
+        protections = parts.protections();
+        steps = parts.steps();
+        match = parts.match();
+        matcher = parts.matcher();
+        phases = parts.phases();
+    }
+
+    void expire(Market market, long book) {
+        while (market.expiries.firstMicros() <= resting.markets().nowMicros()) {
+            steps.cancel(book, market.expiries.firstOrder(), CancelCause.EXPIRY);
+        }
+    }
+
+    /** Notes what must follow an incoming order's step. */
+    void note(Market market, long book, Result step) {
+        if (step.fillCount > 0) {
+            noteTrades(
+                    market, Math.min(match.firstPrice, match.lastPrice), Math.max(match.firstPrice, match.lastPrice));
+        }
+        if (match.interrupts) {
+            match.interrupts = false;
+            phases.interrupt(market, book);
+        }
+    }
+
+    void noteTrades(Market market, long lowest, long highest) {
+        protections.trip(trippedAccounts);
+        long buys = resting.stopLadder(market.instrument, Side.BUY);
+        long sells = resting.stopLadder(market.instrument, Side.SELL);
+        int buy = resting.firstThrough(buys, highest);
+        int sell = resting.firstThrough(sells, lowest);
+        // After a closing call nothing may trade, so the stops wait for the next trade that reaches them.
+        while ((buy != NONE || sell != NONE) && rules.stateOf(market.instrument) == TradingState.OPEN) {
+            if (sell == NONE || (buy != NONE && Order.priority(orders.at(buy)) < Order.priority(orders.at(sell)))) {
+                buy = take(buys, buy, highest);
+            } else {
+                sell = take(sells, sell, lowest);
+            }
+        }
+    }
+
+    void run(Market market, long book) {
+        pullTrippedQuotes(market, book);
+        while (!triggeredStops.isEmpty()) {
+            trigger(market, book, triggeredStops.pollInt());
+            pullTrippedQuotes(market, book);
+        }
+    }
+
+    /** The accounts whose protection the entry has tripped lose their quotes in the shard's other books too. */
+    void endEntry() {
+        while (!accountsToPull.isEmpty()) {
+            pullAllQuotes(accountsToPull.pollInt());
+        }
+    }
+
+    void pullAllQuotes(int account) {
+        OrderIndex index = resting.index();
+        for (Market market : resting.markets().all()) {
+            if (index.findQuote(account, market.instrument, Side.BUY) != NONE
+                    || index.findQuote(account, market.instrument, Side.SELL) != NONE) {
+                long book = resting.book(market.instrument);
+                expire(market, book);
+                pullQuotes(market, book, account);
+            }
+        }
+    }
+
+    /** Returns the next that the price reaches. */
+    private int take(long stops, int stop, long price) {
+        resting.withdraw(stops, stop, orders.at(stop));
+        triggeredStops.addInt(stop);
+        return resting.firstThrough(stops, price);
+    }
+
+    private void trigger(Market market, long book, int stop) {
+        long at = orders.at(stop);
+        if (refusals.isOwnerBlocked(at)) {
+            steps.cancelTriggered(book, stop, CancelCause.BLOCK); // The block's sweep has yet to reach it.
+            return;
+        }
+        steps.beginFor(book, at, ActionKind.REPLACE);
+        steps.result.outcome = matcher.trigger(market, book, stop, steps.action, steps.result);
+        steps.end(StepKind.TRIGGER);
+        note(market, book, steps.result);
+    }
+
+    private void pullTrippedQuotes(Market market, long book) {
+        while (!trippedAccounts.isEmpty()) {
+            int account = trippedAccounts.pollInt();
+            steps.listener.onNotice(new Notice.Freeze(market.instrument, Book.sequence(book), account));
+            pullQuotes(market, book, account);
+            accountsToPull.addInt(account);
+        }
+    }
+
+    private void pullQuotes(Market market, long book, int account) {
+        for (Side side : SIDES) {
+            int quote = resting.index().findQuote(account, market.instrument, side);
+            if (quote != NONE) {
+                steps.cancel(book, quote, CancelCause.PROTECTION);
+            }
+        }
+    }
+}

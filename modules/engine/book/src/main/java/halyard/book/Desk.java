@@ -1,0 +1,143 @@
+package halyard.book;
+
+import static halyard.book.Slab.NONE;
+
+import halyard.orders.CancelCause;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.Rules;
+import halyard.orders.Setting;
+import halyard.orders.TradingState;
+import java.util.Objects;
+
+/** Hands each control to the rule that it concerns. */
+final class Desk {
+    private final Parts parts;
+    private final RestingOrders resting;
+    private final Rules rules;
+    private final Steps steps;
+    private final Phases phases;
+    private final Consequences consequences;
+    private final Auctions auctions;
+    private final Busts busts;
+
+    Desk(Parts parts, Consequences consequences, Auctions auctions, Busts busts) {
+        this.parts = parts;
+        this.consequences = consequences;
+        this.auctions = auctions;
+        this.busts = busts;
+        resting = parts.resting();
+        rules = parts.rules();
+        steps = parts.steps();
+        phases = parts.phases();
+    }
+
+    void apply(MarketControl control, long position) {
+        if (control instanceof MarketControl.OfInstrument named) {
+            Market market = resting.market(named.instrument());
+            long book = resting.book(named.instrument());
+            consequences.expire(market, book);
+            run(market, book, named);
+            consequences.endEntry();
+        } else if (control instanceof MarketControl.AnnounceState announce) {
+            announceState(resting.markets().of(announce.instrument()));
+        } else if (control instanceof MarketControl.PullQuotes pull) {
+            consequences.pullAllQuotes(pull.account());
+        } else if (!parts.refusals().hasRoomFor(control)) {
+            steps.decline(0, Notice.Reason.TOO_MANY);
+        } else {
+            parts.refusals().set(control);
+            if (control instanceof MarketControl.LimitRisk row && row.limit() != null) {
+                resting.exposures().startCounting(row.firm(), position);
+            }
+        }
+    }
+
+    /** Returns whether it changed anything. */
+    boolean apply(Setting setting) {
+        if (!(setting instanceof Setting.Trading || setting instanceof Setting.Limits)
+                || !resting.markets().of(setting.subject()).isInCall()) {
+            return rules.apply(setting);
+        }
+        int instrument = setting.subject();
+        Market market = resting.markets().of(instrument);
+        boolean wasOpen = rules.stateOf(instrument) == TradingState.OPEN;
+        Setting.Limits before = bandOf(instrument);
+        boolean changed = rules.apply(setting);
+        Setting.Limits after = bandOf(instrument);
+        if (!wasOpen && rules.stateOf(instrument) == TradingState.OPEN) {
+            phases.startTime(market, market.minimumMicros); // Nobody could enter orders meanwhile.
+        } else if (market.isHeldByBand
+                && (after.minPrice() < before.minPrice() || after.maxPrice() > before.maxPrice())) {
+            phases.enter(market, resting.book(instrument), market.phase);
+        }
+        return changed;
+    }
+
+    private void run(Market market, long book, MarketControl control) {
+        if (control instanceof MarketControl.Tick) {
+            auctions.tick(market, book);
+        } else if (control instanceof MarketControl.DrawEnd draw) {
+            Phases.onDraw(market, draw);
+        } else if (control instanceof MarketControl.StartCall call) {
+            phases.start(market, book, call);
+        } else if (control instanceof MarketControl.Uncross) {
+            auctions.force(market, book);
+        } else if (control instanceof MarketControl.Cancel cancel) {
+            cancel(book, cancel);
+        } else if (control instanceof MarketControl.Bust bust) {
+            busts.bust(book, bust);
+        } else if (control instanceof MarketControl.Delist) {
+            delist(market, book);
+        } else {
+            set(market, book, control);
+        }
+    }
+
+    private void set(Market market, long book, MarketControl control) {
+        if (control instanceof MarketControl.SetCorridor width) {
+            market.widths[width.corridor().ordinal()] = width.basisPoints();
+        } else if (control instanceof MarketControl.SetLastPrice last) {
+            resting.setLastPrice(market.instrument, book, last.price());
+        } else if (control instanceof MarketControl.SetStaticReference reference) {
+            resting.setStaticReference(market.instrument, book, reference.price());
+        } else if (control instanceof MarketControl.SetInterruption length) {
+            market.interruptionMicros = length.minimumMicros();
+        } else if (control instanceof MarketControl.Unfreeze reset) {
+            parts.protections().unfreeze(market.instrument, reset.account());
+        } else if (!parts.protections().set((MarketControl.Protect) control)) {
+            steps.decline(market.instrument, Notice.Reason.TOO_MANY);
+        }
+    }
+
+    private void cancel(long book, MarketControl.Cancel cancel) {
+        int order =
+                resting.index().findOrderOrQuote(cancel.account(), cancel.instrument(), cancel.id(), cancel.orderId());
+        if (order == NONE) {
+            steps.decline(cancel.instrument(), Notice.Reason.NO_OPEN_ORDER);
+        } else {
+            steps.cancel(book, order, CancelCause.OPERATOR);
+        }
+    }
+
+    private void delist(Market market, long book) {
+        if (!market.isDelisted) {
+            market.isDelisted = true;
+            phases.restrict(market, TradingState.HALTED, false);
+            steps.listener.onNotice(new Notice.Delisting(market.instrument, Book.sequence(book)));
+        }
+    }
+
+    private void announceState(Market market) {
+        if (market.owesStateChange) {
+            market.owesStateChange = false;
+            long sequence = Book.sequence(resting.book(market.instrument));
+            steps.listener.onNotice(
+                    new Notice.StateChange(market.instrument, sequence, rules.stateOf(market.instrument)));
+        }
+    }
+
+    private Setting.Limits bandOf(int instrument) {
+        return Objects.requireNonNullElse(rules.tradeBand(instrument), Setting.Limits.widest(instrument));
+    }
+}

@@ -1,0 +1,57 @@
+package halyard.book;
+
+import halyard.orders.Control;
+import halyard.orders.MarketControl;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+
+/** Finds the ticks, draws and announcements that a primary owes the journal. It changes nothing in the books. */
+final class DueEntries {
+    /** A call's random extra is up to a quarter of its minimum, and at most this. */
+    private static final long MAX_EXTRA_MICROS = TimeUnit.SECONDS.toMicros(30);
+
+    private static final int MAX_ENTRIES = 512;
+
+    /** Of books that may uncross or expire. When thousands open at once, other actions are matched in between. */
+    private static final int MAX_ORDERS = 1 << 17;
+
+    private final RestingOrders resting;
+    private final Phases phases;
+
+    /** Where the last look stopped, so that every instrument gets its turn. */
+    private int lastInstrument;
+
+    DueEntries(Parts parts) {
+        resting = parts.resting();
+        phases = parts.phases();
+    }
+
+    List<Control> next(long stampMicros, RandomGenerator random) {
+        long nowMicros = resting.markets().timeAt(stampMicros);
+        var entries = new ArrayList<Control>();
+        long orders = 0;
+        for (Market market : resting.markets().after(lastInstrument)) {
+            long book = resting.existingBook(market.instrument);
+            boolean changesOrders = phases.isEndDue(market, nowMicros) || market.expiries.firstMicros() <= nowMicros;
+            orders += changesOrders ? Book.orderCount(book) : 0;
+            if (entries.size() >= MAX_ENTRIES || (orders > MAX_ORDERS && !entries.isEmpty())) {
+                return entries;
+            }
+            lastInstrument = market.instrument;
+            if (market.owesStateChange) {
+                entries.add(new MarketControl.AnnounceState(market.instrument));
+            }
+            if (market.isInCall() && !market.isDrawn) {
+                long extraMicros = random.nextLong(Math.min(MAX_EXTRA_MICROS, market.minimumMicros / 4) + 1);
+                entries.add(new MarketControl.DrawEnd(market.instrument, market.draw, extraMicros));
+            }
+            if (changesOrders || Auctions.isIndicativeDue(market, book, nowMicros)) {
+                entries.add(new MarketControl.Tick(market.instrument));
+            }
+        }
+        lastInstrument = 0;
+        return entries;
+    }
+}

@@ -1,0 +1,164 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.CallKind;
+import halyard.orders.Control;
+import halyard.orders.Corridor;
+import halyard.orders.EncodedLists;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.TradingPhase;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.IntHashSet;
+import org.jspecify.annotations.Nullable;
+
+/** What an instrument has beyond its book, once it has had a {@link MarketControl} or an order with terms. */
+final class Market {
+    // One entry may trigger, expire or fill all of these, and must end well before the shard is taken for stalled.
+    static final int MAX_STOPS = 200_000;
+    static final int MAX_EXPIRING = 200_000;
+    static final int MAX_HIDDEN_PEAKS = 400_000;
+
+    static final long UNPUBLISHED = Long.MAX_VALUE;
+
+    private static final long BASIS_POINTS = 10_000;
+
+    /** 0 in the one that stands for every plain instrument, and never changes. */
+    final int instrument;
+
+    TradingPhase phase = TradingPhase.CONTINUOUS;
+    boolean isHeldByBand;
+
+    /** Null unless the call under way is an operator's. */
+    MarketControl.@Nullable StartCall request;
+
+    /** Counts the times that a call's time has begun. */
+    long draw;
+
+    boolean isDrawn;
+    long minimumMicros;
+    long endMicros;
+    long interruptionMicros = TimeUnit.MINUTES.toMicros(2);
+    final long[] widths = new long[Corridor.values().length];
+    final Map<CallKind, Notice.OfficialPrice> officialPrices = new EnumMap<>(CallKind.class);
+
+    // Of the last indicative price.
+    long nextIndicativeMicros;
+    long indicatedSequence = UNPUBLISHED;
+    long indicatedLastPrice;
+
+    boolean isDelisted;
+    boolean owesStateChange;
+    private long lastPriority;
+
+    // These follow from the open orders.
+    final Quota stops = new Quota(MAX_STOPS);
+    final Quota expiring = new Quota(MAX_EXPIRING);
+    final Quota hiddenPeaks = new Quota(MAX_HIDDEN_PEAKS);
+    final Expiries expiries = new Expiries();
+    IntHashSet auctionOnly = new IntHashSet();
+
+    Market(int instrument) {
+        this.instrument = instrument;
+    }
+
+    boolean isPlain() {
+        return instrument == 0;
+    }
+
+    boolean isInCall() {
+        return phase != TradingPhase.CONTINUOUS;
+    }
+
+    TradingPhase shownPhase() {
+        return isHeldByBand ? TradingPhase.HELD : phase;
+    }
+
+    CallKind callKind() {
+        return request == null ? CallKind.REOPENING : request.kind();
+    }
+
+    /** The step's sequence number, unless an iceberg's new peak has taken that. */
+    long takePriority(long sequence) {
+        if (isPlain()) {
+            return sequence;
+        }
+        lastPriority = Math.max(sequence, lastPriority + 1);
+        return lastPriority;
+    }
+
+    /** The lowest price that trades without an interruption. */
+    long lowestInCorridors(long book) {
+        long last = Book.lastPrice(book);
+        long reference = Book.staticReference(book);
+        return Math.max(last - reach(Corridor.DYNAMIC, last), reference - reach(Corridor.STATIC, reference));
+    }
+
+    long highestInCorridors(long book) {
+        long last = Book.lastPrice(book);
+        long reference = Book.staticReference(book);
+        return Math.min(last + reach(Corridor.DYNAMIC, last), reference + reach(Corridor.STATIC, reference));
+    }
+
+    /** How far from its reference a corridor goes. The product is split so that it stays exact. */
+    long reach(Corridor corridor, long reference) {
+        long width = widths[corridor.ordinal()];
+        long whole = reference / BASIS_POINTS * width;
+        boolean holdsAll = reference == 0
+                || width == 0
+                || Math.multiplyHigh(reference / BASIS_POINTS, width) != 0
+                || Long.compareUnsigned(whole, Action.MAX_PRICE) > 0;
+        return holdsAll ? Action.MAX_PRICE : whole + reference % BASIS_POINTS * width / BASIS_POINTS;
+    }
+
+    void write(ByteWriter out) {
+        for (long field : new long[] {
+            phase.ordinal(),
+            isHeldByBand ? 1 : 0,
+            draw,
+            isDrawn ? 1 : 0,
+            minimumMicros,
+            endMicros,
+            interruptionMicros,
+            nextIndicativeMicros,
+            indicatedSequence,
+            indicatedLastPrice,
+            isDelisted ? 1 : 0,
+            owesStateChange ? 1 : 0,
+            lastPriority
+        }) {
+            out.writeVarLong(field);
+        }
+        for (long width : widths) {
+            out.writeVarLong(width);
+        }
+        EncodedLists.<Control>writeCounted(request == null ? List.of() : List.of(request), Control::write, out);
+        EncodedLists.writeCounted(officialPrices.values(), Control::write, out);
+    }
+
+    void read(ByteReader in) {
+        phase = ByteReader.constant(TradingPhase.values(), in.readVarInt());
+        isHeldByBand = in.readVarInt() != 0;
+        draw = in.readVarLong();
+        isDrawn = in.readVarInt() != 0;
+        minimumMicros = in.readVarLong();
+        endMicros = in.readVarLong();
+        interruptionMicros = in.readVarLong();
+        nextIndicativeMicros = in.readVarLong();
+        indicatedSequence = in.readVarLong();
+        indicatedLastPrice = in.readVarLong();
+        isDelisted = in.readVarInt() != 0;
+        owesStateChange = in.readVarInt() != 0;
+        lastPriority = in.readVarLong();
+        Arrays.setAll(widths, corridor -> in.readVarLong());
+        request = in.readVarInt() == 0 ? null : Control.read(in, MarketControl.StartCall.class);
+        EncodedLists.readCounted(in, from -> Control.read(from, Notice.OfficialPrice.class))
+                .forEach(price -> officialPrices.put(price.kind(), price));
+    }
+}

@@ -1,0 +1,69 @@
+package halyard.book;
+
+import halyard.orders.ByteWriter;
+import halyard.orders.EncodedLists;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.agrona.BitUtil;
+
+/** Each instrument's {@link Market}, and the shard's clock. */
+final class Markets {
+    /** A stamp further behind than this shows that the clock was wrong. Holding on to it would stop every call until then. */
+    private static final long MAX_SETBACK_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+    private final Market plain = new Market(0);
+    private final TreeMap<Integer, Market> inOrder = new TreeMap<>();
+    private Market[] byInstrument = {};
+    private long nowMicros;
+
+    Market of(int instrument) {
+        return instrument < byInstrument.length ? byInstrument[instrument] : plain;
+    }
+
+    Market add(int instrument) {
+        int length = byInstrument.length;
+        if (instrument >= length) {
+            byInstrument = Arrays.copyOf(byInstrument, BitUtil.findNextPositivePowerOfTwo(instrument + 1));
+            Arrays.fill(byInstrument, length, byInstrument.length, plain);
+        }
+        byInstrument[instrument] = new Market(instrument);
+        inOrder.put(instrument, byInstrument[instrument]);
+        return byInstrument[instrument];
+    }
+
+    /** Those that are not plain, by rising instrument. */
+    Collection<Market> all() {
+        return inOrder.values();
+    }
+
+    Collection<Market> after(int instrument) {
+        return inOrder.tailMap(instrument, false).values();
+    }
+
+    long nowMicros() {
+        return nowMicros;
+    }
+
+    /** What the clock would say after an entry with this stamp. */
+    long timeAt(long stampMicros) {
+        return stampMicros < nowMicros - MAX_SETBACK_MICROS
+                ? Math.max(0, stampMicros)
+                : Math.max(nowMicros, stampMicros);
+    }
+
+    void setClock(long stampMicros) {
+        nowMicros = timeAt(stampMicros);
+    }
+
+    static void write(Market market, ByteWriter out) {
+        out.writeVarLong(market.instrument);
+        market.write(out);
+    }
+
+    /** 0 when there are none. */
+    long hash() {
+        return inOrder.isEmpty() ? 0 : Hashing.hash(EncodedLists.encode(all(), Markets::write));
+    }
+}

@@ -1,0 +1,121 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.Cut;
+import halyard.orders.OpenOrder;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
+import org.jspecify.annotations.Nullable;
+
+/** One incoming order's way through the other side of its book. Its fields tell of the latest. */
+final class Match {
+    private final RestingOrders resting;
+    private final OrderTable orders;
+    private final TermsTable terms;
+    private final Steps steps;
+    private final Fills fills;
+    private final SweepPrefetcher sweeps;
+    private final Cut cut = new Cut();
+
+    /** What the order has left, and how much of that it would hide. */
+    long open;
+
+    long reserve;
+
+    long firstPrice;
+    long lastPrice;
+
+    /** Its next trade would have been outside a corridor. Whoever begins the call clears this. */
+    boolean interrupts;
+
+    Match(RestingOrders resting, Steps steps, Fills fills) {
+        this.resting = resting;
+        this.steps = steps;
+        this.fills = fills;
+        orders = resting.table();
+        terms = resting.terms();
+        sweeps = new SweepPrefetcher(resting);
+    }
+
+    /** Trades {@link #open} as far as it may. The result's details have the order's terms. Returns how it ended, or null if something is left. */
+    @Nullable
+    Outcome run(Market market, long book, long makers, long limit, Action action, Result result) {
+        long lowest = market.isPlain() ? 0 : market.lowestInCorridors(book);
+        long highest = market.isPlain() ? Long.MAX_VALUE : market.highestInCorridors(book);
+        long filledBefore = result.filledQuantity;
+        int prefetchedFills = SweepPrefetcher.FIRST_FILLS;
+        boolean metOwn = false;
+        while (open > 0 && Ladder.hasLevelThrough(makers, limit)) {
+            if (result.fillCount == prefetchedFills) {
+                prefetchedFills += sweeps.prefetch(makers, limit, open, result.fillCount);
+            }
+            int maker = resting.first(makers);
+            long at = orders.at(maker);
+            long price = Ladder.price(makers, resting.levelOf(at));
+            metOwn = Order.account(at) == action.account;
+            if (metOwn) {
+                preventSelfTrade(book, makers, maker, result);
+            } else if (price < lowest || price > highest) {
+                interrupts = true;
+                break;
+            } else {
+                long quantity = Math.min(open, Order.openQuantity(at) - terms.reserve(at));
+                firstPrice = result.fillCount == 0 ? price : firstPrice;
+                lastPrice = price;
+                reserve = Peaks.reserveAfterFill(open, reserve, result.details.terms.peak, quantity);
+                open -= quantity;
+                fills.trade(market, book, makers, maker, price, quantity, result);
+            }
+        }
+        if (result.fillCount > 0) {
+            result.filledBefore = filledBefore;
+            fills.count(
+                    action.session,
+                    action.account,
+                    action.instrument,
+                    result.side,
+                    action.isQuote(),
+                    result.filledQuantity - filledBefore);
+            if (steps.describesOrders) {
+                resting.setLastPrice(action.instrument, book, lastPrice);
+            }
+        }
+        return open > 0 ? null : metOwn ? Outcome.CANCELLED_SELF_TRADE : Outcome.TRADED;
+    }
+
+    private void preventSelfTrade(long book, long makers, int own, Result result) {
+        SelfTradeMode mode = result.details.terms.selfTrade;
+        long ownOpen = Order.openQuantity(orders.at(own));
+        long smaller = Math.min(open, ownOpen);
+        if (mode != SelfTradeMode.CANCEL_INCOMING) {
+            cut(book, makers, own, mode == SelfTradeMode.DECREMENT ? smaller : ownOpen, result);
+        }
+        long lost = switch (mode) {
+            case CANCEL_RESTING -> 0;
+            case CANCEL_INCOMING, CANCEL_BOTH -> open;
+            case DECREMENT -> smaller;
+        };
+        open -= lost;
+        reserve = Peaks.reserveAfterLoss(reserve, lost);
+    }
+
+    /** Takes a quantity from a resting order, in another order's step. */
+    void cut(long book, long ladder, int order, long quantity, Result step) {
+        long at = orders.at(order);
+        OpenOrder after = cut.order;
+        resting.read(order, after);
+        after.openQuantity -= quantity;
+        after.details.reserve = Peaks.reserveAfterLoss(after.details.reserve, quantity);
+        if (after.openQuantity > 0) {
+            resting.resize(ladder, order, at, after.openQuantity, after.filledQuantity, after.details.reserve);
+        } else {
+            after.details.priority = 0;
+            resting.withdraw(ladder, order, at);
+            resting.discard(book, order, at);
+        }
+        cut.quantity = quantity;
+        step.cutCount++;
+        steps.listener.onCut(cut);
+    }
+}

@@ -1,0 +1,27 @@
+package halyard.book;
+
+import halyard.orders.SessionKey;
+import org.agrona.collections.Int2IntCounterMap;
+
+/** Bounds something that one entry may have to work through. A firm may hold three times what is still free, so none can shut the others out. */
+final class Quota {
+    private static final int HELD_FOR_EACH_FREE = 3;
+
+    private final Int2IntCounterMap byFirm = new Int2IntCounterMap(0);
+    private int free;
+
+    Quota(int capacity) {
+        free = capacity;
+    }
+
+    boolean isUsedUpBy(int session) {
+        return byFirm.get(SessionKey.firm(session)) >= HELD_FOR_EACH_FREE * free;
+    }
+
+    void count(int session, int change) {
+        if (change != 0) {
+            free -= change;
+            byFirm.addAndGet(SessionKey.firm(session), change);
+        }
+    }
+}

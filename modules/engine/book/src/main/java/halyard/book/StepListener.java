@@ -1,0 +1,25 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.CancelCause;
+import halyard.orders.Cut;
+import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.Result;
+import halyard.orders.StepKind;
+
+/** Hears all that a journal entry makes happen, in order. What it is given is reused after the call. It must not call the books. */
+@FunctionalInterface
+public interface StepListener {
+    void onFill(Fill fill);
+
+    default void onCut(Cut cut) {}
+
+    /** Follows the step's fills and cuts, since its result is known only then. */
+    default void onStep(StepKind kind, CancelCause cause, Action action, Result result) {}
+
+    default void onBust(MarketControl.Bust trade, long sequence) {}
+
+    default void onNotice(Notice notice) {}
+}
