@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
@@ -155,6 +156,25 @@ public final class EventReader {
             return bust;
         }
         throw new MalformedDataException("a bust names no trade");
+    }
+
+    /** The control that would bust this fill, which has that index among its step's. */
+    public MarketControl.Bust bustOfFill(int index) {
+        ClientId takerId = action.hasRef() ? action.refId : action.clientId;
+        var taker = new MarketControl.Party(
+                action.account, owner == NO_OWNER ? action.session : owner, takerId.copy(), result.orderId);
+        var maker =
+                new MarketControl.Party(fill.makerAccount, fill.makerSession, fill.makerId.copy(), fill.makerOrderId);
+        boolean takerBuys = result.side == Side.BUY;
+        return new MarketControl.Bust(
+                action.instrument,
+                result.sequence,
+                index,
+                position,
+                fill.price,
+                fill.quantity,
+                takerBuys ? taker : maker,
+                takerBuys ? maker : taker);
     }
 
     /** The mass cancel that this event ends, if it ends one. */

@@ -31,6 +31,8 @@ class SkimTest {
             for (int left = result.fillCount; left > 0; left--) {
                 var fill = new Fill();
                 fill.price = 1;
+                fill.quantity = 1;
+                fill.makerFilledQuantity = 1;
                 fill.makerId.setText("maker");
                 setAnyTrail(fill.makerTrail);
                 writer.fill(fill, 1, 1);
@@ -46,7 +48,10 @@ class SkimTest {
         reader.wrapBlock(block, 0);
         skimmer.wrapBlock(block, 0);
         while (reader.next()) {
-            boolean passes = reader.kind == EventKind.ACTION && reader.endsGroup && !reader.result.trail.exists;
+            boolean passes = reader.kind == EventKind.ACTION
+                    && reader.endsGroup
+                    && !reader.result.trail.exists
+                    && !reader.result.isExtended();
             assertThat(skimmer.skim()).isEqualTo(passes);
             assertThat(passes || skimmer.next()).isTrue();
             skimmed += passes ? 1 : 0;

@@ -13,6 +13,9 @@ public final class FeatureLevel {
     /** The result of a cancel or reduce has its order's price and quantity. */
     public static final int DESCRIBED_ORDERS = 6;
 
+    /** The books have a clock and last prices, which order terms and {@link MarketControl}s need. */
+    public static final int MARKETS = DESCRIBED_ORDERS;
+
     /** What this release's start records name. */
     public static final int CURRENT = 6;
 

@@ -4,10 +4,10 @@ import halyard.orders.Side;
 
 /**
  * The record of one instrument, by its place in memory. One cache line holds its counters and the heads of both its
- * ladders, and each ladder has one more for its shortcuts. A ladder is named by the place of its head.
+ * ladders, and each ladder has one more for its shortcuts. The last has its prices. A ladder is named by the place of its head.
  */
 final class Book {
-    static final int WORDS = 24;
+    static final int WORDS = 32;
 
     private static final int LADDER_SHIFT = 5;
     private static final long SELL_BIT = 1 << LADDER_SHIFT;
@@ -17,9 +17,8 @@ final class Book {
     private static final int SEQUENCE = 3;
     private static final int ORDER_COUNT = 7;
 
-    // Behind the bids' shortcuts.
-    private static final int LAST_PRICE = 12;
-    private static final int STATIC_REFERENCE = 13;
+    private static final int LAST_PRICE = 24;
+    private static final int STATIC_REFERENCE = 25;
 
     private Book() {}
 

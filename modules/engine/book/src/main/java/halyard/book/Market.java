@@ -117,22 +117,24 @@ final class Market {
         return holdsAll ? Action.MAX_PRICE : whole + reference % BASIS_POINTS * width / BASIS_POINTS;
     }
 
+    long hash() {
+        long hash = instrument
+                + Arrays.hashCode(widths)
+                + (request == null
+                        ? 0
+                        : Hashing.hash(
+                                request.kind().ordinal() * 3L + request.after().ordinal()));
+        for (long field : fields()) {
+            hash = Hashing.hash(hash + field);
+        }
+        for (Notice.OfficialPrice official : officialPrices.values()) {
+            hash = Hashing.hash(hash + official.price()) + official.volume();
+        }
+        return hash;
+    }
+
     void write(ByteWriter out) {
-        for (long field : new long[] {
-            phase.ordinal(),
-            isHeldByBand ? 1 : 0,
-            draw,
-            isDrawn ? 1 : 0,
-            minimumMicros,
-            endMicros,
-            interruptionMicros,
-            nextIndicativeMicros,
-            indicatedSequence,
-            indicatedLastPrice,
-            isDelisted ? 1 : 0,
-            owesStateChange ? 1 : 0,
-            lastPriority
-        }) {
+        for (long field : fields()) {
             out.writeVarLong(field);
         }
         for (long width : widths) {
@@ -160,5 +162,23 @@ final class Market {
         request = in.readVarInt() == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         EncodedLists.readCounted(in, from -> Control.read(from, Notice.OfficialPrice.class))
                 .forEach(price -> officialPrices.put(price.kind(), price));
+    }
+
+    private long[] fields() {
+        return new long[] {
+            phase.ordinal(),
+            isHeldByBand ? 1 : 0,
+            draw,
+            isDrawn ? 1 : 0,
+            minimumMicros,
+            endMicros,
+            interruptionMicros,
+            nextIndicativeMicros,
+            indicatedSequence,
+            indicatedLastPrice,
+            isDelisted ? 1 : 0,
+            owesStateChange ? 1 : 0,
+            lastPriority
+        };
     }
 }

@@ -1,7 +1,6 @@
 package halyard.book;
 
 import halyard.orders.ByteWriter;
-import halyard.orders.EncodedLists;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.TreeMap;
@@ -64,6 +63,10 @@ final class Markets {
 
     /** 0 when there are none. */
     long hash() {
-        return inOrder.isEmpty() ? 0 : Hashing.hash(EncodedLists.encode(all(), Markets::write));
+        long hash = 0;
+        for (Market market : all()) {
+            hash += market.hash();
+        }
+        return hash;
     }
 }

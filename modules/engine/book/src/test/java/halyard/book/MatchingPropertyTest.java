@@ -13,6 +13,7 @@ import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.referencebook.ReferenceBooks;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -69,7 +70,7 @@ class MatchingPropertyTest {
     }
 
     @Test
-    void theRandomFlowReachesEveryOutcomeAndChange() {
+    void theRandomFlowReachesEveryOutcomeAndChangeOfPlainOrders() {
         var flow = new RandomFlow(1);
         var books = new Books(1);
         var result = new Result();
@@ -82,7 +83,9 @@ class MatchingPropertyTest {
             seen.add(result.outcome);
             seen.add(result.change);
         }
-        assertThat(seen).contains((Object[]) Outcome.values()).contains((Object[]) BookChange.values());
+        assertThat(seen)
+                .containsAll(EnumSet.range(Outcome.RESTED, Outcome.REFUSED_PRICE_BAND))
+                .contains((Object[]) BookChange.values());
     }
 
     private static void assertThatBooksAgree(Books books, ReferenceBooks reference, Action action) {

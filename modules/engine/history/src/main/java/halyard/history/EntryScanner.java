@@ -5,9 +5,13 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.Side;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +56,10 @@ final class EntryScanner {
                 addAction(events.action, events.result, Place.of(blockOffset, start - block, 0));
             } else if (events.kind == EventKind.FILL) {
                 addFill(events.fill, Place.of(blockOffset, start - block, 0));
+            } else if (events.kind == EventKind.CUT) {
+                addCut(events.cut, Place.of(blockOffset, start - block, 0));
+            } else if (events.kind == EventKind.BUST) {
+                addBust(events.bust(), Place.of(blockOffset, start - block, 0));
             } else if (events.endedMassCancel() != null) {
                 add(
                         events.action.account,
@@ -68,9 +76,23 @@ final class EntryScanner {
         }
     }
 
+    void addCut(Cut cut, long place) {
+        OpenOrder order = cut.order;
+        if (order.openQuantity == 0 && order.filledQuantity > 0) {
+            add(order.account, order.clientId, place, Place.ENDING);
+        }
+    }
+
+    void addBust(MarketControl.Bust trade, long place) {
+        resume(trade.instrument());
+        add(trade.buyer().account(), trade.buyer().id(), place, Place.BUST);
+        add(trade.seller().account(), trade.seller().id(), place, Place.BUST);
+    }
+
     void addAction(Action action, Result result, long place) {
         resume(action.instrument);
-        if (!action.isByVenue()) {
+        boolean isOffer = action.isQuote() && result.side == Side.SELL;
+        if (!action.isByVenue() && !isOffer) {
             add(action.account, action.clientId, place, Place.ACTION);
         }
         if (result.outcome == Outcome.RESERVED) {
@@ -83,7 +105,7 @@ final class EntryScanner {
     private void add(int account, ClientId id, long place, int kind) {
         hashes[count] = hasher.hash(account, instrument(), id);
         places[count++] = place | kind;
-        if (listener != null && kind != Place.ENDING) {
+        if (listener != null && kind < Place.ENDING) {
             listener.onId(account, id);
         }
     }

@@ -13,7 +13,10 @@ final class Place {
     /** Events of any kind, somewhere in the stretch that starts at the offset. See {@link ThinFormat}. */
     static final int STRETCH = 3;
 
-    /** Four kinds are still free. Thin entries store none. */
+    /** A bust of one of the order's trades. */
+    static final int BUST = 4;
+
+    /** Three kinds are still free. Thin entries store none. */
     private static final int KIND_BITS = 3;
 
     private static final int FORMER_KIND_BITS = 2;

@@ -29,7 +29,7 @@ final class PlaceReader {
         }
     }
 
-    /** Copies the group of the action at a place. Returns false if the group runs on past {@code limit}. */
+    /** Copies the action at a place with its fills and cuts, but no other step of its group. Returns false if that runs on past {@code limit}. */
     boolean readGroup(long place, long limit, StoredAction out) {
         return readGroup(place, Landmarks.NONE, limit, out);
     }
@@ -53,7 +53,7 @@ final class PlaceReader {
         out.timeMicros = events.timeMicros;
         out.length = 0;
         out.nextOffset = offset;
-        return copyToEndOfGroup(block, start, out) || readRestOfGroup(limit, out);
+        return copyToEndOfAnswer(block, start, out) || readRestOfGroup(limit, out);
     }
 
     /** Goes on with a group whose reading met its limit or threw. */
@@ -61,24 +61,21 @@ final class PlaceReader {
         while (out.nextOffset < limit) {
             int block = source.load(out.nextOffset);
             events.wrapBlock(source.buffer(), block);
-            if (copyToEndOfGroup(block, block + EventBlock.HEADER_LENGTH, out)) {
+            if (copyToEndOfAnswer(block, block + EventBlock.HEADER_LENGTH, out)) {
                 return true;
             }
         }
         return false;
     }
 
-    private boolean copyToEndOfGroup(int block, int start, StoredAction out) {
+    private boolean copyToEndOfAnswer(int block, int start, StoredAction out) {
         DirectBuffer buffer = source.buffer();
-        boolean endsHere = EventBlock.lastCompletePosition(buffer, block) >= out.position;
-        int end = block + EventBlock.length(buffer, block);
-        if (endsHere) {
-            do {
-                end = events.offset();
-            } while (!events.endsGroup && events.next());
+        boolean more = true;
+        while (!events.endsAnswer && more) {
+            more = events.next();
         }
-        out.add(buffer, start, end - start);
+        out.add(buffer, start, (events.endsAnswer ? events.endOfEvent() : events.offset()) - start);
         out.nextOffset += EventBlock.length(buffer, block);
-        return endsHere;
+        return events.endsAnswer;
     }
 }

@@ -1,6 +1,8 @@
 package halyard.engine;
 
 import halyard.orders.ByteReader;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Setting;
 import halyard.replication.sbe.PeerHelloDecoder;
@@ -49,6 +51,10 @@ public final class Request {
 
     public List<Setting> settings() {
         return Setting.readAll(rest());
+    }
+
+    public List<Control> controls() {
+        return EncodedLists.readAll(rest(), Integer.MAX_VALUE, Control::read);
     }
 
     /** Tells the caller why its link is closed, or rethrows a failure that is the replica's own. */

@@ -63,6 +63,10 @@ public final class ReferenceBooks {
         step.ruling().trades().forEach(trade -> fills.accept(trade.toFill()));
     }
 
+    public long nowMicros() {
+        return shard.nowMicros;
+    }
+
     public Market market(int instrument) {
         return markets.computeIfAbsent(instrument, id -> new Market(id, shard));
     }

@@ -1,5 +1,6 @@
 package halyard.engine.checkpoint;
 
+import halyard.book.AccountPosition;
 import halyard.book.BookMemory;
 import halyard.book.BooksLoader;
 import halyard.engine.matcher.MatchedState;
@@ -49,6 +50,8 @@ public final class CheckpointFile {
     private static final int SESSION = 24;
     private static final int FEATURE_LEVEL = 22;
     private static final int HAS_ALL_TRAILS = 29;
+    private static final int MARKETS = 44;
+    private static final int POSITION = 45;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -65,7 +68,7 @@ public final class CheckpointFile {
         books = new BooksLoader(hashSeed, memory);
     }
 
-    /** Writes all but the orders and the end. */
+    /** Writes all but the orders, the positions and the end. */
     public static void writeStart(MatchedState state, ByteWriter out) {
         out.writeByte(HEADER);
         for (long field : new long[] {
@@ -91,6 +94,10 @@ public final class CheckpointFile {
             out.writeVarLong(session);
             record.write(out);
         });
+        if (state.featureLevel() >= FeatureLevel.MARKETS) {
+            out.writeByte(MARKETS);
+            state.books.writeMarkets(out);
+        }
         Rules rules = state.books.rules();
         Stream.concat(rules.forOperators().stream(), rules.guards().stream()).forEach(setting -> {
             out.writeByte(SETTING);
@@ -105,6 +112,11 @@ public final class CheckpointFile {
     public static void writeOrder(OpenOrder order, ByteWriter out) {
         out.writeByte(ORDER);
         order.write(out);
+    }
+
+    static void writePosition(AccountPosition position, ByteWriter out) {
+        out.writeByte(POSITION);
+        position.write(out);
     }
 
     public static void writeEnd(long booksHash, ByteWriter out) {
@@ -174,6 +186,8 @@ public final class CheckpointFile {
                     order.read(in);
                     books.order(order);
                 }
+                case MARKETS -> books.markets(in);
+                case POSITION -> books.position(AccountPosition.read(in));
                 case SETTING -> settings.add(Setting.read(in));
                 case SWEEP -> sweeps.add(Sweep.read(in));
                 case END -> {

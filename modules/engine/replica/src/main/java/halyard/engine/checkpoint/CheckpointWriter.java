@@ -2,6 +2,7 @@ package halyard.engine.checkpoint;
 
 import halyard.book.OrderFilter;
 import halyard.book.OrderView;
+import halyard.book.PositionView;
 import halyard.engine.matcher.MatchedState;
 import halyard.orders.ByteWriter;
 import halyard.runtime.Disk;
@@ -25,6 +26,7 @@ public final class CheckpointWriter {
     private final int chunkBytes;
     private final long booksHash;
     private final OrderView view;
+    private final PositionView positions;
     private final ByteWriter out = new ByteWriter();
     private ExpandableArrayBuffer filling = new ExpandableArrayBuffer();
     private ExpandableArrayBuffer writing = new ExpandableArrayBuffer();
@@ -43,6 +45,7 @@ public final class CheckpointWriter {
         booksHash = state.books.stateHash() + state.controlsHash();
         CheckpointFile.writeStart(state, out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH));
         view = state.books.view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out));
+        positions = state.books.viewPositions(position -> CheckpointFile.writePosition(position, out));
     }
 
     public long length() {
@@ -57,7 +60,7 @@ public final class CheckpointWriter {
     /** Returns the next deadline. */
     public long work(long nowNs) {
         if (!scanned && out.offset() < chunkBytes) {
-            scanned = view.advance(SCAN_A_TURN);
+            scanned = view.advance(SCAN_A_TURN) && positions.advance(SCAN_A_TURN);
             if (scanned) {
                 view.close();
                 CheckpointFile.writeEnd(booksHash, out);

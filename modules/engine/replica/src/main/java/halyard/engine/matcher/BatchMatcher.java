@@ -1,7 +1,6 @@
 package halyard.engine.matcher;
 
 import halyard.book.Books;
-import halyard.book.StepListener;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;
@@ -9,14 +8,14 @@ import halyard.history.EventDigest;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
 import halyard.orders.Control;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
-import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a batch of the journal into blocks of events, and moves a state past it. It touches nothing else. */
@@ -27,13 +26,18 @@ public final class BatchMatcher {
 
         default void note(Fill fill, int startInBlock) {}
 
+        default void note(Cut cut, int startInBlock) {}
+
+        default void note(MarketControl.Bust trade, int startInBlock) {}
+
+        /** The block has a group that is more than one action and its fills. */
+        default void noteMixedGroup() {}
+
         /** Follows the note of some actions. */
         default void notePosition(int startInBlock, long position) {}
 
         void onBlock(DirectBuffer block, int length, long historyOffset);
     }
-
-    private static final int ACTIONS_A_POSITION_NOTE = 2;
 
     private final Sink sink;
     private final EventWriter events = new EventWriter(this::onBlock);
@@ -44,17 +48,13 @@ public final class BatchMatcher {
     private final int[] bounds = new int[Books.PREFETCH_GROUP + 1];
 
     private final Result result = new Result();
-    // An ack goes before its fills, and is known only after them.
-    private final ExpandableArrayBuffer heldFills = new ExpandableArrayBuffer();
-    private final ByteWriter fillsOut = new ByteWriter().wrap(heldFills, 0);
-    private final ByteReader fillsIn = new ByteReader();
-    private final StepListener holdFill = made -> made.write(fillsOut);
-    private final Fill fill = new Fill();
+    private final GroupWriter writer;
     private @Nullable MatchedState current;
 
     public BatchMatcher(Sink sink) {
         this.sink = sink;
-        controls = new ControlMatcher(events, sink);
+        writer = new GroupWriter(events, sink, entries);
+        controls = new ControlMatcher(writer, sink);
         Arrays.setAll(group, unused -> new Action());
     }
 
@@ -67,11 +67,14 @@ public final class BatchMatcher {
             state.position++;
             state.raiseFeatureLevel(Batch.featureLevel(buffer, batch));
         }
+        state.setClock(Batch.timeMicros(buffer, batch));
+        writer.beginBatch(state.sessions);
         int start = Batch.entriesStart(buffer, batch);
         entries.wrap(buffer, batch + start, length - start);
         while (entries.hasMore()) {
             if (Control.isNext(entries)) {
                 state.position++;
+                writer.begin(state.position);
                 controls.apply(
                         Control.read(entries), state, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
             } else {
@@ -94,36 +97,10 @@ public final class BatchMatcher {
         } while (count < group.length && entries.hasMore() && !Control.isNext(entries));
         state.books.prefetch(group, count);
         for (int i = 0; i < count; i++) {
-            matchAction(state, i, state.position + 1 + i);
+            writer.beginAction(state.position + 1 + i, bounds[i], bounds[i + 1]);
+            state.books.apply(group[i], result, writer);
         }
         state.position += count;
-    }
-
-    private void matchAction(MatchedState state, int index, long position) {
-        Action action = group[index];
-        state.books.apply(action, result, holdFill);
-        long report = state.sessions.nextReportNumber(action.session, position);
-        int start = events.action(entries, bounds[index], bounds[index + 1], result, report);
-        sink.note(action, result, start);
-        if (position % ACTIONS_A_POSITION_NOTE == 0) {
-            sink.notePosition(start, position);
-        }
-        if (result.fillCount > 0) {
-            writeHeldFills(state, action, position);
-        }
-    }
-
-    private void writeHeldFills(MatchedState state, Action action, long position) {
-        fillsIn.wrap(heldFills, 0, fillsOut.offset());
-        int owner = otherOwner(action, result);
-        while (fillsIn.hasMore()) {
-            fill.read(fillsIn);
-            long takerReport = state.sessions.nextReportNumber(action.session, position);
-            long ownerReport = owner == EventReader.NO_OWNER ? 0 : state.sessions.nextReportNumber(owner, position);
-            long makerReport = state.sessions.nextReportNumber(fill.makerSession, position);
-            sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
-        }
-        fillsOut.wrap(heldFills, 0);
     }
 
     /** The session that must hear an action's fills besides its sender, or none. */

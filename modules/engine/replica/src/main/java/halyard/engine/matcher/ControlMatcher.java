@@ -1,13 +1,13 @@
 package halyard.engine.matcher;
 
-import halyard.events.EventWriter;
+import halyard.book.Books;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
-import halyard.orders.OpenOrder;
+import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
@@ -16,22 +16,18 @@ import halyard.orders.Setting;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Carries out final controls, alike on all three replicas. Each makes exactly one event. */
+/** Carries out final controls, alike on all three replicas. Each makes one group of events. */
 final class ControlMatcher {
     private static final ClientId VENUE = ClientId.of("venue");
     private static final int NO_SESSION = 0;
     private static final Result NO_RESULT = new Result();
 
-    private final EventWriter events;
+    private final GroupWriter events;
     private final BatchMatcher.Sink sink;
-    private final OpenOrder order = new OpenOrder();
-    private final Action cancel = new Action();
-    private final Result result = new Result();
 
-    ControlMatcher(EventWriter events, BatchMatcher.Sink sink) {
+    ControlMatcher(GroupWriter events, BatchMatcher.Sink sink) {
         this.events = events;
         this.sink = sink;
-        cancel.kind = ActionKind.CANCEL;
     }
 
     /** The state's position must already be the control's. */
@@ -45,13 +41,41 @@ final class ControlMatcher {
                     .forEach(value ->
                             state.sessions.set(new SessionRecord.Stored(value, state.position, epoch, timeMicros)));
             events.control(new Control.SetSessionValues(List.of()));
+        } else if (control instanceof MarketControl market) {
+            events.control(market);
+            run(market, state);
+        } else if (control instanceof Setting setting && state.books.declines(setting)) {
+            events.control(new Notice.Declined(
+                    setting.subject(), state.books.sequence(setting.subject()), Notice.Reason.DELISTED));
         } else {
-            start(control, state);
             events.control(control);
+            start(control, state);
         }
     }
 
-    private static void start(Control control, MatchedState state) {
+    private void run(MarketControl control, MatchedState state) {
+        Books books = state.books;
+        boolean delists = control instanceof MarketControl.Delist delist && !books.isDelisted(delist.instrument());
+        boolean wasBlocked =
+                control instanceof MarketControl.BlockAccount block && books.isAccountBlocked(block.account());
+        books.apply(control, state.position, events);
+        if (control instanceof MarketControl.ByPrimary && state.ticksInFlight > 0) {
+            state.ticksInFlight--;
+        }
+        if (delists && control instanceof MarketControl.Delist delist) {
+            sweep(state, CancelCause.DELISTING, NO_SESSION, MassCancel.ofFirm(delist.instrument(), VENUE));
+        } else if (!wasBlocked
+                && control instanceof MarketControl.BlockAccount block
+                && books.isAccountBlocked(block.account())) {
+            sweep(
+                    state,
+                    CancelCause.BLOCK,
+                    SessionKey.of(block.firm(), 0),
+                    MassCancel.ofAccount(block.account(), 0, VENUE));
+        }
+    }
+
+    private void start(Control control, MatchedState state) {
         Rules rules = state.books.rules();
         if (control instanceof Control.StartMassCancel start) {
             MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
@@ -65,10 +89,11 @@ final class ControlMatcher {
         } else if (control instanceof Setting.DayEnd end) {
             if (rules.lastDayEnd().finished() && end.equals(rules.lastDayEnd().next())) {
                 rules.apply(end);
+                state.books.endDay(state.position);
                 sweep(state, CancelCause.END_OF_DAY, NO_SESSION, MassCancel.ofFirm(0, VENUE));
             }
         } else if (control instanceof Setting setting) {
-            if (rules.apply(setting) && setting instanceof Setting.Block block && block.blocked()) {
+            if (state.books.apply(setting, events) && setting instanceof Setting.Block block && block.blocked()) {
                 sweep(state, CancelCause.BLOCK, SessionKey.of(block.firm(), 0), MassCancel.ofFirm(0, VENUE));
             }
         }
@@ -96,21 +121,13 @@ final class ControlMatcher {
     /** The order may have traded or been cancelled since the primary saw it. */
     private void cancel(Control.CancelOrder step, MatchedState state) {
         Sweep sweep = state.sweeps.find(step.sweep());
-        if (sweep == null || !state.books.findOpen(step.account(), step.instrument(), step.id(), order)) {
-            events.control(step);
-            return;
+        // Both sides of a quote may have the ID.
+        while (sweep != null && state.books.cancel(step.account(), step.instrument(), step.id(), sweep.cause, events)) {
+            sweep.cancelled++;
         }
-        cancel.session = order.session;
-        cancel.account = order.account;
-        cancel.instrument = order.instrument;
-        cancel.refId.set(order.clientId);
-        state.books.apply(cancel, result, fill -> {});
-        sweep.cancelled++;
-        sink.note(
-                cancel,
-                result,
-                events.venueCancel(
-                        sweep.cause, cancel, result, state.sessions.nextReportNumber(order.session, state.position)));
+        if (!events.hasEvent()) {
+            events.control(step);
+        }
     }
 
     /** A new primary may end a sweep that the last one had ended already. */

@@ -30,6 +30,9 @@ public final class MatchedState {
     /** Spares a primary the work of {@link TrailRestorer}. It changes no event, so replicas need not agree on it. */
     public boolean hasAllTrails;
 
+    /** The {@link MarketControl.ByPrimary} entries that this replica has asked for and not yet matched. It changes no event. */
+    int ticksInFlight;
+
     private int featureLevel = FeatureLevel.FIRST;
 
     public MatchedState(Books books, SessionRecords sessions) {
@@ -54,6 +57,13 @@ public final class MatchedState {
         }
         if (level >= FeatureLevel.DESCRIBED_ORDERS) {
             books.describeOrders();
+        }
+    }
+
+    /** A checkpoint of an earlier format has no clock, so it starts with the level. */
+    void setClock(long stampMicros) {
+        if (featureLevel >= FeatureLevel.MARKETS) {
+            books.setClock(stampMicros);
         }
     }
 

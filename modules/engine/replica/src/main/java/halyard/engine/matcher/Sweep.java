@@ -18,13 +18,13 @@ import org.agrona.collections.IntArrayList;
 import org.agrona.collections.LongArrayList;
 import org.agrona.collections.MutableInteger;
 
-/** A mass cancel, disconnect, block or end of a day whose orders may not all be gone yet. */
+/** A mass cancel, disconnect, block, delisting or end of a day whose orders may not all be gone yet. */
 public final class Sweep {
     /** The position at which it started. */
     final long id;
 
     final CancelCause cause;
-    /** The session that asked for it, or at least one of the firm that it concerns. 0 for the end of a day. */
+    /** The session that asked for it, or at least one of the firm that it concerns. 0 for the end of a day or a delisting. */
     final int session;
 
     final MassCancel request;
@@ -87,6 +87,7 @@ public final class Sweep {
         int index = Arrays.binarySearch(instruments, order.instrument);
         return index >= 0
                 && order.orderId <= sequences[index]
+                && (order.forTheDay || cause != CancelCause.END_OF_DAY)
                 && request.touches(order.account)
                 && !spares(order.account, directory);
     }

@@ -22,7 +22,7 @@ final class SweepRound {
     /** The scan rests while it is this far ahead of the journal. */
     private static final int MAX_FOUND = 1024;
 
-    /** 0 for the end of a day, which has a round to itself. */
+    /** 0 for the end of a day and delistings, which cover every firm's orders. */
     final int firm;
 
     private final Books books;
@@ -51,11 +51,12 @@ final class SweepRound {
         int[] instruments =
                 sweeps.stream().mapToInt(sweep -> sweep.request.instrument()).toArray();
         boolean everywhere = Arrays.stream(instruments).anyMatch(instrument -> instrument == 0);
-        boolean endsDay = sweeps.get(0).cause == CancelCause.END_OF_DAY;
-        OrderFilter filter = endsDay
+        int[] scope = everywhere ? new int[0] : instruments;
+        OrderFilter ofAll = sweeps.stream().allMatch(sweep -> sweep.cause == CancelCause.END_OF_DAY)
                 ? OrderFilter.DAY_ORDERS
-                : new OrderFilter(
-                        byAccount.keySet(), bySession.keySet(), byFirm.keySet(), everywhere ? new int[0] : instruments);
+                : new OrderFilter(1, Integer.MAX_VALUE, scope);
+        OrderFilter filter =
+                firm == 0 ? ofAll : new OrderFilter(byAccount.keySet(), bySession.keySet(), byFirm.keySet(), scope);
         OrderView orders = books.view(filter, this::onOrder);
         view = sweeps.stream().anyMatch(Sweep::isProtective) ? share.exempt(orders) : share.pace(orders);
     }
@@ -86,7 +87,7 @@ final class SweepRound {
             SweepPart part = unended.removeFirst();
             return part.unfinished().decrementAndGet() == 0 ? new Control.EndSweep(part.sweep().id) : null;
         }
-        return books.isOpen(cancel.account(), cancel.instrument(), cancel.id()) ? cancel : null;
+        return books.hasOrderOrQuote(cancel.account(), cancel.instrument(), cancel.id()) ? cancel : null;
     }
 
     boolean isDone() {

@@ -1,6 +1,8 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
+import halyard.orders.MarketControl;
 import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import java.util.LinkedHashMap;
@@ -12,9 +14,19 @@ import java.util.StringJoiner;
 final class ChangeLine {
     private ChangeLine() {}
 
-    static String of(String operator, List<Setting> settings) {
+    static String of(String operator, List<? extends Control> controls) {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
-        for (Setting setting : settings) {
+        for (Control control : controls) {
+            if (!(control instanceof Setting setting)) {
+                String kind = control.getClass().getSimpleName();
+                if (control instanceof MarketControl.OfInstrument named) {
+                    subjects.computeIfAbsent(kind, unused -> new StringJoiner(",", kind + " of instrument ", ""))
+                            .add(Integer.toString(named.instrument()));
+                } else {
+                    subjects.putIfAbsent(kind, new StringJoiner(",", kind, ""));
+                }
+                continue;
+            }
             if (setting instanceof Setting.AskedState) {
                 continue; // The states that come of it follow.
             }

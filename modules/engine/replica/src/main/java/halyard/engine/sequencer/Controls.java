@@ -5,6 +5,7 @@ import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
 import halyard.orders.HistoryCut;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MarketControl;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -18,10 +19,14 @@ import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** On the primary: journals all that is not an action. That is operators' settings, guards, disconnects and sweeps. */
+/** On the primary: journals all that is not an action. That is operators' settings and market controls, guards, disconnects and sweeps. */
 public final class Controls {
     private static final int MAX_COMMANDS = 64;
     private static final int SETTINGS_A_TURN = 256;
+
+    /** Each may take long to match. When thousands are asked for at once, other actions are matched in between. */
+    private static final int UNCROSSES_IN_FLIGHT = 128;
+
     private static final long RETRY_NS = 1_000_000;
 
     private static final class Command {
@@ -71,6 +76,7 @@ public final class Controls {
     /** Once the matcher is here, its rules are those of the whole journal. */
     private long rulesEnd;
 
+    private int unmatchedUncrosses;
     private boolean isCheckingSeed;
 
     public Controls(
@@ -85,7 +91,7 @@ public final class Controls {
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
-    void onCommand(String operator, List<Setting> settings, OptionalLong rulesHash, Replies replies) {
+    void onCommand(String operator, List<? extends Control> settings, OptionalLong rulesHash, Replies replies) {
         settings.forEach(this::requireValid);
         if (!isOpen()) {
             replies.commandResult("it is not the primary");
@@ -205,6 +211,7 @@ public final class Controls {
     /** In order, but none waits for the one before to be final: through West, a full queue would outlast its callers. */
     private long serveCommands(long nowNs) {
         int budget = SETTINGS_A_TURN;
+        unmatchedUncrosses = matcher.offset() < rulesEnd ? unmatchedUncrosses : 0;
         for (Command command : commands) {
             if (command.rulesHash.isPresent()) {
                 check(command);
@@ -215,7 +222,8 @@ public final class Controls {
                 command.line = "";
             }
             while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
-                command.lastBatch = sequencer.append(command.left.removeFirst());
+                unmatchedUncrosses += command.left.getFirst() instanceof MarketControl.Uncross ? 1 : 0;
+                command.lastBatch = sequencer.append(command.left.removeFirst(), MarketControl.MAX_ENCODED_LENGTH);
                 rulesEnd = sequencer.end();
             }
             if (!command.left.isEmpty()) {
@@ -246,19 +254,38 @@ public final class Controls {
     }
 
     private boolean hasRoomFor(Control entry) {
-        return sequencer.hasRoom(true)
-                && (!(entry instanceof Setting.Block) || sequencer.sweepRoom().admitsBlock());
+        return sequencer.hasRoom(true, MarketControl.MAX_ENCODED_LENGTH)
+                && sequencer.sweepRoom().admits(entry)
+                && unmatchedUncrosses < UNCROSSES_IN_FLIGHT;
     }
 
-    private void requireValid(Setting setting) {
+    private void requireValid(Control control) {
+        if (control instanceof Setting setting) {
+            requireValidSetting(setting);
+        } else if (!(control instanceof MarketControl) || control instanceof MarketControl.ByPrimary) {
+            throw new IllegalArgumentException("a command holds only settings and an operator's market controls");
+        } else if (control instanceof MarketControl.OfInstrument named) {
+            requireOwn(named.instrument());
+        }
+    }
+
+    private void requireOwn(int instrument) {
+        if (Sharding.shardOf(instrument, shardCount) != shard) {
+            throw new IllegalArgumentException("the instrument is in another shard");
+        }
+    }
+
+    private void requireValidSetting(Setting setting) {
         if (setting instanceof Setting.Guard) {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
         }
+
         if (setting instanceof HistoryCut) {
             throw new IllegalArgumentException("only an era's start makes a cut");
         }
-        if (!setting.isOfFirm() && setting.subject() != 0 && Sharding.shardOf(setting.subject(), shardCount) != shard) {
-            throw new IllegalArgumentException("the instrument is in another shard");
+
+        if (!setting.isOfFirm() && setting.subject() != 0) {
+            requireOwn(setting.subject());
         }
         if (setting instanceof Setting.Listing listing) {
             Instrument.of(listing);

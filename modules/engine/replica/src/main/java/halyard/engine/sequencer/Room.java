@@ -106,7 +106,9 @@ public final class Room {
     }
 
     private static boolean mayRest(Action action) {
-        return action.kind == ActionKind.NEW && action.price != Action.MARKET_PRICE && action.timeInForce.mayRest();
+        return action.kind == ActionKind.NEW
+                && action.mayStayOpen()
+                && action.quantity + action.terms().offerQuantity > 0;
     }
 
     private static CancelRoom.Kind kindOf(Action action, boolean targetIsKnown) {

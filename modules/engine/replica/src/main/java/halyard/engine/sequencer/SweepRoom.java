@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.orders.Control;
+import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import java.util.ArrayDeque;
@@ -38,6 +39,10 @@ final class SweepRoom {
             add(batchOffset, NO_FIRM);
         } else if (control instanceof Setting.Block block) {
             add(batchOffset, block.firm());
+        } else if (control instanceof MarketControl.BlockAccount block) {
+            add(batchOffset, block.firm());
+        } else if (control instanceof MarketControl.Delist) {
+            add(batchOffset, NO_FIRM);
         }
     }
 
@@ -51,8 +56,12 @@ final class SweepRoom {
         return free(1) > 0;
     }
 
-    boolean admitsBlock() {
-        return free(0) > 0;
+    /** For an operator's entry, which may start a sweep. */
+    boolean admits(Control entry) {
+        boolean sweeps = entry instanceof Setting.Block
+                || entry instanceof MarketControl.BlockAccount
+                || entry instanceof MarketControl.Delist;
+        return !sweeps || free(0) > 0;
     }
 
     private void add(long batchOffset, int firm) {

@@ -20,12 +20,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiFunction;
 
 /** Plays the lines of one worked case. cases/README.md has the format. */
-final class Script {
+public final class Script {
     private static final long MS = 1000;
 
-    private final ReferenceBooks books = new ReferenceBooks();
+    private final ReferenceBooks books;
+    private final BiFunction<Long, Input, List<Step>> journal;
     private final Map<String, Integer> accounts = new HashMap<>();
     private final List<Input.Bust> trades = new ArrayList<>();
     private List<Step> lastSteps = List.of();
@@ -34,11 +36,22 @@ final class Script {
     private long nowMicros;
 
     Script() {
-        books.apply(0, new Input.SetInterruption(1, 0));
+        this(new ReferenceBooks());
+    }
+
+    private Script(ReferenceBooks books) {
+        this(books, books::apply);
+    }
+
+    /** The journal takes each input with its stamp, and must give it to the books. */
+    public Script(ReferenceBooks books, BiFunction<Long, Input, List<Step>> journal) {
+        this.books = books;
+        this.journal = journal;
+        lastSteps = journal.apply(0L, new Input.SetInterruption(1, 0));
     }
 
     /** Returns what the line's {@code =>} is compared with. */
-    String play(String line) {
+    public String play(String line) {
         words = List.of(line.trim().split(" +", -1));
         Market market = books.market(instrument);
         return switch (words.get(0)) {
@@ -67,7 +80,7 @@ final class Script {
     private List<Step> run(Market market) {
         var steps = new ArrayList<Step>();
         for (Input input : inputs(market)) {
-            steps.addAll(books.apply(nowMicros, input));
+            steps.addAll(journal.apply(nowMicros, input));
         }
         for (Step step : steps) {
             for (int i = 0;

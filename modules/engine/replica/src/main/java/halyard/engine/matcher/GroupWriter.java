@@ -1,0 +1,148 @@
+package halyard.engine.matcher;
+
+import halyard.book.StepListener;
+import halyard.events.EventReader;
+import halyard.events.EventWriter;
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.CancelCause;
+import halyard.orders.Control;
+import halyard.orders.Cut;
+import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.Result;
+import halyard.orders.StepKind;
+import org.agrona.ExpandableArrayBuffer;
+
+/** Writes the group of events of one journal entry, as the books tell of it, and numbers each session's reports. */
+final class GroupWriter implements StepListener {
+    private static final int ACTIONS_A_POSITION_NOTE = 2;
+    private static final int FILL = 0;
+    private static final int CUT = 1;
+
+    private final EventWriter events;
+    private final BatchMatcher.Sink sink;
+    private final ByteReader entries;
+
+    // A step goes before its fills and cuts, and is known only after them.
+    private final ExpandableArrayBuffer held = new ExpandableArrayBuffer();
+    private final ByteWriter heldOut = new ByteWriter().wrap(held, 0);
+    private final ByteReader heldIn = new ByteReader();
+    private final Fill fill = new Fill();
+    private final Cut cut = new Cut();
+    private SessionRecords sessions = new SessionRecords();
+    private long position;
+    private boolean hasEvent;
+    private boolean awaitsOffer;
+
+    // Where the entry's action lies among the entries.
+    private int from;
+    private int to;
+
+    GroupWriter(EventWriter events, BatchMatcher.Sink sink, ByteReader entries) {
+        this.events = events;
+        this.sink = sink;
+        this.entries = entries;
+    }
+
+    void beginBatch(SessionRecords records) {
+        sessions = records;
+    }
+
+    void begin(long entryPosition) {
+        position = entryPosition;
+        hasEvent = false;
+    }
+
+    void beginAction(long entryPosition, int start, int end) {
+        begin(entryPosition);
+        from = start;
+        to = end;
+    }
+
+    boolean hasEvent() {
+        return hasEvent;
+    }
+
+    /** Returns where the event starts in its block. */
+    int control(Control control) {
+        joinGroup();
+        return events.control(control);
+    }
+
+    @Override
+    public void onFill(Fill made) {
+        heldOut.writeByte(FILL);
+        made.write(heldOut);
+    }
+
+    @Override
+    public void onCut(Cut made) {
+        heldOut.writeByte(CUT);
+        made.write(heldOut);
+    }
+
+    @Override
+    public void onStep(StepKind kind, CancelCause cause, Action action, Result result) {
+        joinGroup();
+        awaitsOffer = kind == StepKind.BID;
+        long report = sessions.nextReportNumber(action.session, position);
+        boolean isEntry = kind == StepKind.ACTION || kind == StepKind.BID;
+        int start = isEntry
+                ? events.action(entries, from, to, result, report)
+                : kind == StepKind.CANCEL
+                        ? events.venueCancel(cause, action, result, report)
+                        : events.step(kind, action, result, report);
+        sink.note(action, result, start);
+        if (isEntry && position % ACTIONS_A_POSITION_NOTE == 0) {
+            sink.notePosition(start, position);
+        }
+        if (heldOut.offset() > 0) {
+            writeHeld(action, result);
+        }
+    }
+
+    @Override
+    public void onBust(MarketControl.Bust trade, long sequence) {
+        joinGroup();
+        long buyerReport = sessions.nextReportNumber(trade.buyer().session(), position);
+        long sellerReport = sessions.nextReportNumber(trade.seller().session(), position);
+        sink.note(trade, events.bust(trade, sequence, buyerReport, sellerReport));
+    }
+
+    @Override
+    public void onNotice(Notice notice) {
+        control(notice);
+    }
+
+    private void joinGroup() {
+        if (hasEvent) {
+            sink.noteMixedGroup();
+            events.continueGroup(awaitsOffer);
+        }
+        hasEvent = true;
+    }
+
+    private void writeHeld(Action action, Result result) {
+        if (result.cutCount > 0) {
+            sink.noteMixedGroup();
+        }
+        heldIn.wrap(held, 0, heldOut.offset());
+        int owner = BatchMatcher.otherOwner(action, result);
+        while (heldIn.hasMore()) {
+            if (heldIn.readByte() == CUT) {
+                cut.read(heldIn);
+                sink.note(cut, events.cut(cut, sessions.nextReportNumber(cut.order.session, position)));
+                continue;
+            }
+            fill.read(heldIn);
+            long takerReport = sessions.nextReportNumber(action.session, position);
+            long ownerReport = owner == EventReader.NO_OWNER ? 0 : sessions.nextReportNumber(owner, position);
+            long makerReport = sessions.nextReportNumber(fill.makerSession, position);
+            sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
+        }
+        heldOut.wrap(held, 0);
+    }
+}

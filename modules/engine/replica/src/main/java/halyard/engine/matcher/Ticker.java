@@ -1,0 +1,50 @@
+package halyard.engine.matcher;
+
+import halyard.orders.Control;
+import halyard.runtime.Loop;
+import java.util.List;
+
+/** On the primary: journals what time makes due in the books. A new primary finds the same things due, so nothing is handed over. */
+final class Ticker {
+    private static final long LOOK_EVERY_NS = 10_000_000;
+
+    private final Loop loop;
+    private final ShardMatcher matcher;
+    private final Sweeper sweeper;
+    private boolean leads;
+
+    private long nextLookNs;
+
+    Ticker(MatcherParts parts, Sweeper sweeper) {
+        loop = parts.loop();
+        matcher = parts.matcher();
+        this.sweeper = sweeper;
+    }
+
+    /** Starts afresh for an epoch, or with 0 rests. */
+    void lead(int epoch) {
+        leads = epoch != 0;
+        matcher.state().ticksInFlight = 0;
+        nextLookNs = loop.nanoTime();
+    }
+
+    /** Returns the next deadline. */
+    long work(long nowNs) {
+        MatchedState state = matcher.state();
+        if (!leads || !state.books.needsTicks() || state.ticksInFlight > 0) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < nextLookNs) {
+            return nextLookNs;
+        }
+        List<Control> due = state.books.dueEntries(loop.wallMicros(), loop.random());
+        if (due.isEmpty()) {
+            nextLookNs = nowNs + LOOK_EVERY_NS;
+            return nextLookNs;
+        }
+
+        state.ticksInFlight = due.size();
+        sweeper.journal(due);
+        return Long.MAX_VALUE;
+    }
+}

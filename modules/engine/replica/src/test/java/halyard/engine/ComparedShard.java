@@ -1,0 +1,198 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.book.OrderFilter;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.Action;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.orders.Control;
+import halyard.orders.MarketControl;
+import halyard.orders.MarketStatus;
+import halyard.orders.OrderDetails;
+import halyard.orders.OrderTerms;
+import halyard.orders.TimeInForce;
+import halyard.referencebook.Input;
+import halyard.referencebook.Market;
+import halyard.referencebook.ReferenceBooks;
+import halyard.referencebook.Step;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives each input to the reference book, and as a journal entry to the engine, and asserts that their steps agree. */
+final class ComparedShard {
+    private static final MarketControl.Party NOBODY = new MarketControl.Party(1, 0, ClientId.of("nobody"), 1);
+
+    final ReferenceBooks reference = new ReferenceBooks();
+
+    private final List<String> told = new ArrayList<>();
+    private final Map<List<Long>, MarketControl.Bust> trades = new HashMap<>();
+
+    /** What the events have shown of each order, by instrument and order ID. */
+    private final Map<List<Long>, Long> shown = new HashMap<>();
+
+    private int fillIndex;
+    private long groupsEnded;
+
+    final OfflineShard engine = new OfflineShard(this::onEvent);
+
+    List<Step> apply(long timeMicros, Input input) {
+        told.clear();
+        engine.match(timeMicros, out -> write(input, out));
+        List<Step> steps = reference.apply(timeMicros, input);
+        assertThat(told)
+                .as("%s", input)
+                .isEqualTo(steps.stream()
+                        .flatMap(step -> StepTexts.of(step).stream())
+                        .toList());
+        assertThat(groupsEnded).isEqualTo(engine.state.position);
+        return steps;
+    }
+
+    void assertSameOrders(int instrument) {
+        var orders = new ArrayList<String>();
+        engine.state
+                .books
+                .view(
+                        new OrderFilter(1, Integer.MAX_VALUE, new int[] {instrument}),
+                        order -> orders.add(StepTexts.of(order)))
+                .advance(Integer.MAX_VALUE);
+        assertThat(orders.stream().sorted().toList()).isEqualTo(ordersOf(instrument));
+        Market market = reference.market(instrument);
+        MarketStatus status = engine.state.books.statusOf(instrument);
+        assertThat(List.of(
+                        status.phase(),
+                        status.lastPrice(),
+                        engine.state.books.rules().stateOf(instrument)))
+                .isEqualTo(List.of(market.phase(), market.lastPrice(), market.state()));
+    }
+
+    List<String> ordersOf(int instrument) {
+        return reference.market(instrument).openOrders().stream()
+                .map(StepTexts::of)
+                .sorted()
+                .toList();
+    }
+
+    private void onEvent(EventReader event) {
+        assertThat(event.position).isEqualTo(groupsEnded + 1);
+        groupsEnded += event.endsGroup ? 1 : 0;
+        String text = StepTexts.of(event);
+        if (text != null) {
+            told.add(text);
+        }
+        if (event.kind == EventKind.ACTION) {
+            fillIndex = 0;
+            follow(event, event.result.orderId, event.result.openQuantity, event.result.details);
+        } else if (event.kind == EventKind.CUT) {
+            follow(event, event.cut.order.orderId, event.cut.order.openQuantity, event.cut.order.details);
+        } else if (event.kind == EventKind.FILL) {
+            follow(event, event.fill.makerOrderId, event.fill.makerOpenQuantity, event.fill.makerDetails);
+            trades.put(
+                    List.of((long) event.action.instrument, event.result.sequence, (long) fillIndex),
+                    event.bustOfFill(fillIndex));
+            fillIndex++;
+        }
+    }
+
+    private void follow(EventReader event, long orderId, long open, OrderDetails details) {
+        Long before = shown.put(List.of((long) event.action.instrument, orderId), details.shownOf(open));
+        if (details.exists) {
+            assertThat(details.shownBefore).as("shown before %s", told).isEqualTo(before == null ? 0 : before);
+        }
+    }
+
+    private void write(Input input, ByteWriter out) {
+        var action = new Action();
+        if (input instanceof Input.Order order) {
+            action.set(order.action());
+            action.setTerms(order.terms());
+        } else if (input instanceof Input.Quote quote) {
+            setQuote(quote, action);
+        } else if (input instanceof Input.EndOfDay) {
+            engine.state.books.rules().lastDayEnd().next().write(out);
+            new Control.EndSweep(engine.state.position + 1).write(out);
+            return;
+        } else {
+            (input instanceof Input.OfInstrument named ? controlOf(named.instrument(), named) : controlOf(input))
+                    .write(out);
+            return;
+        }
+        assertThat(action.problem()).isNull();
+        action.write(out);
+    }
+
+    private static void setQuote(Input.Quote quote, Action action) {
+        action.instrument = quote.instrument();
+        action.account = quote.owner().account();
+        action.session = quote.owner().session();
+        action.clientId.set(quote.owner().name());
+        action.timeInForce = TimeInForce.DAY;
+        action.price = quote.bid();
+        action.quantity = quote.bidSize();
+        var terms = new OrderTerms();
+        terms.quote = true;
+        terms.offerPrice = quote.offer();
+        terms.offerQuantity = quote.offerSize();
+        action.setTerms(terms);
+    }
+
+    private static Control controlOf(Input input) {
+        if (input instanceof Input.LimitRisk row) {
+            Input.RiskLimit limit = row.limit();
+            return new MarketControl.LimitRisk(
+                    MarketControl.Authority.valueOf(row.by().name()),
+                    row.firm(),
+                    row.account(),
+                    row.instrument(),
+                    limit == null ? null : new MarketControl.RiskLimit(limit.maxLong(), limit.maxShort()));
+        } else if (input instanceof Input.BlockAccount block) {
+            return new MarketControl.BlockAccount(
+                    MarketControl.Authority.valueOf(block.by().name()), 1, block.account(), block.blocked());
+        }
+        return input instanceof Input.PullQuotes pull
+                ? new MarketControl.PullQuotes(pull.account())
+                : ((Input.Configure) input).setting();
+    }
+
+    private Control controlOf(int instrument, Input input) {
+        if (input instanceof Input.StartCall call) {
+            return new MarketControl.StartCall(instrument, call.kind(), call.minimumMicros(), call.after(), false);
+        } else if (input instanceof Input.ForceUncross) {
+            return new MarketControl.Uncross(instrument);
+        } else if (input instanceof Input.SetCorridor width) {
+            return new MarketControl.SetCorridor(instrument, width.corridor(), width.basisPoints());
+        } else if (input instanceof Input.SetLastPrice last) {
+            return new MarketControl.SetLastPrice(instrument, last.price());
+        } else if (input instanceof Input.SetStaticReference price) {
+            return new MarketControl.SetStaticReference(instrument, price.price());
+        } else if (input instanceof Input.SetInterruption length) {
+            return new MarketControl.SetInterruption(instrument, length.minimumMicros());
+        } else if (input instanceof Input.Protect set) {
+            return new MarketControl.Protect(
+                    instrument, set.account(), set.windowMicros(), set.maxVolume(), set.maxNet(), set.freezeMicros());
+        } else if (input instanceof Input.Unfreeze reset) {
+            return new MarketControl.Unfreeze(instrument, reset.account());
+        } else if (input instanceof Input.DrawEnd draw) {
+            return new MarketControl.DrawEnd(instrument, draw.draw(), draw.extraMicros());
+        } else if (input instanceof Input.Bust bust) {
+            return trades.getOrDefault(
+                    List.of((long) instrument, bust.sequence(), (long) bust.index()),
+                    new MarketControl.Bust(instrument, Long.MAX_VALUE, 0, 1, 1, 1, NOBODY, NOBODY));
+        } else if (input instanceof Input.Cancel cancel) {
+            return reference.market(instrument).openOrders().stream()
+                    .filter(order -> order.id() == cancel.orderId())
+                    .map(order -> new MarketControl.Cancel(
+                            instrument, order.owner().account(), order.owner().name(), order.id()))
+                    .findAny()
+                    .orElse(new MarketControl.Cancel(instrument, 1, NOBODY.id(), 0));
+        }
+        return input instanceof Input.Delist
+                ? new MarketControl.Delist(instrument)
+                : new MarketControl.Tick(instrument);
+    }
+}
