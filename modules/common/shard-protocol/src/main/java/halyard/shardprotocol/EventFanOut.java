@@ -44,6 +44,7 @@ public final class EventFanOut {
     private final GroupSeats noted = new GroupSeats();
 
     private int fillsToCome;
+    private boolean hasMixedGroup;
     private boolean wasDealt;
     private int wideTopics;
     private int lastSession = NO_SESSION;
@@ -100,6 +101,11 @@ public final class EventFanOut {
         }
     }
 
+    /** That block has a group that is more than one action and its fills, so it must be read. */
+    public void noteMixedGroup() {
+        hasMixedGroup = taken != 0;
+    }
+
     /** Takes that block into the piece that the live links will ask for next. */
     public void onBlock(DirectBuffer block, int length, long offset) {
         if (taken == 0) {
@@ -121,6 +127,7 @@ public final class EventFanOut {
             pieceLength += length;
         }
         noted.clear();
+        hasMixedGroup = false;
     }
 
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
@@ -175,7 +182,7 @@ public final class EventFanOut {
     /** Not so with a control, which has no note, or with a group that spans blocks. */
     private boolean holdsOnlyNotedGroups(DirectBuffer block) {
         long ended = EventBlock.lastCompletePosition(block, 0) - EventBlock.position(block, 0) + 1;
-        return fillsToCome == 0 && ended == noted.count() && !EventBlock.continuesGroup(block, 0);
+        return !hasMixedGroup && fillsToCome == 0 && ended == noted.count() && !EventBlock.continuesGroup(block, 0);
     }
 
     private void sort(long offset, int length) {
@@ -215,6 +222,9 @@ public final class EventFanOut {
     private long seatsOfEvent() {
         if (event.kind == EventKind.ACTION) {
             return seatsOf(event.action);
+        }
+        if (event.kind == EventKind.CUT) {
+            return seatsOfSession(event.cut.order.session);
         }
         return event.kind == EventKind.FILL
                 ? seatsOfSession(event.fill.makerSession) | seatsOfOwner(event.owner)

@@ -5,9 +5,12 @@ import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import java.util.TreeMap;
 
 /** What the confirmed entries of one ID say. Mutable and reused. */
 final class Findings {
@@ -17,17 +20,23 @@ final class Findings {
     private final OrderEnding laterEnding = new OrderEnding();
     private long actionPlace = NONE;
     private boolean reserved;
-    private boolean endedLater;
+    private long endingPlace = NONE;
+
+    /** By place, since one may be met twice. */
+    private final TreeMap<Long, MarketControl.Bust> busts = new TreeMap<>();
 
     void clear() {
         actionPlace = NONE;
         reserved = false;
-        endedLater = false;
+        endingPlace = NONE;
+        busts.clear();
     }
 
     /** An order's ending shows that it was sequenced, however far back its action lies. */
     IdState state() {
-        return actionPlace != NONE || endedLater ? IdState.SEQUENCED : reserved ? IdState.RESERVED : IdState.ABSENT;
+        return actionPlace != NONE || endingPlace != NONE
+                ? IdState.SEQUENCED
+                : reserved ? IdState.RESERVED : IdState.ABSENT;
     }
 
     long actionPlace() {
@@ -39,7 +48,8 @@ final class Findings {
         return switch (kind) {
             case Place.ACTION -> actionPlace == NONE;
             case Place.RESERVATION -> !reserved;
-            default -> !endedLater;
+            case Place.ENDING -> endingPlace == NONE;
+            default -> true;
         };
     }
 
@@ -50,15 +60,19 @@ final class Findings {
         if (event.kind == EventKind.FILL) {
             Fill fill = event.fill;
             if (key.is(fill.makerAccount, key.instrument, fill.makerId)) { // See IdHasher for the instrument.
-                endedLater = true;
+                endingPlace = place;
                 laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity, fill.makerTrail.value);
                 laterEnding.value.add(fill.price, fill.quantity);
                 laterEnding.latestId.set(fill.makerTrail.latestId);
             }
+        } else if (event.kind == EventKind.CUT) {
+            examineCut(key, place, event.cut.order);
+        } else if (event.kind == EventKind.BUST) {
+            examineBust(key, place, event.bust());
         } else if (Place.kind(place) == Place.ACTION) {
             if (key.is(action.account, action.instrument, action.clientId)) {
                 actionPlace = place;
-                if (action.kind == ActionKind.NEW) {
+                if (action.kind == ActionKind.NEW && !action.isQuote()) {
                     firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
                 } else {
                     firstAck.set(OrderStatus.UNKNOWN);
@@ -68,21 +82,27 @@ final class Findings {
             if (Place.kind(place) == Place.RESERVATION) {
                 reserved = true;
             } else {
-                endedLater = true;
+                endingPlace = place;
                 laterEnding.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
-                laterEnding.latestId.set(result.outcome == Outcome.CANCELLED ? result.trail.latestId : action.clientId);
+                laterEnding.latestId.set(
+                        result.outcome == Outcome.CANCELLED || action.isByVenue()
+                                ? result.trail.latestId
+                                : action.clientId);
             }
         }
     }
 
     void add(Findings other) {
         reserved |= other.reserved;
+        if (!other.busts.isEmpty()) {
+            busts.putAll(other.busts);
+        }
         if (other.actionPlace != NONE) {
             actionPlace = other.actionPlace;
             firstAck.set(other.firstAck);
         }
-        if (other.endedLater) {
-            endedLater = true;
+        if (other.endingPlace != NONE) {
+            endingPlace = other.endingPlace;
             laterEnding.set(other.laterEnding);
         }
     }
@@ -91,8 +111,39 @@ final class Findings {
     void describeEnding(OrderEnding out) {
         if (actionPlace == NONE) {
             out.set(reserved ? OrderStatus.RESERVED : OrderStatus.UNKNOWN);
-        } else {
-            out.set(endedLater ? laterEnding : firstAck);
+            return;
+        }
+        // A quote's ID names two orders, and so neither.
+        boolean endedLater = endingPlace != NONE && firstAck.orderId != 0;
+        out.set(endedLater ? laterEnding : firstAck);
+        if (!busts.isEmpty() && out.orderId != 0) {
+            // The event that this comes from knows of the busts before it.
+            for (MarketControl.Bust bust :
+                    busts.tailMap(endedLater ? endingPlace : actionPlace).values()) {
+                if (endedLater || bust.sequence() == out.orderId) {
+                    out.filledQuantity -= bust.quantity();
+                    out.value.subtract(bust.price(), bust.quantity());
+                }
+            }
+            out.status = out.filledQuantity == 0 ? OrderStatus.CANCELLED : out.status;
+        }
+    }
+
+    private void examineCut(IdKey key, long place, OpenOrder order) {
+        if (key.is(order.account, order.instrument, order.clientId)) {
+            endingPlace = place;
+            laterEnding.set(OrderStatus.CANCELLED, order.orderId, order.filledQuantity, order.trail.value);
+            laterEnding.latestId.set(order.trail.latestId);
+        }
+    }
+
+    private void examineBust(IdKey key, long place, MarketControl.Bust bust) {
+        if (key.is(bust.buyer().account(), bust.instrument(), bust.buyer().id())
+                || key.is(
+                        bust.seller().account(),
+                        bust.instrument(),
+                        bust.seller().id())) {
+            busts.put(place, bust);
         }
     }
 

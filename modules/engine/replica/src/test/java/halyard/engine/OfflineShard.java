@@ -54,7 +54,7 @@ final class OfflineShard {
         matcher.match(state, batch, 0);
         if (writer != null) {
             sinceCheckpoint.add(batch);
-            writer.work(sinceCheckpoint.size() * 1000 * TestShard.MS);
+            writer.work(sinceCheckpoint.size() * 1000L * TestShard.MS);
             if (writer.isWritten()) {
                 restart();
             }

@@ -55,8 +55,9 @@ final class SweepRound {
         OrderFilter ofAll = sweeps.stream().allMatch(sweep -> sweep.cause == CancelCause.END_OF_DAY)
                 ? OrderFilter.DAY_ORDERS
                 : new OrderFilter(1, Integer.MAX_VALUE, scope);
-        OrderFilter filter =
-                firm == 0 ? ofAll : new OrderFilter(byAccount.keySet(), bySession.keySet(), byFirm.keySet(), scope);
+        OrderFilter filter = byFirm.containsKey(0)
+                ? ofAll
+                : new OrderFilter(byAccount.keySet(), bySession.keySet(), byFirm.keySet(), scope);
         OrderView orders = books.view(filter, this::onOrder);
         view = sweeps.stream().anyMatch(Sweep::isProtective) ? share.exempt(orders) : share.pace(orders);
     }
