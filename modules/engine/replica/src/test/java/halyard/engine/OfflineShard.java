@@ -40,7 +40,7 @@ final class OfflineShard {
                 listener.accept(event);
             }
         });
-        var start = Batch.newStartRecord(0);
+        var start = Batch.newStartRecord(0, false);
         start.putInt(BATCH_LENGTH, start.capacity());
         matcher.match(state, start, 0);
     }

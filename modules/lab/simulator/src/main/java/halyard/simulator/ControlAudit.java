@@ -234,7 +234,7 @@ final class ControlAudit {
                         case DISCONNECT -> Milestone.DISCONNECT_CANCELLED;
                         case BLOCK -> Milestone.BLOCK_CANCELLED;
                         case END_OF_DAY -> Milestone.DAY_ORDER_CANCELLED;
-                        case MASS_CANCEL, NONE -> Milestone.MASS_CANCELLED;
+                        default -> Milestone.MASS_CANCELLED;
                     },
                     swept.cancelled());
         }
