@@ -16,6 +16,9 @@ final class ArchiveScrub {
     private static final long MENDING_STEP_NS = TimeUnit.MILLISECONDS.toNanos(10);
     private static final long ROLL_CALL_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** It spaces out the roll calls of a large archive. */
+    private static final long ROLL_CALL_NS_A_FILE = TimeUnit.MILLISECONDS.toNanos(1);
+
     private final Storage storage;
     private final Stubs stubs;
     private final LogRepair repair;
@@ -99,7 +102,8 @@ final class ArchiveScrub {
 
     private void onRollCall() {
         long nowNs = storage.loop.nanoTime();
-        rollCallDueNs = nowNs + ROLL_CALL_NS;
+        long files = stubs.archivedBytes() / storage.settings.segmentBytes();
+        rollCallDueNs = nowNs + Math.max(ROLL_CALL_NS, files * ROLL_CALL_NS_A_FILE);
         if (absent != null) {
             scrubbed = check == null ? scrubbed : Math.min(scrubbed, check.stub.start());
             check = new ArchiveCheck(storage, absent, absent.nameInArchive());

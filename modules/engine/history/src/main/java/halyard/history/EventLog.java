@@ -17,6 +17,7 @@ final class EventLog {
     final Backfill backfill;
 
     private final ArchiveScrub archiveScrub;
+    private final Lane stubLister;
     private final int segmentBytes;
     private final List<Lane> archiveLanes;
     private volatile boolean archiveHung;
@@ -29,6 +30,7 @@ final class EventLog {
         pages = new PageReads(storage, segments, tail, repair);
         archiver = new Archiver(storage, segments, repair);
         backfill = new Backfill(storage, segments);
+        stubLister = new Lane(storage, "stubs", segments.stubs::makeList, damage -> {});
         segmentBytes = storage.settings.segmentBytes();
         archiveScrub = new ArchiveScrub(storage, segments, repair);
         archiveLanes = storage.archiveLanes;
@@ -62,6 +64,9 @@ final class EventLog {
         pages.work(nowNs);
         repair.work(nowNs);
         watchArchive(nowNs);
+        if (!stubLister.isBusy() && segments.stubs.isListDue()) {
+            stubLister.start();
+        }
         if (segments.missing().length() > 0) {
             backfill.work(isAheadOfIndexOrArchive(runs));
         }

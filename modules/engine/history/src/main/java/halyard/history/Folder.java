@@ -3,10 +3,10 @@ package halyard.history;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Loop;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.List;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +16,7 @@ class Folder {
     final HistorySettings settings;
 
     private final long owner;
-    private final List<DiskFile> openFiles = Collections.synchronizedList(new ArrayList<>());
+    private final Set<DiskFile> openFiles = Collections.synchronizedSet(new LinkedHashSet<>());
     private volatile @Nullable Disk archive;
 
     Folder(Disk disk, HistorySettings settings) {
@@ -39,6 +39,15 @@ class Folder {
         long[] owned = Arrays.copyOf(fields, FileHeader.OWNER + 1);
         owned[FileHeader.OWNER] = owner;
         FileHeader.write(file, owned);
+    }
+
+    /** Replaces a file that has only a header, in one step. It takes a sync of the folder to make that durable. */
+    void replaceWithHeader(String name, long... fields) {
+        try (DiskFile file = disk.open(name + RunWriter.UNFINISHED)) {
+            writeHeader(file, fields);
+            file.sync();
+        }
+        disk.rename(name + RunWriter.UNFINISHED, name);
     }
 
     /**

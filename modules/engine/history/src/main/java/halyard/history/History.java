@@ -27,6 +27,7 @@ public final class History implements AutoCloseable {
     private final Storage storage;
     private final EventLog log;
     private final IdIndex index;
+    private final @Nullable DigestAt savedDigest;
 
     /**
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
@@ -41,6 +42,7 @@ public final class History implements AutoCloseable {
         storage = new Storage(loop, disk, settings, owner);
         try {
             storage.claimFiles(loop);
+            savedDigest = DigestAt.read(storage);
             log = new EventLog(storage, syncedOffset);
             index = new IdIndex(storage, log, publicSeed);
         } catch (RuntimeException e) {
@@ -160,6 +162,16 @@ public final class History implements AutoCloseable {
     /** Runs {@code then} from {@link #work}, once all appended before this call is durable. One at a time. */
     public void sync(Runnable then) {
         log.writer.sync(then);
+    }
+
+    /** Keeps a checkpoint's digest, which otherwise only the whole log could tell again. Blocks, and is safe from any thread. */
+    public void saveDigest(DigestAt digest) {
+        storage.runIfOpen(() -> digest.save(storage));
+    }
+
+    /** As it was at the start. */
+    public @Nullable DigestAt savedDigest() {
+        return savedDigest;
     }
 
     /** Writes what is waiting without the usual delay. Returns whether all is durable. */

@@ -121,6 +121,11 @@ public record HistorySettings(
                 ThinFormat.MAX_STRETCH_BITS, Integer.numberOfTrailingZeros(Integer.highestOneBit(8 * pageBytes)));
     }
 
+    /** At the usual sizes, a {@link StubList} stands for 16 GB of log. */
+    int stubsInAList() {
+        return pageBytes / 16;
+    }
+
     /** How much of the archive may be back on the fast disk. */
     long maxPatchedBytes() {
         return Math.max(recentBytes / 8, 32L * chunkBytes);

@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.runtime.DiskFile;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongHashSet;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -57,11 +58,13 @@ final class LogReader implements BlockSource {
             throw new DamageException(offset);
         }
         windowStart = offset;
-        windowLength = file(segment).read(Segments.positionInFile(segment, offset), window().range(0, readAhead));
+        DiskFile file = fileIfThere(segment);
+        windowLength =
+                file == null ? 0 : file.read(Segments.positionInFile(segment, offset), window().range(0, readAhead));
         if (isIntact(0)) {
             return 0;
         }
-        Stub stub = segments.stubOf(segment, file(segment));
+        Stub stub = segments.stubOf(segment);
         if (stub == null || offset >= stub.end() || !readsArchive) {
             throw new DamageException(offset, stub != null && offset < stub.end());
         }
@@ -138,6 +141,10 @@ final class LogReader implements BlockSource {
     }
 
     private DiskFile file(long start) {
+        return Objects.requireNonNull(fileIfThere(start));
+    }
+
+    private @Nullable DiskFile fileIfThere(long start) {
         for (int slot = 0; slot < OPEN_FILES; slot++) {
             DiskFile file = files[slot];
             if (file != null && startOfFile[slot] == start) {
@@ -145,7 +152,7 @@ final class LogReader implements BlockSource {
             }
         }
         close(nextSlot);
-        DiskFile file = segments.open(start);
+        DiskFile file = segments.openIfThere(start);
         files[nextSlot] = file;
         startOfFile[nextSlot] = start;
         nextSlot = (nextSlot + 1) % OPEN_FILES;

@@ -14,8 +14,6 @@ record Missing(long start, long startDigest, long end, long endDigest) {
     static final Missing NOTHING = new Missing(0, 0, 0, 0);
     static final String NAME = "missing";
 
-    private static final String UNFINISHED = NAME + RunWriter.UNFINISHED;
-
     /**
      * At start-up. Without the checkpoint that it was made for, or with a damaged file, it is dropped. The stretch is then
      * fetched like any other damage.
@@ -54,11 +52,7 @@ record Missing(long start, long startDigest, long end, long endDigest) {
         if (length() == 0) {
             disk.delete(NAME);
         } else {
-            try (DiskFile file = disk.open(UNFINISHED)) {
-                folder.writeHeader(file, start, startDigest, end, endDigest);
-                file.sync();
-            }
-            disk.rename(UNFINISHED, NAME);
+            folder.replaceWithHeader(NAME, start, startDigest, end, endDigest);
         }
         disk.syncFolder();
     }

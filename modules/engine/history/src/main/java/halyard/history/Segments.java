@@ -2,11 +2,14 @@ package halyard.history;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The log's files. Each holds whole blocks and is named for the offset of its first. Any thread may look them up. */
@@ -85,6 +88,20 @@ final class Segments {
         return folder.open(name(start));
     }
 
+    /** Null if only a {@link StubList} is left of it. A reader outside the replica may first learn that here. */
+    @Nullable
+    DiskFile openIfThere(long start) {
+        try {
+            return stubs.hasFile(start) ? open(start) : null;
+        } catch (UncheckedIOException e) {
+            stubs.readLists();
+            if (stubs.hasFile(start)) {
+                throw e;
+            }
+            return null;
+        }
+    }
+
     static long positionInFile(long start, long offset) {
         return FileHeader.LENGTH + offset - start;
     }
@@ -105,28 +122,28 @@ final class Segments {
     long recover(long syncedOffset) {
         missing = Missing.load(folder, syncedOffset);
         List<String> names = names();
+        stubs.readLists();
         List<Found> found = new ArrayList<>();
         long size = 0;
-        for (String name : names) {
-            if (missing.includes(startOf(name))) {
+        for (long start : startsAmong(names)) {
+            if (missing.includes(start)) {
                 continue; // It was fetched, but not yet recorded.
             }
-            Found file = examine(name);
+            Stub listed = stubs.hasFile(start) ? null : stubs.at(start);
+            Found file = listed != null ? new Found(start, listed.end(), false) : examine(start);
             if (file.end > file.start && file.start <= Math.max(size, syncedOffset)) {
                 found.add(file);
-                add(file.start);
                 size = file.end;
-            } else {
-                stubs.dropFrom(file.start);
             }
         }
+        starts = found.stream().mapToLong(Found::start).toArray();
         long sure = syncedOffset <= size ? syncedOffset : count() == 0 ? 0 : start(count() - 1);
         long end = intactEnd(Math.max(sure, missing.end()), size);
         starts = Arrays.copyOf(starts, indexOf(end - 1) + 1);
-        stubs.dropFrom(end);
+        stubs.keepOnly(start -> Arrays.binarySearch(starts, start) >= 0);
         for (int i = names.size() - 1; i >= 0; i--) {
             long start = startOf(names.get(i));
-            if (Arrays.binarySearch(starts, start) < 0) {
+            if (Arrays.binarySearch(starts, start) < 0 || !stubs.hasFile(start)) {
                 folder.disk.delete(names.get(i));
             }
         }
@@ -140,7 +157,7 @@ final class Segments {
         if (!names.isEmpty()) {
             folder.disk.syncFolder();
         }
-        if (end > missing.end()) {
+        if (end > missing.end() && stubs.hasFile(start(count() - 1))) {
             // What a killed process wrote may so far be only in the page cache.
             DiskFile last = open(start(count() - 1));
             last.truncate(Math.min(last.size(), positionInFile(start(count() - 1), end)));
@@ -162,36 +179,49 @@ final class Segments {
 
     /** Looks at the file too, for a reader outside the replica, which is not told when one is archived. */
     @Nullable
-    Stub stubOf(long start, DiskFile file) {
-        Stub known = stubs.at(start);
-        return known != null ? known : Stubs.describedBy(FileHeader.read(file, name(start)), start);
+    Stub stubOf(long start) {
+        DiskFile file = stubs.at(start) == null ? openIfThere(start) : null;
+        if (file == null) {
+            return stubs.at(start);
+        }
+        long[] header = FileHeader.read(file, name(start));
+        folder.close(file);
+        return Stubs.describedBy(header, start);
     }
 
     /** Takes up the files that have appeared, as they are, for a reader that must change nothing. */
     void survey() {
-        starts = names().stream().mapToLong(Segments::startOf).toArray();
+        List<String> names = names(); // First, since a list is there before its stubs' files go.
+        stubs.readLists();
+        starts = startsAmong(names);
     }
 
-    /** The files that a history which is not open has in its archive. */
+    /** For a reader outside the replica: the files that are in the archive. */
+    List<Stub> surveyedStubs() {
+        return Arrays.stream(starts)
+                .mapToObj(this::stubOf)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** The same for a history that is not open. */
     static List<Stub> stubsIn(Disk history) {
-        List<Stub> found = new ArrayList<>();
-        for (String name : namesIn(history)) {
-            try (DiskFile file = history.open(name)) {
-                Stub stub = Stubs.describedBy(FileHeader.read(file, name), startOf(name));
-                if (stub != null) {
-                    found.add(stub);
-                }
-            }
-        }
-        return found;
+        var segments = new Segments(new Folder(history, HistorySettings.forMemory(HistorySettings.MIN_MEMORY_BYTES)));
+        segments.survey();
+        return segments.surveyedStubs();
     }
 
-    private static List<String> namesIn(Disk history) {
-        return history.list().stream().filter(NAME.asMatchPredicate()).toList();
+    private long[] startsAmong(List<String> names) {
+        return LongStream.concat(
+                        names.stream().mapToLong(Segments::startOf),
+                        stubs.all().stream().mapToLong(Stub::start))
+                .sorted()
+                .distinct()
+                .toArray();
     }
 
     private List<String> names() {
-        return namesIn(folder.disk);
+        return folder.disk.list().stream().filter(NAME.asMatchPredicate()).toList();
     }
 
     private static long startOf(String name) {
@@ -199,8 +229,8 @@ final class Segments {
     }
 
     /** Blocks have their own checksums, so a damaged header is just redone. Another file's header leaves it empty. */
-    private Found examine(String name) {
-        long start = startOf(name);
+    private Found examine(long start) {
+        String name = name(start);
         DiskFile file = folder.open(name);
         long length = Math.max(0, file.size() - FileHeader.LENGTH);
         long[] header = FileHeader.read(file, name);

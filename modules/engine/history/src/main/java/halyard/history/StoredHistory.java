@@ -38,14 +38,7 @@ public final class StoredHistory implements AutoCloseable {
     /** Takes in what the replica has written since. */
     public void refresh() {
         segments.survey();
-        end = 0;
-        if (segments.count() > 0) {
-            int last = segments.count() - 1;
-            DiskFile file = segments.open(segments.start(last));
-            Stub stub = segments.stubOf(segments.start(last), file);
-            end = stub != null ? stub.end() : segments.start(last) + Math.max(0, file.size() - FileHeader.LENGTH);
-            folder.close(file);
-        }
+        end = segments.count() == 0 ? 0 : endOf(segments.start(segments.count() - 1));
     }
 
     /** Whether an emptied replica had yet to fetch this offset from its peers when this was opened. */
@@ -78,7 +71,9 @@ public final class StoredHistory implements AutoCloseable {
 
     /** Whether the files end within the block at an offset, as they do while it is being written. */
     public boolean endsWithinBlock(long offset) {
-        if (end - offset < EventBlock.HEADER_LENGTH || segments.indexOf(offset) != segments.count() - 1) {
+        if (end - offset < EventBlock.HEADER_LENGTH
+                || segments.stubs.at(offset) != null
+                || segments.indexOf(offset) != segments.count() - 1) {
             return end - offset < EventBlock.HEADER_LENGTH;
         }
         var header = ByteBuffer.allocate(EventBlock.HEADER_LENGTH);
@@ -108,14 +103,22 @@ public final class StoredHistory implements AutoCloseable {
         if (index < 0) {
             return Segments.name(0);
         }
-        DiskFile file = segments.open(segments.start(index));
-        boolean past = Segments.positionInFile(segments.start(index), offset) >= file.size();
-        Stub stub = segments.stubOf(segments.start(index), file);
-        folder.close(file);
-        if (stub != null) {
-            return offset < stub.end() ? Archive.PATH + stub.nameInArchive() : Segments.name(offset);
+        long start = segments.start(index);
+        if (offset >= endOf(start)) {
+            return Segments.name(offset);
         }
-        return Segments.name(past ? offset : segments.start(index));
+        Stub stub = segments.stubOf(start);
+        return stub != null ? Archive.PATH + stub.nameInArchive() : Segments.name(start);
+    }
+
+    private long endOf(long start) {
+        DiskFile file = segments.openIfThere(start);
+        long size = file == null ? 0 : file.size();
+        if (file != null) {
+            folder.close(file);
+        }
+        Stub stub = segments.stubOf(start);
+        return stub != null ? stub.end() : start + Math.max(0, size - FileHeader.LENGTH);
     }
 
     /** Where the next file after an offset starts, or the end. */
@@ -124,8 +127,10 @@ public final class StoredHistory implements AutoCloseable {
         return next < segments.count() ? segments.start(next) : end;
     }
 
+    /** Those that are not archived. */
     public List<Part> partsBefore(long offset) {
         return IntStream.range(0, segments.indexOf(offset - 1) + 1)
+                .filter(index -> segments.stubOf(segments.start(index)) == null)
                 .mapToObj(index -> new Part(
                         Segments.name(segments.start(index)),
                         Segments.positionInFile(
@@ -138,23 +143,22 @@ public final class StoredHistory implements AutoCloseable {
      * but reaches past the offset is unpacked instead, since a copy must end there.
      */
     public List<String> completeCopy(Disk copy, long offset) {
-        List<String> needed = new ArrayList<>();
-        for (int index = 0; index <= segments.indexOf(offset - 1); index++) {
-            try (DiskFile file = copy.open(Segments.name(segments.start(index)))) {
-                Stub stub = segments.stubOf(segments.start(index), file);
-                if (stub == null) {
-                    continue;
+        List<Stub> archived = new ArrayList<>();
+        for (Stub stub : segments.surveyedStubs()) {
+            copy.delete(Segments.name(stub.start())); // It may have been archived while it was being copied.
+            if (stub.end() <= offset) {
+                archived.add(stub);
+            } else if (stub.start() < offset) {
+                try (DiskFile file = copy.open(Segments.name(stub.start()))) {
+                    unpack(segments.indexOf(stub.start()), offset, file);
+                    file.sync();
                 }
-                file.truncate(FileHeader.LENGTH);
-                if (stub.end() <= offset) {
-                    needed.add(stub.nameInArchive());
-                } else {
-                    unpack(index, offset, file);
-                }
-                file.sync();
             }
         }
-        return needed;
+        if (!archived.isEmpty()) {
+            new StubList(1, archived).save(new Folder(copy, SETTINGS));
+        }
+        return archived.stream().map(Stub::nameInArchive).toList();
     }
 
     /** It stops at damage, which verifying the copy then finds. */
@@ -172,7 +176,7 @@ public final class StoredHistory implements AutoCloseable {
     /** The archive's files that are damaged or missing. {@link #find} doesn't miss blocks that were recalled from them. */
     public List<String> badArchivedFiles() {
         List<String> bad = new ArrayList<>();
-        for (Stub stub : stubs()) {
+        for (Stub stub : segments.surveyedStubs()) {
             try {
                 var check = new ArchiveCheck(folder, stub, stub.nameInArchive());
                 while (!check.step(SETTINGS.chunkBytes())) {}
@@ -185,20 +189,9 @@ public final class StoredHistory implements AutoCloseable {
 
     /** How much of the log has moved to the archive. */
     public long archivedBytes() {
-        return stubs().stream().mapToLong(stub -> stub.end() - stub.start()).sum();
-    }
-
-    private List<Stub> stubs() {
-        List<Stub> stubs = new ArrayList<>();
-        for (int index = 0; index < segments.count(); index++) {
-            DiskFile file = segments.open(segments.start(index));
-            Stub stub = segments.stubOf(segments.start(index), file);
-            folder.close(file);
-            if (stub != null) {
-                stubs.add(stub);
-            }
-        }
-        return stubs;
+        return segments.surveyedStubs().stream()
+                .mapToLong(stub -> stub.end() - stub.start())
+                .sum();
     }
 
     /** Where each file of the log starts. */
@@ -210,12 +203,18 @@ public final class StoredHistory implements AutoCloseable {
         return new StoredIndex(folder, end);
     }
 
-    /** The files of the log whose headers are damaged, or are another file's. */
+    /** The files of the log whose headers are damaged, or are another file's. A list of stubs is all headers. */
     public List<String> badHeaders() {
-        List<String> bad = new ArrayList<>();
+        List<String> bad = new ArrayList<>(StubList.damagedIn(folder.disk));
+        if (folder.disk.list().contains(DigestAt.NAME) && DigestAt.read(folder) == null) {
+            bad.add(DigestAt.NAME);
+        }
         for (int i = 0; i < segments.count(); i++) {
             String name = Segments.name(segments.start(i));
-            DiskFile file = segments.open(segments.start(i));
+            DiskFile file = segments.openIfThere(segments.start(i));
+            if (file == null) {
+                continue;
+            }
             boolean justMade = i == segments.count() - 1 && file.size() <= FileHeader.LENGTH;
             long[] header = FileHeader.read(file, name);
             if (!justMade && (header == null || header[0] != segments.start(i))) {

@@ -4,15 +4,24 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.LongPredicate;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The log's files that have been archived. Each is left as a header, so a start needs nothing from the archive. Blocks
- * that come from a peer are put back at their old places for a while, as patches. Safe for any thread.
+ * The log's files that have been archived. Each is left as a header, so a start needs nothing from the archive, and later
+ * only in a {@link StubList}. Blocks that come from a peer are put back at their old places for a while, as patches. Safe
+ * for any thread.
  */
 final class Stubs {
     /** The state in a log file's header. */
@@ -24,6 +33,12 @@ final class Stubs {
     private final ConcurrentSkipListMap<Long, Stub> byStart = new ConcurrentSkipListMap<>();
     /** By a file's start, with the last to be patched at the end. */
     private final Map<Long, Long> patchedBytes = new LinkedHashMap<>(16, 0.75f, true);
+
+    private final NavigableMap<Integer, StubList> lists = new TreeMap<>();
+
+    // The starts of those that are in no list, and of those that are in one and have no patch.
+    private final NavigableSet<Long> unlisted = new ConcurrentSkipListSet<>();
+    private final Set<Long> withoutFile = ConcurrentHashMap.newKeySet();
 
     private long allPatchedBytes;
     private volatile long archivedBytes;
@@ -63,18 +78,67 @@ final class Stubs {
         return archivedBytes;
     }
 
+    /** False if the fast disk has nothing of the log's file with this start. */
+    boolean hasFile(long start) {
+        return !withoutFile.contains(start);
+    }
+
+    List<Stub> all() {
+        return List.copyOf(byStart.values());
+    }
+
     synchronized void add(Stub stub) {
         if (byStart.put(stub.start(), stub) == null) {
             archivedBytes += stub.end() - stub.start();
+            unlisted.add(stub.start());
         }
     }
 
-    /** Forgets those that a start has cut off. */
-    synchronized void dropFrom(long offset) {
-        for (Stub stub = from(offset); stub != null; stub = from(offset)) {
-            byStart.remove(stub.start());
-            archivedBytes -= stub.end() - stub.start();
+    /** Takes up the lists that it doesn't know yet. */
+    synchronized void readLists() {
+        for (int number : StubList.numbersIn(folder.disk)) {
+            if (!lists.containsKey(number)) {
+                takeUp(StubList.read(folder.disk, number));
+            }
         }
+    }
+
+    /** Durably forgets those that a start has cut off. */
+    synchronized void keepOnly(LongPredicate isKeptStart) {
+        for (Stub stub : all()) {
+            if (!isKeptStart.test(stub.start())) {
+                byStart.remove(stub.start());
+                unlisted.remove(stub.start());
+                withoutFile.remove(stub.start());
+                archivedBytes -= stub.end() - stub.start();
+            }
+        }
+        for (StubList list : lists.values()) {
+            List<Stub> kept = list.stubs().stream()
+                    .filter(stub -> byStart.containsKey(stub.start()))
+                    .toList();
+            if (kept.size() < list.stubs().size()) {
+                new StubList(list.number(), kept).save(folder);
+            }
+        }
+    }
+
+    boolean isListDue() {
+        return unlisted.size() >= folder.settings.stubsInAList();
+    }
+
+    /** Puts a list in the place of the oldest stubs' files. */
+    synchronized void makeList() {
+        List<Stub> oldest = unlisted.stream()
+                .limit(folder.settings.stubsInAList())
+                .map(byStart::get)
+                .toList();
+        var list = new StubList(lists.isEmpty() ? 1 : lists.lastKey() + 1, oldest);
+        list.save(folder);
+        takeUp(list);
+        oldest.stream()
+                .filter(stub -> !hasFile(stub.start()))
+                .forEach(stub -> folder.disk.delete(Segments.name(stub.start())));
     }
 
     /** Swaps a file for its stub in one step. Its copy must be durable and verified. */
@@ -94,6 +158,7 @@ final class Stubs {
         try (DiskFile file = folder.disk.open(Segments.name(stub.start()))) {
             file.write(FileHeader.LENGTH + offset - stub.start(), blocks);
         }
+        withoutFile.remove(stub.start());
         long before = patchedBytes.getOrDefault(stub.start(), 0L);
         long after = Math.min(before + bytes, stub.end() - stub.start());
         patchedBytes.put(stub.start(), after);
@@ -102,8 +167,28 @@ final class Stubs {
         while (allPatchedBytes > folder.settings.maxPatchedBytes() && patchedBytes.size() > 2) {
             long oldest = patchedBytes.keySet().iterator().next();
             allPatchedBytes -= Objects.requireNonNull(patchedBytes.remove(oldest));
-            try (DiskFile file = folder.disk.open(Segments.name(oldest))) {
+            dropPatches(oldest);
+        }
+    }
+
+    private void dropPatches(long start) {
+        if (unlisted.contains(start)) {
+            try (DiskFile file = folder.disk.open(Segments.name(start))) {
                 file.truncate(FileHeader.LENGTH);
+            }
+        } else {
+            withoutFile.add(start);
+            folder.disk.delete(Segments.name(start));
+        }
+    }
+
+    private void takeUp(StubList list) {
+        lists.put(list.number(), list);
+        for (Stub stub : list.stubs()) {
+            add(stub);
+            unlisted.remove(stub.start());
+            if (!patchedBytes.containsKey(stub.start())) {
+                withoutFile.add(stub.start());
             }
         }
     }

@@ -422,15 +422,9 @@ final class ArchiveTest {
 
     /** Unlike {@link #recentBytes}, it leaves out the blocks that peers sent. */
     private static long unarchivedBytes(Replica replica) {
-        long bytes = replica.market.length;
-        for (String name : replica.files("events-")) {
-            try (DiskFile file = replica.disk.open(name)) {
-                long[] header = Objects.requireNonNull(FileHeader.read(file, name));
-                Stub stub = Stubs.describedBy(header, header[0]);
-                bytes -= stub == null ? 0 : stub.end() - stub.start();
-            }
+        try (var stored = new StoredHistory(replica.disk)) {
+            return replica.market.length - stored.archivedBytes();
         }
-        return bytes;
     }
 
     private static long indexBytes(Replica replica) {

@@ -97,7 +97,7 @@ final class DiskTampering {
         String path = replica.disk.flipRandomBit(each -> each.startsWith(prefix));
         narrator.log("in " + path);
         for (SimulatedReplica mate : replica.crew()) {
-            if (path != null && path.startsWith(mate.pathOf("history/")) && path.contains("/events-")) {
+            if (path != null && path.startsWith(mate.pathOf("history/")) && path.matches(".*/(events|archived)-.*")) {
                 hiddenFlips.merge(mate, 1, Integer::sum);
             }
         }

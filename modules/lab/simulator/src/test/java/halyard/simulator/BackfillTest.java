@@ -146,6 +146,17 @@ final class BackfillTest extends Scenario {
     }
 
     @Test
+    void aLostCheckpointIsReplacedWithoutReadingTheOldEvents() {
+        trade(north, 1500);
+        world.runFor(2 * SECOND);
+
+        restartWith(south, disk -> disk.delete("checkpoint"));
+        venue.replicas.forEach(replica -> replica.loop().setWorkerLatency("archive", 20 * SECOND, 20 * SECOND));
+
+        runUntil("South's return", 5 * SECOND, south::isServing);
+    }
+
+    @Test
     void anotherEmptiedReplicaCopiesFromThePeerThatHasAll() {
         emptyAndSlowItsBackfill(north);
         restartWith(west, FakeDisk::wipe);

@@ -15,10 +15,11 @@ public final class Catchup {
     private final Need copy = new Need();
     private final Need repair = new Need();
     private final Need backfill = new Need();
-    private final HistoryProof proof = new HistoryProof();
+    private final HistoryProof proof;
     private long lastDamaged = -1;
 
     public Catchup(MatcherParts parts, Checkpoints checkpoints) {
+        proof = new HistoryProof(parts.matcher().state(), parts.history());
         this.parts = parts;
         this.checkpoints = checkpoints;
     }

@@ -5,6 +5,7 @@ import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.MatcherParts;
 import halyard.engine.matcher.SequencerView;
+import halyard.history.DigestAt;
 import halyard.history.History;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
@@ -133,15 +134,14 @@ final class CheckpointCopy extends HistoryCopy {
         if (target == null || tasks > 0) {
             return;
         }
-        boolean isWorthIt = isWorthJumpingFirst();
-        if (isWorthIt && !isAskingOfPeers) {
+        if (!isAskingOfPeers) {
             isAskingOfPeers = true;
             parts.sequencer().askHeldByPeers(offset -> {
                 isAskingOfPeers = false;
                 heldByPeers = offset;
             });
         }
-        if (!isWorthIt || heldByPeers == Replication.NOT_HELD) {
+        if (!jumpsFirst()) {
             super.proceed(nowNs);
         } else if (heldByPeers >= target.journalOffset
                 && parts.matcher().historyCheck().isDone()
@@ -151,12 +151,14 @@ final class CheckpointCopy extends HistoryCopy {
     }
 
     /** A history can lack only one stretch, and must know the digest where that begins. */
-    private boolean isWorthJumpingFirst() {
+    private boolean jumpsFirst() {
         History history = parts.history();
-        long shortBytes = parts.matcher().offset() == 0
-                ? 0
-                : SHORT_STRETCH * parts.settings().maxKeptBytes();
-        return goal() - history.end() > shortBytes && history.missingBytes() == 0 && proof.offset() == history.end();
+        boolean isUrgent = history.end() == 0 || heldByPeers == Long.MAX_VALUE;
+        long shortBytes = isUrgent ? 0 : SHORT_STRETCH * parts.settings().maxKeptBytes();
+        return heldByPeers != Replication.NOT_HELD
+                && goal() - history.end() > shortBytes
+                && history.missingBytes() == 0
+                && proof.offset() == history.end();
     }
 
     @Override
@@ -211,7 +213,8 @@ final class CheckpointCopy extends HistoryCopy {
             parts.loop().log("leaves " + lacked + " bytes of older events for later");
         }
         tasks++;
-        checkpoints.install(NAME, state.journalOffset, state.historyOffset, fileLength, () -> {
+        var events = new DigestAt(state.historyOffset, state.eventDigest);
+        checkpoints.install(NAME, state.journalOffset, events, fileLength, () -> {
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
 

@@ -2,7 +2,9 @@ package halyard.engine.catchup;
 
 import halyard.engine.matcher.MatchedState;
 import halyard.events.EventBlock;
+import halyard.history.DigestAt;
 import halyard.history.EventDigest;
+import halyard.history.History;
 import org.agrona.DirectBuffer;
 
 /**
@@ -12,6 +14,15 @@ import org.agrona.DirectBuffer;
 final class HistoryProof {
     private long offset;
     private long digest;
+
+    /** A replica that has lost its checkpoint begins where that was, and not at the start of the log. */
+    HistoryProof(MatchedState own, History history) {
+        DigestAt saved = history.savedDigest();
+        if (own.historyOffset == 0 && saved != null && saved.offset() <= history.end()) {
+            offset = saved.offset();
+            digest = saved.digest();
+        }
+    }
 
     /** The offset of the next block that it needs. */
     long offset() {

@@ -2,6 +2,7 @@ package halyard.engine.checkpoint;
 
 import halyard.engine.matcher.MatcherParts;
 import halyard.engine.matcher.ShardMatcher;
+import halyard.history.DigestAt;
 import halyard.runtime.Worker;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ public final class Checkpoints {
     private final MatcherParts parts;
     private final Worker worker;
     private @Nullable CheckpointWriter writer;
+    private long writersDigest;
     private boolean installing;
     private boolean requested;
     private long installs;
@@ -74,27 +76,34 @@ public final class Checkpoints {
                 return Long.MAX_VALUE;
             }
             requested = false;
+            writersDigest = matcher.state().eventDigest;
             writer = new CheckpointWriter(
                     matcher.state(), parts.disk(), worker, parts.settings().chunkBytes());
         }
         if (!writer.isWritten()) {
             return writer.work(nowNs);
         }
-        install(CheckpointWriter.UNFINISHED, writer.journalOffset, writer.historyOffset, writer.length(), () -> {});
+        install(
+                CheckpointWriter.UNFINISHED,
+                writer.journalOffset,
+                new DigestAt(writer.historyOffset, writersDigest),
+                writer.length(),
+                () -> {});
         writer = null;
         return nowNs;
     }
 
     /** Makes a synced file the checkpoint. */
-    public void install(String name, long atJournalOffset, long atHistoryOffset, long length, Runnable then) {
+    public void install(String name, long atJournalOffset, DigestAt events, long length, Runnable then) {
         installing = true;
         Runnable rename = () -> {
             parts.disk().rename(name, CheckpointFile.NAME);
             parts.disk().syncFolder();
+            parts.history().saveDigest(events);
         };
         parts.history()
                 .sync(() -> worker.run(rename, () -> {
-                    onInstalled(atJournalOffset, atHistoryOffset, length);
+                    onInstalled(atJournalOffset, events.offset(), length);
                     then.run();
                 }));
     }

@@ -1,0 +1,25 @@
+package halyard.history;
+
+import halyard.runtime.DiskFile;
+import org.jspecify.annotations.Nullable;
+
+/** The {@link EventDigest} of all that lies before an offset. */
+public record DigestAt(long offset, long digest) {
+
+    static final String NAME = "last-digest";
+
+    /** Null if it is missing or damaged. */
+    static @Nullable DigestAt read(Folder folder) {
+        if (!folder.disk.list().contains(NAME)) {
+            return null;
+        }
+        try (DiskFile file = folder.disk.open(NAME)) {
+            long @Nullable [] fields = FileHeader.read(file, NAME);
+            return fields == null ? null : new DigestAt(fields[0], fields[1]);
+        }
+    }
+
+    void save(Folder folder) {
+        folder.replaceWithHeader(NAME, offset, digest);
+    }
+}
