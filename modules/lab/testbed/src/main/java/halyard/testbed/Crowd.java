@@ -83,6 +83,7 @@ final class Crowd implements Scenario.Script {
         cutSilently(load, first.name(), gateway -> !gateway.address().equals(first.address()));
         cutSilently(load, size.site().toString(), gateway -> gateway.site() != size.site());
         ordersCancelled = sessions.ordersCancelledOnDisconnect();
+        load.stop();
     }
 
     /** A kill resets the clients' sockets, which a power cut doesn't. So the victim is frozen until they have left. */

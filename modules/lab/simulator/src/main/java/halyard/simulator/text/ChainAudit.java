@@ -181,7 +181,27 @@ final class ChainAudit {
             return false;
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
-        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
+        return promised == null
+                || wasNamedAcrossATakeover(request)
+                || sent.usesOf(promised).get(0).action.hasRef();
+    }
+
+    /** A later primary may not know whether a link was sequenced before or after a failed request named it. */
+    private boolean wasNamedAcrossATakeover(Request request) {
+        Request naming = request;
+        while (naming.action.hasRef() && history.entry(naming.namedId) == null) {
+            naming = sent.usesOf(naming.namedId).get(0);
+        }
+        Sequenced link = history.entry(naming.namedId);
+        return link != null
+                && !sent.wasAckedBefore(request.namedId, request.sentNs)
+                && history.entries().stream()
+                        .filter(entry -> entry.shard() == link.shard() && entry.epoch() == link.epoch())
+                        .noneMatch(entry -> sent.sourcesOf(entry).stream()
+                                        .mapToLong(source -> source.sentNs)
+                                        .min()
+                                        .orElse(0)
+                                > request.answeredNs);
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */
