@@ -26,5 +26,10 @@
       <artifactId>halyard-web</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-node</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

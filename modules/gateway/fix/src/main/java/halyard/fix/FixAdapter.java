@@ -1,15 +1,17 @@
 package halyard.fix;
 
-import halyard.adapter.Adapter;
 import halyard.adapter.Host;
+import halyard.adapter.TextAdapter;
+import halyard.adapter.WarmUpScript;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
+import java.util.List;
 
 /** Serves FIX 4.4, as docs/fix.md describes it. */
-public final class FixAdapter implements Adapter {
+public final class FixAdapter implements TextAdapter {
     @Override
     public Service service() {
         return Service.FIX;
@@ -18,6 +20,16 @@ public final class FixAdapter implements Adapter {
     @Override
     public void start(Host host, Address address) {
         serve(host, host.newLoop(Service.FIX), address);
+    }
+
+    @Override
+    public Duty serveOn(ChannelLoop loop, Host host, Address address) {
+        return listen(host, loop, address);
+    }
+
+    @Override
+    public List<WarmUpScript> warmUpScripts(String key, int session) {
+        return List.of(new FixScript(key, session));
     }
 
     /** Closing the loop ends the service. */

@@ -1,29 +1,37 @@
 package halyard.web;
 
-import halyard.adapter.Adapter;
 import halyard.adapter.Host;
+import halyard.adapter.TextAdapter;
+import halyard.adapter.WarmUpScript;
 import halyard.runtime.Address;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.web.net.Peers;
-import java.io.IOException;
+import java.util.List;
 
 /** Offers HTTP and WebSocket at a gateway's {@code http} address. */
-public final class WebAdapter implements Adapter {
+public final class WebAdapter implements TextAdapter {
     @Override
     public Service service() {
         return Service.HTTP;
     }
 
     @Override
-    public void rehearse() throws IOException {
-        Rehearsal.play();
+    public Duty serveOn(ChannelLoop loop, Host host, Address address) {
+        return WebServer.listen(host, loop, address, Peers.Limits.DEFAULT);
+    }
+
+    @Override
+    public List<WarmUpScript> warmUpScripts(String key, int session) {
+        return List.of(new WebScript.OfSocket(key, session), new WebScript.OfHttp(key));
     }
 
     @Override
     public void start(Host host, Address address) {
         NettyLoop loop = host.newLoop(Service.HTTP);
         loop.wakePromptly();
-        loop.start(started -> WebServer.listen(host, loop, address, Peers.Limits.DEFAULT));
+        loop.start(started -> serveOn(loop, host, address));
     }
 }

@@ -1,7 +1,6 @@
 package halyard.web;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.adapter.Host;
 import halyard.adapter.OnDemandCore;
@@ -55,11 +54,6 @@ class FirstRequestTest extends VenueTest {
             venue.thaw();
             venue.awaitPrimaries();
         }
-    }
-
-    @Test
-    void theRehearsalRunsToItsEnd() {
-        assertThatCode(new WebAdapter()::rehearse).doesNotThrowAnyException();
     }
 
     @Test

@@ -27,6 +27,7 @@ final class Rehearsal {
     private static final int RUNS = 2;
 
     private static final Phase BRIEF = Phase.of(40_000, 0.05);
+    private static final Phase OF_A_DIALECT = Phase.of(12_000, 3);
     private static final double SECONDS = 0.8;
     private static final int RATE_PER_THREAD = 60_000;
     private static final int MAX_RATE = 300_000;
@@ -40,6 +41,10 @@ final class Rehearsal {
         try {
             Path record = real.record == null ? null : Files.createTempFile("halyard-rehearsal", ".record");
             try {
+                // It takes seconds, which is wasted on a venue that is cold itself.
+                if (real.dialect != null && !brief && real.venue.tuning().warmUpSeconds() > 0) {
+                    real.dialect.rehearse((venue, key) -> playDialect(real, venue, key));
+                }
                 for (int run = 0; run < (brief ? 1 : RUNS); run++) {
                     playOnce(
                             real,
@@ -78,16 +83,27 @@ final class Rehearsal {
         }
     }
 
-    private static void playOnce(LoadSettings real, Phase phase, @Nullable Path record) throws IOException {
-        Address address = freeAddress();
-        var settings = new LoadSettings(behind(address, real.venue), firm -> "rehearsal")
+    /** The stand-in speaks only the binary protocol. */
+    private static void playDialect(LoadSettings real, Venue scratch, String key) {
+        var settings = settingsLike(real, scratch, key).via(real.dialect);
+        Profile profile = Profile.of(Profile.freshSeed(), OF_A_DIALECT).withScope(FlowScope.of(scratch));
+        new LoadRun(settings, profile.source()).run(progress -> {});
+    }
+
+    private static LoadSettings settingsLike(LoadSettings real, Venue venue, String key) {
+        return new LoadSettings(venue, firm -> key)
                 .warmUp(false)
                 .threads(real.threads)
                 .sessionsPerSite(Math.min(MAX_SESSIONS_PER_SITE, real.sessionsPerSite))
                 .retry(real.retry)
                 .patience(Duration.ofSeconds(10))
-                .silence(Duration.ofSeconds(10))
-                .record(record);
+                .silence(Duration.ofSeconds(10));
+    }
+
+    private static void playOnce(LoadSettings real, Phase phase, @Nullable Path record) throws IOException {
+        Address address = freeAddress();
+        var settings =
+                settingsLike(real, behind(address, real.venue), "rehearsal").record(record);
         Profile profile = Profile.of(Profile.freshSeed(), phase).withScope(FlowScope.of(real.venue));
         try (var loop = new NettyLoop("stand-in", 0, cause -> real.warnings.accept("the warm-up failed: " + cause))) {
             var standIn = new StandInGateway(real.venue);

@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -84,11 +83,11 @@ public class NodeCommand implements Runnable {
         }
         for (GatewayNode gateway : venue.gateways()) {
             runners.put(gateway.name(), new Runner(NodeKind.GATEWAY, () -> {
-                Security security = securityOf(watch);
-                var adapters = CompletableFuture.runAsync(
-                        () -> WarmUp.rehearse(gateway.services().keySet()));
-                WarmUp.run(venue, NodeKind.GATEWAY, security);
-                adapters.join();
+                WarmUp.run(
+                        venue,
+                        NodeKind.GATEWAY,
+                        securityOf(watch),
+                        gateway.services().keySet());
                 var host = new Host(name, gateway.site(), watch, this::halt);
                 startServices(host, gateway.services());
                 GatewayProcess.run(host, gateway.address());

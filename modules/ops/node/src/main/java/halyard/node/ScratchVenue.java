@@ -1,41 +1,55 @@
 package halyard.node;
 
+import halyard.adapter.Adapter;
+import halyard.adapter.GatewayProcess;
+import halyard.adapter.Host;
+import halyard.adapter.TextAdapter;
+import halyard.adapter.WarmUpScript;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
-import halyard.gateway.Gateway;
-import halyard.gateway.GatewaySettings;
+import halyard.gateway.binary.FeedDesk;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
-import halyard.runtime.Trunks;
+import halyard.venue.DirectoryPlan;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
 import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
+import halyard.venue.Service;
+import halyard.venue.Step;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
+import halyard.venue.VenueWatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
 /** A throwaway venue of one shard inside this process, on loopback ports and files that are never synced. */
-final class ScratchVenue implements AutoCloseable {
-    static final String KEY = UUID.randomUUID().toString();
+public final class ScratchVenue implements AutoCloseable {
+    public static final String KEY = UUID.randomUUID().toString();
 
     // Small files, so that checkpoints and index runs come within seconds. A long timeout, because nothing is compiled.
     private static final Tuning TUNING = new Tuning(1000, 0, 16, 1, 0);
 
     private static final int MAX_TRIES = 3;
+    private static final Step CENT = new Step(new BigDecimal("0.01"));
 
     private final Venue venue;
     private final Security security;
@@ -43,17 +57,28 @@ final class ScratchVenue implements AutoCloseable {
     private final List<NettyLoop> loops = new ArrayList<>();
     private final List<Runnable> handovers = new ArrayList<>();
 
-    private ScratchVenue(Security security) throws IOException {
+    private final List<TextAdapter> adapters = new ArrayList<>();
+    private final boolean hasShard;
+
+    private ScratchVenue(Security security, Set<Service> services, boolean hasShard) throws IOException {
+        this.hasShard = hasShard;
+        Map<Service, Address> ports = new EnumMap<>(Service.class);
+        for (Adapter adapter : ServiceLoader.load(Adapter.class)) {
+            if (adapter instanceof TextAdapter text && services.contains(text.service())) {
+                adapters.add(text);
+                ports.put(text.service(), freeAddress());
+            }
+        }
         this.security = security;
         List<EngineNode> engines = new ArrayList<>();
         List<GatewayNode> gateways = new ArrayList<>();
         Address gateway = freeAddress();
         for (Site site : Site.values()) {
             engines.add(new EngineNode(site.toString(), site, freeAddress(), List.of(0)));
-            gateways.add(new GatewayNode("gateway", site, gateway));
+            gateways.add(new GatewayNode("gateway", site, gateway, ports));
         }
         List<Instrument> instruments = IntStream.rangeClosed(1, WarmUpFlow.INSTRUMENTS)
-                .mapToObj(id -> new Instrument(id, "I" + id))
+                .mapToObj(id -> new Instrument(id, "I" + id, id % 2 == 0 ? CENT : Step.ONE, Step.ONE))
                 .toList();
         var firm = new Firm(1, "warm-up", 1, WarmUpFlow.ACCOUNTS, List.of(Firm.digestOf(KEY)));
         long id = UUID.randomUUID().getLeastSignificantBits();
@@ -61,11 +86,21 @@ final class ScratchVenue implements AutoCloseable {
         folder = new ScratchFolder(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
+    /** Its gateway has the binary port, and those of these services that take orders. */
+    public static ScratchVenue start(Security security, Set<Service> services) throws IOException {
+        return start(security, services, true);
+    }
+
+    /** Only the text ports, which reject all. It costs a small part of a whole one. */
+    static ScratchVenue startWithoutShard(Set<Service> services) throws IOException {
+        return start(Security.NONE, services, false);
+    }
+
     /** Another socket can take a port between its choice and its use, so it tries again with others. */
-    static ScratchVenue start(Security security) throws IOException {
+    private static ScratchVenue start(Security security, Set<Service> services, boolean hasShard) throws IOException {
         for (int tries = 1; ; tries++) {
             try {
-                return startOnce(security);
+                return startOnce(new ScratchVenue(security, services, hasShard));
             } catch (UncheckedIOException e) {
                 if (tries == MAX_TRIES) {
                     throw e;
@@ -74,17 +109,12 @@ final class ScratchVenue implements AutoCloseable {
         }
     }
 
-    private static ScratchVenue startOnce(Security security) throws IOException {
-        var scratch = new ScratchVenue(security);
+    private static ScratchVenue startOnce(ScratchVenue scratch) {
         try {
-            for (Site site : Site.values()) {
-                scratch.startReplica(site);
+            if (scratch.hasShard) {
+                Arrays.stream(Site.values()).forEach(scratch::startReplica);
             }
-            GatewayNode node = scratch.venue.gateways().get(0);
-            scratch.newLoop().start(loop -> {
-                Trunks trunks = scratch.venue.waysOfGateway(node.site()).on(loop);
-                return trunks.around(new Gateway(scratch.venue, node, trunks, GatewaySettings.DEFAULT));
-            });
+            scratch.startGateway();
             return scratch;
         } catch (RuntimeException e) {
             scratch.close();
@@ -92,7 +122,24 @@ final class ScratchVenue implements AutoCloseable {
         }
     }
 
-    Venue venue() {
+    /** Call it on the loop's thread. */
+    List<WarmUpClient> dialTextPorts(NettyLoop loop, int session) {
+        List<WarmUpClient> clients = new ArrayList<>();
+        for (TextAdapter adapter : adapters) {
+            for (WarmUpScript script : scriptsOf(adapter, session)) {
+                var client = new WarmUpClient(script);
+                loop.sockets()
+                        .dialAsClient(
+                                addressOf(adapter),
+                                channel -> channel.pipeline().addLast(client),
+                                client::end);
+                clients.add(client);
+            }
+        }
+        return clients;
+    }
+
+    public Venue venue() {
         return venue;
     }
 
@@ -108,6 +155,32 @@ final class ScratchVenue implements AutoCloseable {
     public void close() {
         loops.forEach(NettyLoop::close);
         folder.close();
+    }
+
+    private void startGateway() {
+        GatewayNode node = venue.gateways().get(0);
+        var host = new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {}).withWorkers(1);
+        host.logins().follow(DirectoryPlan.of(venue), 0);
+        if (hasShard) {
+            NettyLoop loop = newLoop();
+            loop.start(started -> GatewayProcess.listen(host, loop, node.address(), FeedDesk.NONE));
+        }
+        for (TextAdapter adapter : adapters) {
+            if (!scriptsOf(adapter, 1).isEmpty()) {
+                NettyLoop loop = newLoop();
+                loop.start(started -> adapter.serveOn(loop, host, addressOf(adapter)));
+            }
+        }
+    }
+
+    private List<WarmUpScript> scriptsOf(TextAdapter adapter, int session) {
+        return adapter.warmUpScripts(KEY, session).stream()
+                .filter(script -> hasShard || script.playsWithoutShards())
+                .toList();
+    }
+
+    private Address addressOf(TextAdapter adapter) {
+        return Objects.requireNonNull(venue.gateways().get(0).services().get(adapter.service()));
     }
 
     private void startReplica(Site site) {

@@ -1,8 +1,9 @@
 package halyard.node;
 
-import halyard.adapter.Adapter;
 import halyard.client.AttemptObserver;
+import halyard.orders.Action;
 import halyard.runtime.Failures;
+import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -11,9 +12,11 @@ import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.ServiceLoader;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import javax.management.JMException;
@@ -26,23 +29,28 @@ import javax.management.ObjectName;
 final class WarmUp {
     private static final int QUIET_COMPILER_MS = 150;
 
+    private static final int MAX_LOADING_SECONDS = 10;
+
     private WarmUp() {}
 
     static void startBeside(Venue venue, NodeKind kind, Security security) {
-        var thread = new Thread(() -> run(venue, kind, security), "warm-up");
+        var thread = new Thread(() -> run(venue, kind, security, Set.of()), "warm-up");
         thread.setDaemon(true);
         thread.start();
     }
 
     /** A warm-up that fails costs only speed, so it never stops the node. */
-    static void run(Venue venue, NodeKind kind, Security security) {
+    static void run(Venue venue, NodeKind kind, Security security, Set<Service> services) {
         long startNs = System.nanoTime();
         long endNs = startNs + TimeUnit.SECONDS.toNanos(venue.tuning().warmUpSeconds());
         if (endNs == startNs) {
+            if (!services.isEmpty()) {
+                loadClasses(services);
+            }
             return;
         }
         CompilationMXBean compiler = ManagementFactory.getCompilationMXBean();
-        try (var scratch = ScratchVenue.start(security.forRehearsal())) {
+        try (var scratch = ScratchVenue.start(security.forRehearsal(), services)) {
             spareTheCompiler(kind, scratch.folder());
             var flow = new WarmUpFlow();
             long compiledMs;
@@ -57,16 +65,30 @@ final class WarmUp {
         System.gc(); // Gives back the scratch venue's direct memory.
     }
 
-    /** Lets these services' adapters load their classes. It is brief, and matters most where cores are too few for more. */
-    static void rehearse(Set<Service> services) {
-        for (Adapter adapter : ServiceLoader.load(Adapter.class)) {
-            try {
-                if (services.contains(adapter.service())) {
-                    adapter.rehearse();
-                }
-            } catch (IOException | RuntimeException e) {
-                System.out.println("goes on without rehearsing " + adapter.service() + ": " + Failures.describe(e));
-            }
+    /** Has each text port reject one order. It is brief, and matters most where cores are too few for more. */
+    static boolean loadClasses(Set<Service> services) {
+        var done = new CompletableFuture<Boolean>().orTimeout(MAX_LOADING_SECONDS, TimeUnit.SECONDS);
+        try (var scratch = ScratchVenue.startWithoutShard(services);
+                var loop = new NettyLoop("warm-up", 0, done::completeExceptionally)) {
+            var order = new Action();
+            new WarmUpFlow().next(order);
+            loop.start(started -> {
+                List<WarmUpClient> clients = scratch.dialTextPorts(loop, 1);
+                List<WarmUpClient> unsent = new ArrayList<>(clients);
+                return nowNs -> {
+                    unsent.removeIf(client ->
+                            client.submit(order, scratch.venue().instruments().get(0), false));
+                    clients.forEach(WarmUpClient::flush);
+                    if (clients.stream().allMatch(WarmUpClient::hasHadItsTurn)) {
+                        done.complete(unsent.isEmpty());
+                    }
+                    return nowNs + TimeUnit.MILLISECONDS.toNanos(1);
+                };
+            });
+            return done.join();
+        } catch (IOException | RuntimeException e) {
+            System.out.println("goes on without a warm-up: " + Failures.describe(e));
+            return false;
         }
     }
 

@@ -14,6 +14,7 @@ final class WarmUpFlow {
     static final int INSTRUMENTS = 32;
     static final int ACCOUNTS = 200;
 
+    private static final int FIRST_TEXT_SESSION = 100;
     private static final int KEPT = 2048;
     private static final long MIDDLE_PRICE = 10_000;
     private static final ActionKind[] CHANGES = {
@@ -28,6 +29,12 @@ final class WarmUpFlow {
     private long orders;
     private long actions;
     private long ids;
+    private int textLogons;
+
+    /** Every other one has been here before, and gets a replay. */
+    int nextTextSession() {
+        return FIRST_TEXT_SESSION + textLogons++ / 2;
+    }
 
     /** Returns whether it is a resubmission. */
     boolean next(Action action) {

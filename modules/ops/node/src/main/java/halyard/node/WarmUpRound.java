@@ -15,6 +15,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.venue.GatewayNode;
+import halyard.venue.Instrument;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -35,40 +36,42 @@ final class WarmUpRound implements Duty {
 
     private final ScratchVenue scratch;
     private final WarmUpFlow flow;
-    private final CompletableFuture<Boolean> done;
+    private final CompletableFuture<List<Integer>> done;
     private final Action action = new Action();
     private final List<ClientCore> traders;
     /** Its orders expire on their way, which draws rejects however fast the venue is. */
     private final ClientCore hurried;
 
     private final List<ClientCore> clients;
+    private final List<WarmUpClient> textClients;
     private boolean started;
     private long startNs;
     private long lastElapsedNs;
     private long sent;
 
     private WarmUpRound(
-            Loop loop,
+            NettyLoop loop,
             ScratchVenue scratch,
             WarmUpFlow flow,
             AttemptObserver observer,
-            CompletableFuture<Boolean> done) {
+            CompletableFuture<List<Integer>> done) {
         this.scratch = scratch;
         this.flow = flow;
         this.done = done;
         traders = List.of(connect(loop, 1, PATIENCE_NS, observer), connect(loop, 2, PATIENCE_NS, observer));
         hurried = connect(loop, 3, MS, observer);
+        textClients = scratch.dialTextPorts(loop, flow.nextTextSession());
         clients = List.of(traders.get(0), traders.get(1), hurried);
         traders.get(1).subscribe(Subscription.WHOLE_VENUE, update -> {});
     }
 
-    /** Blocks until every action has had its answer. */
-    static void play(ScratchVenue scratch, WarmUpFlow flow, AttemptObserver observer) {
-        var done = new CompletableFuture<Boolean>().orTimeout(MAX_SECONDS, TimeUnit.SECONDS);
+    /** Blocks until every binary action has had its answer. Returns how many answers each text client has had. */
+    static List<Integer> play(ScratchVenue scratch, WarmUpFlow flow, AttemptObserver observer) {
+        var done = new CompletableFuture<List<Integer>>().orTimeout(MAX_SECONDS, TimeUnit.SECONDS);
         try (var loop = new NettyLoop("warm-up", 0, done::completeExceptionally)) {
             loop.mute();
-            loop.start(started -> new WarmUpRound(started, scratch, flow, observer, done));
-            done.join();
+            loop.start(started -> new WarmUpRound(loop, scratch, flow, observer, done));
+            return done.join();
         }
     }
 
@@ -77,7 +80,8 @@ final class WarmUpRound implements Duty {
         if (started) {
             trade(nowNs - startNs);
         } else {
-            started = clients.stream().allMatch(ClientCore::isReady);
+            started = clients.stream().allMatch(ClientCore::isReady)
+                    && textClients.stream().allMatch(WarmUpClient::isReady);
             startNs = nowNs;
         }
         long nextNs = nowNs + MS / 10;
@@ -98,16 +102,28 @@ final class WarmUpRound implements Duty {
         long due = Math.min(elapsedNs, LENGTH_NS) / NS_PER_ACTION + (elapsedNs < BURST_NS ? 0 : BURST);
         for (; sent < due; sent++) {
             ClientCore client = sent % 100 == 0 ? hurried : traders.get((int) (sent & 1));
+            boolean resubmission = flow.next(action);
+            if (goesAsText(resubmission)) {
+                continue;
+            }
             // A client turns down an ID that it still has outstanding, which costs the round nothing.
-            if (flow.next(action)) {
+            if (resubmission) {
                 client.resubmit(action, sent);
             } else {
                 client.submit(action, sent);
             }
         }
+        textClients.forEach(WarmUpClient::flush);
         if (elapsedNs >= LENGTH_NS && clients.stream().allMatch(client -> client.outstanding() == 0)) {
-            done.complete(true);
+            done.complete(textClients.stream().map(WarmUpClient::answers).toList());
         }
+    }
+
+    /** An account keeps to one port, as a real one does. */
+    private boolean goesAsText(boolean resubmission) {
+        int port = action.account % (textClients.size() + traders.size());
+        Instrument instrument = scratch.venue().instruments().get(action.instrument - 1);
+        return port < textClients.size() && textClients.get(port).submit(action, instrument, resubmission);
     }
 
     private boolean reaches(long momentNs, long elapsedNs) {

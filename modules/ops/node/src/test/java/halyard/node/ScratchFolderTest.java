@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,7 +24,7 @@ class ScratchFolderTest {
         Path link = Files.createSymbolicLink(shared.resolve("halyard-warm-up-999999999-3"), data);
 
         String usual = System.setProperty("java.io.tmpdir", shared.toString());
-        try (var scratch = ScratchVenue.start(Security.NONE)) {
+        try (var scratch = ScratchVenue.start(Security.NONE, Set.of())) {
             Files.createSymbolicLink(scratch.folder().resolve("link"), data);
         } finally {
             System.setProperty("java.io.tmpdir", usual);

@@ -10,6 +10,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.runtime.Security;
+import halyard.venue.Service;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class WarmUpRoundTest implements AttemptObserver {
+    private static final Set<Service> TEXT = Set.of(Service.FIX, Service.HTTP);
+
     private final Set<ActionKind> kinds = EnumSet.noneOf(ActionKind.class);
     private final Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
     private final Set<Integer> epochs = new HashSet<>();
@@ -32,13 +35,15 @@ class WarmUpRoundTest implements AttemptObserver {
     @Test
     @Timeout(120)
     void theRoundsRunEveryPathOfAnAction() throws IOException {
-        try (var scratch = ScratchVenue.start(Security.NONE)) {
+        List<Integer> textAnswers = List.of();
+        try (var scratch = ScratchVenue.start(Security.NONE, TEXT)) {
             var flow = new WarmUpFlow();
             for (int round = 0; round < 4; round++) {
-                WarmUpRound.play(scratch, flow, this);
+                textAnswers = WarmUpRound.play(scratch, flow, this);
             }
         }
 
+        assertThat(textAnswers).hasSize(3).allMatch(count -> count > 0);
         assertThat(invalid).isEmpty();
         assertThat(kinds).containsExactly(ActionKind.values());
         assertThat(outcomes)
@@ -55,6 +60,11 @@ class WarmUpRoundTest implements AttemptObserver {
         assertThat(rejects).isPositive();
         assertThat(oldestRepeat).isGreaterThan(20_000);
         assertThat(epochs).hasSizeGreaterThan(1);
+    }
+
+    @Test
+    void withNoTimeForRoundsTheWebPortStillAnswersAnOrder() {
+        assertThat(WarmUp.loadClasses(TEXT)).isTrue();
     }
 
     @Override

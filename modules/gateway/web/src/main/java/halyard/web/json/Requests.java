@@ -54,6 +54,26 @@ public final class Requests {
         return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
     }
 
+    /** A client's side of {@link #attempt}. */
+    public static JsonOut write(JsonOut out, Action action, Instrument instrument, boolean resubmission) {
+        out.integer("account", action.account)
+                .text("instrument", instrument.symbol())
+                .id("client_id", action.clientId);
+        if (action.hasRef()) {
+            out.id("ref_id", action.refId);
+        } else {
+            out.name("side", action.side).name("time_in_force", action.timeInForce);
+        }
+        if (action.hasPrice()) {
+            boolean market = action.price == Action.MARKET_PRICE;
+            out.text("price", market ? Requests.MARKET : instrument.tick().format(action.price));
+        }
+        if (action.hasQuantity()) {
+            out.decimal("quantity", instrument.lot(), action.quantity);
+        }
+        return out.flag("resubmission", resubmission);
+    }
+
     /** An action with only its kind, account, instrument and IDs. */
     public static Action withoutTerms(ActionKind kind, OrderName name, Fields fields) {
         var action = new Action();

@@ -71,23 +71,7 @@ final class Translator {
     }
 
     JsonOut write(JsonOut out, Action action, boolean resubmission) {
-        Instrument instrument = listing.byId(action.instrument);
-        out.integer("account", action.account)
-                .text("instrument", instrument.symbol())
-                .id("client_id", action.clientId);
-        if (action.hasRef()) {
-            out.id("ref_id", action.refId);
-        } else {
-            out.name("side", action.side).name("time_in_force", action.timeInForce);
-        }
-        if (action.hasPrice()) {
-            boolean market = action.price == Action.MARKET_PRICE;
-            out.text("price", market ? Requests.MARKET : instrument.tick().format(action.price));
-        }
-        if (action.hasQuantity()) {
-            out.decimal("quantity", instrument.lot(), action.quantity);
-        }
-        return out.flag("resubmission", resubmission);
+        return Requests.write(out, action, listing.byId(action.instrument), resubmission);
     }
 
     /** Report number 0 marks what is outside the session's stream. */

@@ -5,8 +5,10 @@ import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.venue.Venue;
+import java.io.IOException;
 import java.util.List;
 import java.util.ServiceLoader;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 
 /**
@@ -45,6 +47,9 @@ public interface Dialect {
      * binary protocol, and a run ends without waiting for the last reports.
      */
     boolean hasStreams();
+
+    /** Gives a throwaway venue in this process, and its key, to a run that gets the dialect's code compiled. */
+    void rehearse(BiConsumer<Venue, String> run) throws IOException;
 
     /** Starts to connect and log on. All calls, both ways, are on the loop's thread, and none comes back inside this. */
     Conversation open(Logon logon, Answers answers);
