@@ -37,12 +37,21 @@ A logon without a cursor is answered once each shard has given a fresh position.
 | Refuse the logon | One lost shard would keep new sessions from all the others. |
 | The first fresh position after the heal | It loses the fills between the logon and the heal. |
 | The gateway's time of day, against the history's stamps | [A fast clock loses fills](bugs/fast-clock-loses-fills.md). |
-| Each replica remembers its position at each moment of its monotonic clock | Taken, for eight minutes, in 2 MB. A link knows a lower bound of that clock, so every error is towards early. Of any two replicas one was in touch, so the highest word counts. |
+| Each replica remembers its position at each moment of its monotonic clock, and the time of day counts if none does | The first version. A replica that was behind answered too early, a restart forgot all, and the fallback lost fills. |
+| Journal the logon | A gateway that can't reach the shard can't journal anything there. |
+| Save only a position that is proven not to be late | At a cut-off gateway that is the start of the cut, and at a new one it is 0. |
+| **Make an epoch's stamps a monotonic clock** | Taken. |
 
-If no replica remembers the moment, the stamps are still searched, now by the clock of the site that made each. A first version did so unless *two* remembered. The simulator
-then lost a report in 1 of 150 seeds, when an engine's clock was set twice before the search. One word is now enough.
+Within an epoch, a primary's stamps never advance slower than time does. Whoever saw a final batch with stamp *s* at time *t* therefore knows that all of that epoch up to *s* + (*T* - *t*) was sequenced before *T*,
+even if it has heard nothing since. Each replica and each gateway keeps such sightings, one for every four busy seconds, and the highest proof counts. Every error is towards early, and the logon's 200 ms are the margin.
 
-A library that logs on again before it has heard a shard names its first logon's moment. An age in the `Logon` was the first idea, but the message's own delay would make the moment late.
-So it waits for `LogonAccepted`, which has the new gateway's clock, and sends `StartFrom`.
+A machine's processes share its monotonic clock, so a replica keeps its sightings in a file, with the boot's ID. After a reboot it takes the time that the machine was off for none.
+Stamps that have run ahead of a clock that was set back would stay wrong, so that primary hands over.
 
-[The start can still be early](bugs/from-now-trails.md) by what a gateway or a replica trails.
+A library that logs on again before it has heard a shard gives back the `firstLogon` of its first answer: the moment on that gateway's clock, and each shard's position and stamp. Replicas know every gateway's clock from its pings.
+The moment alone was the first idea. It started 8 of 340 seeds at position 0, when all who knew that clock had restarted. A library that is still running also gives the moment on the new gateway's clock.
+That can't be an age in the `Logon`, whose own delay would make it late, so it follows `LogonAccepted` as `StartFrom`.
+
+Holding the requests behind a logon would have been simpler than holding their answers, but a cancel must not wait. A connection's own action proves a start too: the position before it.
+
+One case has no exact answer: nobody who saw the shard's latest epoch has kept a monotonic clock since the logon. Only a time of day is left then, and it may lose fills. So the start is the latest that is proven.

@@ -181,7 +181,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After a second logon, a new fill waited behind the session's whole history](second-logon-delays-fills.md)
 - [At a cut-off gateway, "from now" meant from the start of the cut](cut-off-gateway-starts-early.md)
 - [A session numbered from 64,001 lost its orders though it was back in time](high-session-loses-grace.md)
-- [Open: "from now" can include reports from just before the logon](from-now-trails.md)
+- ["From now" included reports from before the logon](from-now-trails.md)
 - [A session with no cursor could be given one from before its logon](shared-start-gives-early-cursor.md) †
 - [After a heal, a crowd's searches for their starts held a gateway up for 10 s](start-searches-hold-cancels.md) †
 

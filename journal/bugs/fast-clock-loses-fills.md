@@ -1,13 +1,15 @@
-# A gateway's fast clock made the libraries drop fills
+# A wrong clock made the libraries drop fills
 
-**Found by** a model tester, on real processes.
+**Found by** a model tester, on real processes, and then by the simulator.
 
 **How it showed.** A Java client first connected at a gateway whose clock was 5 s ahead, while a shard was away, and then moved. It heard one of four fills.
+After a first fix, cursors that were saved before a shard was heard still skipped reports if an engine's clock was set.
 
-**Cause.** It replayed the shard, and left out what the primary had stamped before the first gateway's time of day.
+**Cause.** The start was a time of day, which was compared with the stamps in the history.
 
-**Fix.** The libraries name [the moment of their first logon](../session-records.md#from-now) on a monotonic clock, and drop nothing. For released ones, `LogonAccepted` has the earliest of the engines' times and the gateway's. A first version left the gateway's out, and a model tester showed that fast engines then lost the fills of an unheard shard.
+**Fix.** The libraries keep [what the gateway could prove at the first logon](../session-records.md#from-now), and no time of day is compared.
+Released libraries cut by `LogonAccepted`'s time themselves. They get the earliest of the gateway's clock and those that may stamp their reports.
 
-**Cost.** A field and a message. Released libraries still need an unheard shard's clocks not to be behind all the others.
+**Cost.** A field and a message. Released libraries still need an unheard shard's clocks not to be behind all the others, which no gateway can change.
 
-**Test.** `ReportStreamTest.aSecondLogonBeforeAShardWasHeardResumesItFromTheFirstWhateverTheTimeOfDay`, its like in `test_session.py`, `FromNowTest`, and the simulator's `NO_LATE_START`.
+**Test.** `PastStampsTest.howeverThePrimarysClockIsSet`, `FromNowTest`, `ReportStreamTest`, `test_session.py`, and the simulator's `NO_LATE_START`, which now has no exception for clocks.

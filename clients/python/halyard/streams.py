@@ -42,9 +42,9 @@ class Reports:
         on_report hears what no call has asked for.
         """
         self.cursors = Cursors()
-        self._shard_count = 0
-        # Where a shard with no cursor starts: the venue's time of the first logon, and this process's if it made it.
-        self._since_micros = 0
+        self._shard_count: int | None = None
+        # Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if we made it.
+        self._first_logon = ""
         self._since_ns: int | None = None
         self._on_ack = on_ack
         self._on_report = on_report
@@ -52,37 +52,33 @@ class Reports:
         self._unfinished: dict[tuple[int, bool], Json] = {}
 
     def resume(self, saved: Json) -> None:
-        unheard = {int(shard): since for shard, since in saved.get("since_micros", {}).items()}
-        heard = [Cursor(**cursor) for cursor in saved["cursors"] if cursor["shard"] not in unheard]
-        self.cursors.update((cursor.shard, cursor) for cursor in heard)
-        self._since_micros = min(unheard.values(), default=0)
-        self._shard_count = len(saved["cursors"]) if unheard else 0
+        self.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
+        self._first_logon = saved.get("first_logon", "")
 
     def save(self) -> Json:
         """A shard that has yet to be heard may be at work before a restart, which resumes it from the first logon."""
-        unheard = self._unheard()
-        cursors = self.cursors.to_json() + [asdict(Cursor(shard)) for shard in unheard]
-        return {"cursors": cursors, "since_micros": dict.fromkeys(unheard, self._since_micros)}
+        return {"cursors": self.cursors.to_json(), "first_logon": self._first_logon if self._defers_start() else ""}
 
     def for_logon(self) -> Json:
-        return {"cursors": self.cursors.to_json(), "defers_start": bool(self._unheard())}
+        return {"cursors": self.cursors.to_json(), "defers_start": self._defers_start()}
 
     def on_accepted(self, accepted: Json) -> Json | None:
         """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
         now_ns = time.monotonic_ns()
-        is_deferred = bool(self._unheard())
+        is_deferred = self._defers_start()
         self._shard_count = accepted["shard_count"]
-        if not self._since_micros:
-            self._since_micros, self._since_ns = int(accepted["time_micros"]), now_ns
+        if not self._first_logon:
+            self._first_logon, self._since_ns = accepted["first_logon"], now_ns
         if not is_deferred:
             return None
-        if self._since_ns is None:
-            return {"type": "start_from", "time_micros": str(self._since_micros)}
-        age_ns = now_ns - self._since_ns
-        return {"type": "start_from", "clock_ns": str(int(accepted["clock_ns"]) - age_ns - age_ns // DRIFT_PARTS)}
+        start = {"type": "start_from", "first_logon": self._first_logon}
+        if self._since_ns is not None:
+            age_ns = now_ns - self._since_ns
+            start["clock_ns"] = str(int(accepted["clock_ns"]) - age_ns - age_ns // DRIFT_PARTS)
+        return start
 
-    def _unheard(self) -> list[int]:
-        return [shard for shard in range(self._shard_count) if shard not in self.cursors]
+    def _defers_start(self) -> bool:
+        return bool(self._first_logon) and len(self.cursors) != self._shard_count
 
     def on_heartbeat(self, shard: Json) -> None:
         self.cursors.advance(shard, int(shard["report_position"]))

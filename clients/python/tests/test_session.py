@@ -61,7 +61,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         second = await self.connect([self.north.url], resume_from=saved)
 
         self.assertEqual(([each["shard"] for each in self.north.cursors], self.north.defers_start), ([0], True))
-        self.assertEqual(self.north.requests, [{"type": "start_from", "time_micros": "500"}])
+        self.assertEqual(self.north.requests, [{"type": "start_from", "first_logon": "first"}])
         self.assertEqual(second.cursors(), saved)
 
     async def test_so_does_a_second_logon_before_it_was_heard_whatever_the_time_of_day(self) -> None:

@@ -26,7 +26,7 @@ class ScriptedSocket:
     def send(self, text: str) -> None:
         request = json.loads(text)
         if request["type"] == "logon":
-            venue = {"venue_id": "1", "shard_count": 1, "time_micros": "500"}
+            venue = {"venue_id": "1", "shard_count": 1, "first_logon": "first"}
             self._inbox.put_nowait({"type": "logon_accepted", "site": "north", **venue})
         elif request["type"] == "instruments":
             self._inbox.put_nowait({"type": "instruments", "request": request["request"], "instruments": LISTING})

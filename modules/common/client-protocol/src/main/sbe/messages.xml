@@ -189,9 +189,9 @@
   <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
     <field name="graceMs" id="1" type="int32"/>
   </sbe:message>
-  <sbe:message name="StartFrom" id="10" sinceVersion="4" description="Follows the LogonAccepted of a Logon with defersStart. The shards that had no cursor start from this moment.">
-    <field name="clockNs" id="1" type="int64" description="On this gateway's clock."/>
-    <field name="timeMicros" id="2" type="int64" description="An earlier LogonAccepted's. It counts instead, unless it is 0."/>
+  <sbe:message name="StartFrom" id="10" sinceVersion="4" description="Follows the LogonAccepted of a Logon with defersStart. The shards that had no cursor start from the first logon.">
+    <field name="clockNs" id="1" type="int64" description="When the first logon was answered, on this gateway's clock, or 0 if that isn't known."/>
+    <data name="firstLogon" id="2" type="Text" description="As its LogonAccepted had it."/>
   </sbe:message>
 
   <!-- From a gateway. -->
@@ -214,6 +214,7 @@
     <field name="site" id="5" type="SiteCode"/>
     <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
     <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports. A block of 27 bytes leaves it out."/>
+    <data name="firstLogon" id="8" type="Text" sinceVersion="4" description="For a later StartFrom. It is empty unless a shard starts from now."/>
   </sbe:message>
   <sbe:message name="Entitlements" id="45" sinceVersion="4" description="Comes just before LogonAccepted, which has only the lowest range.">
     <field name="role" id="1" type="RoleCode"/>

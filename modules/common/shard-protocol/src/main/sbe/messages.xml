@@ -51,6 +51,7 @@
   <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
     <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
+    <field name="clockId" id="3" type="int64" description="Names the sender's clock."/>
   </sbe:message>
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
@@ -155,9 +156,9 @@
     <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
     <data name="values" id="3" type="Bytes" description="SessionValue.write, up to 2,048 times"/>
   </sbe:message>
-  <sbe:message name="QueryPastPositions" id="56" description="Answered by PastPositions.">
+  <sbe:message name="QueryPastStamps" id="56" description="Answered by PastStamps.">
     <field name="request" id="1" type="int64"/>
-    <data name="moments" id="2" type="Bytes" description="Up to 2,048 times on the replica's own clock, as int64s"/>
+    <data name="moments" id="2" type="Bytes" description="Up to 2,048, each a gateway's clockId and a time on that clock, as int64s"/>
   </sbe:message>
 
   <!-- From a replica. -->
@@ -269,9 +270,9 @@
     <field name="request" id="1" type="int64"/>
     <data name="records" id="2" type="Bytes" description="SessionRecord.write, for each key or value of the request"/>
   </sbe:message>
-  <sbe:message name="PastPositions" id="57">
+  <sbe:message name="PastStamps" id="57">
     <field name="request" id="1" type="int64"/>
-    <data name="positions" id="2" type="Bytes" description="For each moment, an int64: how far the replica had matched by then, or -1 if it wasn't serving or has forgotten"/>
+    <data name="stamps" id="2" type="Bytes" description="For each moment, an epoch and a time. No batch up to those was sequenced after it."/>
   </sbe:message>
   <sbe:message name="Fence" id="81" description="From the primary to every gateway: a connection has begun to act for a session. Other links' attempts for it are refused until they have seen this.">
     <field name="epoch" id="1" type="int32"/>

@@ -70,7 +70,7 @@ public final class ClientCore implements Duty {
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
-        finder = new GatewayFinder(loop, settings, reports::cursorsForLogon, new Session());
+        finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
     }
 
     /**
@@ -151,7 +151,7 @@ public final class ClientCore implements Duty {
 
     /** Covers every report that has been delivered, the one in a callback included. */
     public Cursors reportCursors() {
-        return reports.cursorsToSave();
+        return reports.cursors();
     }
 
     public Cursors feedCursors() {
@@ -306,7 +306,7 @@ public final class ClientCore implements Duty {
                     accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
                     return;
                 }
-                reports.layOut(latest, settings.session() == 0 ? 0 : accepted.acceptedMicros(), loop.nanoTime());
+                reports.layOut(latest, accepted.firstLogon(), loop.nanoTime());
             } else if (listing.venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;

@@ -25,6 +25,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,7 @@ final class Connection implements LinkHandler {
     private final Map<String, Listing.Terms> terms = new HashMap<>();
     private Owner owner;
     private @Nullable Listing listing;
-    private long acceptedMicros;
+    private String firstLogon = "";
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
@@ -149,13 +150,16 @@ final class Connection implements LinkHandler {
         return cutOff;
     }
 
-    /** Starts the deferred shards from a time on the loop's clock, or from the venue's time of day unless that is 0. */
-    void startFrom(long loopNs, long venueMicros) {
-        long driftNs = (loop.nanoTime() - loopNs) / DRIFT_PARTS;
+    /** Starts the deferred shards from an earlier logon, whose time on the loop's clock may be known. */
+    void startFrom(String earlierLogon, OptionalLong loopNs) {
+        long clockNs = loopNs.stream()
+                .map(thenNs -> inGatewayTime(thenNs - (loop.nanoTime() - thenNs) / DRIFT_PARTS))
+                .findAny()
+                .orElse(0);
         commit(new StartFromEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
-                .clockNs(inGatewayTime(loopNs - driftNs))
-                .timeMicros(venueMicros)
+                .wrapAndApplyHeader(claim(3 * earlierLogon.length()), 0, header)
+                .clockNs(clockNs)
+                .firstLogon(earlierLogon)
                 .limit());
     }
 
@@ -164,9 +168,9 @@ final class Connection implements LinkHandler {
         return heartbeatNs;
     }
 
-    /** When the logon was accepted, by the venue's clock if the gateway told it. */
-    long acceptedMicros() {
-        return acceptedMicros;
+    /** Where the shards that had no cursor start, if any start from now. */
+    String firstLogon() {
+        return firstLogon;
     }
 
     /** It has been sent, and neither accepted nor refused. */
@@ -398,8 +402,7 @@ final class Connection implements LinkHandler {
     private void onAccepted(LogonAcceptedDecoder in) {
         logonUnanswered = false;
         readClock(in.clockNs());
-        boolean hasTime = headerIn.blockLength() >= LogonAcceptedDecoder.BLOCK_LENGTH && in.timeMicros() > 0;
-        acceptedMicros = hasTime ? in.timeMicros() : loop.wallMicros();
+        firstLogon = in.firstLogon();
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }

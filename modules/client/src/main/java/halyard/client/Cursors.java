@@ -6,10 +6,14 @@ import java.util.List;
 /**
  * How far a report stream or a feed has been delivered. Save {@link #toString} and give {@link #parse} of it back after
  * a restart. A feed's cursors suit only the same set of instruments.
+ *
+ * @param firstLogon where the shards that are left out start, as a gateway gave it, or empty for from now
  */
-public record Cursors(long venueId, List<Shard> shards) {
+public record Cursors(long venueId, List<Shard> shards, String firstLogon) {
     /** Starts every shard from now. */
     public static final Cursors NONE = new Cursors(0, List.of());
+
+    private static final String SINCE = "since:";
 
     /**
      * One shard's cursor.
@@ -18,24 +22,13 @@ public record Cursors(long venueId, List<Shard> shards) {
      * @param number for reports, the last one's number, or 0; for the feed, the updates delivered of the next position
      * @param era of the history that it comes from; an operator's override starts the next
      * @param seen the highest position that anything was delivered of
-     * @param sinceMicros if not 0, the reports before this time are left out: it was saved before the shard was first heard
      */
-    public record Shard(int shard, long position, long number, int era, long seen, long sinceMicros) {
+    public record Shard(int shard, long position, long number, int era, long seen) {
         public Shard {
-            if (shard < 0
-                    || shard >= 0xFFFF
-                    || position < 0
-                    || number < 0
-                    || era < 0
-                    || era > 0xFFFF
-                    || sinceMicros < 0) {
+            if (shard < 0 || shard >= 0xFFFF || position < 0 || number < 0 || era < 0 || era > 0xFFFF) {
                 throw new IllegalArgumentException("a cursor is out of range");
             }
             seen = Math.max(seen, position);
-        }
-
-        public Shard(int shard, long position, long number, int era, long seen) {
-            this(shard, position, number, era, seen, 0);
         }
 
         /** A cursor of the first era. Position 0 suits every era. */
@@ -43,6 +36,7 @@ public record Cursors(long venueId, List<Shard> shards) {
             this(shard, position, number, 0, position);
         }
 
+        /** A sixth part is a time of day that release 0.2.0 cut by. It is ignored, which skips nothing. */
         private static Shard parse(String word) {
             String[] parts = word.split(":", -1);
             if (parts.length != 3 && parts.length != 5 && parts.length != 6) {
@@ -54,14 +48,12 @@ public record Cursors(long venueId, List<Shard> shards) {
                     Long.parseLong(parts[1]),
                     Long.parseLong(parts[2]),
                     hasEra ? Integer.parseInt(parts[3]) : 0,
-                    hasEra ? Long.parseLong(parts[4]) : 0,
-                    parts.length == 6 ? Long.parseLong(parts[5]) : 0);
+                    hasEra ? Long.parseLong(parts[4]) : 0);
         }
 
         @Override
         public String toString() {
-            return shard + ":" + position + ":" + number + ":" + era + ":" + seen
-                    + (sinceMicros == 0 ? "" : ":" + sinceMicros);
+            return shard + ":" + position + ":" + number + ":" + era + ":" + seen;
         }
     }
 
@@ -69,22 +61,31 @@ public record Cursors(long venueId, List<Shard> shards) {
         shards = List.copyOf(shards);
     }
 
+    public Cursors(long venueId, List<Shard> shards) {
+        this(venueId, shards, "");
+    }
+
     /** Reads what {@link #toString} wrote, or throws {@link IllegalArgumentException}. */
     public static Cursors parse(String text) {
         String[] words = text.strip().split(" ", -1);
         var shards = new ArrayList<Shard>();
+        String firstLogon = "";
         try {
             for (int i = 1; i < words.length; i++) {
-                shards.add(Shard.parse(words[i]));
+                if (words[i].startsWith(SINCE)) {
+                    firstLogon = words[i].substring(SINCE.length());
+                } else {
+                    shards.add(Shard.parse(words[i]));
+                }
             }
-            return new Cursors(Long.parseUnsignedLong(words[0], 16), shards);
+            return new Cursors(Long.parseUnsignedLong(words[0], 16), shards, firstLogon);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("'" + text + "' is not a saved set of cursors", e);
         }
     }
 
     boolean suit(Listing listing) {
-        return shards.isEmpty()
+        return (shards.isEmpty() && firstLogon.isEmpty())
                 || (venueId == listing.venueId() && shards.stream().allMatch(s -> s.shard < listing.shardCount()));
     }
 
@@ -92,6 +93,6 @@ public record Cursors(long venueId, List<Shard> shards) {
     public String toString() {
         var text = new StringBuilder(Long.toHexString(venueId));
         shards.forEach(shard -> text.append(' ').append(shard));
-        return text.toString();
+        return firstLogon.isEmpty() ? text.toString() : text + " " + SINCE + firstLogon;
     }
 }

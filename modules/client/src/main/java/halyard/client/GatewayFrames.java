@@ -50,7 +50,8 @@ final class GatewayFrames {
     private static final Layout LIMITS = fixed("FeedLimits", FeedLimitsDecoder.BLOCK_LENGTH);
     private static final Layout OPEN_ORDERS = Layout.withIdInEachEntry(
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
-    private static final Layout ACCEPTED = fixed("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH);
+    private static final Layout ACCEPTED =
+            new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);

@@ -26,8 +26,9 @@ final class ReportStream {
     private final FillReport fill = new FillReport();
     private Shard[] shards = {};
     private long venueId;
-    // Where a shard with no cursor starts: the venue's time of the first logon, and the loop's if this client made it.
-    private long sinceMicros;
+    // Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if this client
+    // made it.
+    private String firstLogon;
     private OptionalLong sinceNs = OptionalLong.empty();
 
     private boolean nextIsOriginal;
@@ -38,23 +39,19 @@ final class ReportStream {
         this.listener = listener;
         this.observer = observer;
         this.onWholeAck = onWholeAck;
-        sinceMicros = start.shards().stream()
-                .mapToLong(Cursors.Shard::sinceMicros)
-                .filter(micros -> micros != 0)
-                .min()
-                .orElse(0);
+        firstLogon = start.firstLogon();
     }
 
-    /** {@code nowMicros} is the venue's time of the first logon, or 0 for a session that has no reports. */
-    void layOut(Listing listing, long nowMicros, long nowNs) {
-        if (sinceMicros == 0) {
-            sinceMicros = nowMicros;
+    /** {@code accepted} is what the answer to this client's first logon said of its start. */
+    void layOut(Listing listing, String accepted, long nowNs) {
+        if (firstLogon.isEmpty()) {
+            firstLogon = accepted;
             sinceNs = OptionalLong.of(nowNs);
         }
         venueId = listing.venueId();
         shards = new Shard[listing.shardCount()];
         Arrays.setAll(shards, unused -> new Shard());
-        for (Cursors.Shard cursor : heardAtStart().shards()) {
+        for (Cursors.Shard cursor : start.shards()) {
             shards[cursor.shard()].position = cursor.position();
             shards[cursor.shard()].number = cursor.number();
             shards[cursor.shard()].era = cursor.era();
@@ -73,12 +70,12 @@ final class ReportStream {
 
     /** Whether a shard has yet to be heard since an earlier logon. "From now" would be later at the next. */
     boolean defersStart() {
-        return sinceMicros != 0
+        return !firstLogon.isEmpty()
                 && (shards.length == 0 || Arrays.stream(shards).anyMatch(shard -> shard.position == NONE));
     }
 
     void startUnheardShards(Connection connection) {
-        connection.startFrom(sinceNs.orElse(0), sinceNs.isPresent() ? 0 : sinceMicros);
+        connection.startFrom(firstLogon, sinceNs);
     }
 
     void onHeartbeat(int shardIndex, long position, long number, int era) {
@@ -151,38 +148,19 @@ final class ReportStream {
         return shard < shards.length ? shards[shard].position : NONE;
     }
 
-    /** A shard that has yet to be heard is left out. */
-    Cursors cursorsForLogon() {
-        return cursors(false);
-    }
-
-    /** A shard that has yet to be heard may be at work before a restart, so that resumes it from the first logon's time. */
-    Cursors cursorsToSave() {
-        return cursors(sinceMicros != 0);
-    }
-
-    private Cursors cursors(boolean withUnheard) {
+    /** A shard that has yet to be heard may be at work before a restart, so that resumes it from the first logon. */
+    Cursors cursors() {
         if (shards.length == 0) {
-            return withUnheard ? start : heardAtStart();
+            return start;
         }
         var cursors = new ArrayList<Cursors.Shard>();
         for (int i = 0; i < shards.length; i++) {
             Shard shard = shards[i];
             if (shard.position != NONE) {
                 cursors.add(new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen));
-            } else if (withUnheard) {
-                cursors.add(new Cursors.Shard(i, 0, 0, 0, 0, sinceMicros));
             }
         }
-        return new Cursors(venueId, cursors);
-    }
-
-    private Cursors heardAtStart() {
-        return new Cursors(
-                start.venueId(),
-                start.shards().stream()
-                        .filter(cursor -> cursor.sinceMicros() == 0)
-                        .toList());
+        return new Cursors(venueId, cursors, defersStart() ? firstLogon : "");
     }
 
     private Shard shardOf(int instrument) {

@@ -122,7 +122,8 @@ class ReportStreamTest {
 
         Scene second = restartFrom(scene);
         assertThat(second.north.logons).containsExactly(List.of("1:0:0"));
-        assertThat(second.north.starts).containsExactly(500L);
+        assertThat(second.north.starts).containsExactly(0L);
+        assertThat(second.north.firstLogons).containsExactly("at-500");
 
         Scene third = restartFrom(second);
         assertThat(third.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));

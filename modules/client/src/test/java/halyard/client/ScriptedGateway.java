@@ -74,8 +74,10 @@ final class ScriptedGateway implements Duty {
     final List<Attempt> attempts = new ArrayList<>();
     /** The cursors of each logon but a probe's, as "shard:position:number". */
     final List<List<String>> logons = new ArrayList<>();
-    /** Of each StartFrom that followed a logon with defersStart: its time of day, or else its clock. */
+    /** Of each StartFrom that followed a logon with defersStart. */
     final List<Long> starts = new ArrayList<>();
+
+    final List<String> firstLogons = new ArrayList<>();
 
     private boolean defersStart;
 
@@ -409,7 +411,8 @@ final class ScriptedGateway implements Duty {
                 case StartFromDecoder.TEMPLATE_ID -> {
                     var in = new StartFromDecoder().wrapAndApplyHeader(frame, 0, headerIn);
                     if (defersStart) {
-                        starts.add(in.timeMicros() == 0 ? in.clockNs() : in.timeMicros());
+                        starts.add(in.clockNs());
+                        firstLogons.add(in.firstLogon());
                     }
                 }
                 case SubmitDecoder.TEMPLATE_ID -> {
@@ -500,6 +503,7 @@ final class ScriptedGateway implements Duty {
                     .lastAccount(1_000_000)
                     .shardCount(SHARDS)
                     .site(SiteCode.NORTH)
+                    .firstLogon("at-" + timeMicros)
                     .limit());
             links.add(link);
             heartbeat(link);

@@ -27,7 +27,6 @@ import java.util.stream.Stream;
 public final class MachineMemory {
     public static final MachineMemory OF_THIS_MACHINE = new MachineMemory(Path.of("/dev/shm"));
 
-    private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
     private static final Set<PosixFilePermission> OWNER_ONLY = PosixFilePermissions.fromString("rwx------");
 
     private interface Choice {
@@ -54,8 +53,7 @@ public final class MachineMemory {
     ByteBuffer map(Path folder) throws IOException {
         Path home = ownFolder();
         Path file = home.resolve(nameOf(folder));
-        byte[] label =
-                (Files.readString(BOOT_ID).strip() + "\n" + folder.toRealPath()).getBytes(StandardCharsets.UTF_8);
+        byte[] label = (BootId.read() + "\n" + folder.toRealPath()).getBytes(StandardCharsets.UTF_8);
         if (!Files.exists(file) || !Arrays.equals(labelOf(file), label)) {
             // Written in full, or on a full tmpfs the first store would kill the process.
             byte[] blank = new byte[Disk.MACHINE_MEMORY_SIZE + label.length];

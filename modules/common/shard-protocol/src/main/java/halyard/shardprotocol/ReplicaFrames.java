@@ -13,7 +13,7 @@ import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastPositionsDecoder;
+import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -72,7 +72,7 @@ public final class ReplicaFrames {
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
             case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
             case SessionsDecoder.TEMPLATE_ID -> holds(frame, header, SessionsDecoder.BLOCK_LENGTH, BYTES);
-            case PastPositionsDecoder.TEMPLATE_ID -> holds(frame, header, PastPositionsDecoder.BLOCK_LENGTH, BYTES);
+            case PastStampsDecoder.TEMPLATE_ID -> holds(frame, header, PastStampsDecoder.BLOCK_LENGTH, BYTES);
 
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);

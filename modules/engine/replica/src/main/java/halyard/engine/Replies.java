@@ -33,7 +33,7 @@ import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
-import halyard.shardprotocol.sbe.PastPositionsEncoder;
+import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.RefusalEncoder;
@@ -294,11 +294,11 @@ public final class Replies {
                 .limit());
     }
 
-    public void pastPositions(long request, byte[] positions) {
-        link.commit(new PastPositionsEncoder()
-                .wrapAndApplyHeader(claim(positions.length), 0, header)
+    public void pastStamps(long request, byte[] stamps) {
+        link.commit(new PastStampsEncoder()
+                .wrapAndApplyHeader(claim(stamps.length), 0, header)
                 .request(request)
-                .putPositions(positions, 0, positions.length)
+                .putStamps(stamps, 0, stamps.length)
                 .limit());
     }
 

@@ -17,6 +17,7 @@ import halyard.engine.sequencer.InboundLinks;
 import halyard.engine.sequencer.KnownIds;
 import halyard.engine.sequencer.MatcherFeed;
 import halyard.engine.sequencer.MatcherView;
+import halyard.engine.sequencer.PastStamps;
 import halyard.engine.sequencer.PositionTimeline;
 import halyard.engine.sequencer.Room;
 import halyard.engine.sequencer.SequencedIds;
@@ -68,6 +69,7 @@ public final class ShardReplica implements Duty {
     private final Controls controls;
     private final SessionWrites sessionWrites;
     private final PositionTimeline timeline = new PositionTimeline();
+    private final PastStamps pastStamps;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
     private final VenueFiles files;
@@ -113,6 +115,7 @@ public final class ShardReplica implements Duty {
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
 
+        pastStamps = new PastStamps(loop, disk, identity.shardMark(), journal, state.journalEpoch);
         var crossing = new Crossing(2 * settings.chunkBytes());
         matcher = new MatcherView(crossing, settings.maxWaiting());
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);
@@ -138,7 +141,7 @@ public final class ShardReplica implements Duty {
         Census census = matcherParts.matcher().census();
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
-        feed = new MatcherFeed(journal, crossing);
+        feed = new MatcherFeed(journal, crossing, pastStamps);
         room = new Room(journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
@@ -162,6 +165,7 @@ public final class ShardReplica implements Duty {
                         files,
                         sessionWrites,
                         sequencer,
+                        pastStamps,
                         timeline),
                 census,
                 this::note);
@@ -289,6 +293,7 @@ public final class ShardReplica implements Duty {
         if (space.isFull()) {
             return Long.MAX_VALUE;
         }
+        pastStamps.save();
         long neededByPeers = Math.min(replication.neededByPeersFrom(), matcher.progress.neededByCopiesFrom);
         long replayFrom = matcher.progress.replayFrom;
         long keepFrom = Math.max(

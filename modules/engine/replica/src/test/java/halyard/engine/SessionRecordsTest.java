@@ -8,7 +8,6 @@ import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
-import halyard.orders.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -41,21 +40,6 @@ class SessionRecordsTest {
         assertThat(textsIn(restarted.connect(restarted.primary()).set(marks(300, "again"))))
                 .hasSize(300)
                 .containsOnly("kept");
-    }
-
-    @Test
-    void aReplicaRemembersItsPositionsForAsLongAsItHasServed() {
-        shard.trade(flow(1, 100));
-        world.runFor(200 * TestShard.MS);
-        ShardLink link = shard.connect(Site.SOUTH);
-        long thenNs = link.replicaClockNs();
-        long position = shard.replicas.get(Site.SOUTH.ordinal()).position();
-
-        shard.trade(flow(101, 200));
-
-        ShardLink later = shard.connect(Site.SOUTH);
-        assertThat(later.positionAt(thenNs)).isEqualTo(position);
-        assertThat(later.positionAt(thenNs - 3_600_000 * TestShard.MS)).isEqualTo(-1);
     }
 
     private static List<Action> flow(int first, int last) {

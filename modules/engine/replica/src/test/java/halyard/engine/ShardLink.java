@@ -24,7 +24,9 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -42,13 +44,13 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastPositionsDecoder;
+import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
+import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -112,6 +114,8 @@ public final class ShardLink implements LinkHandler {
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
     public final List<String> matched = new ArrayList<>();
 
+    final Map<String, Stamp> stamps = new HashMap<>();
+
     /** The listings that came as events, each with whether the rules had told of it by then. */
     final Map<Setting.Listing, Boolean> toldBeforeItsEvent = new HashMap<>();
 
@@ -130,7 +134,7 @@ public final class ShardLink implements LinkHandler {
     private final List<String> orders = new ArrayList<>();
     private List<Setting> rules = List.of();
     private List<SessionRecord> records = List.of();
-    private long pastPosition;
+    private Stamp pastStamp = Stamp.NONE;
     private boolean takesPages = true;
     private boolean answered;
     private boolean heardRules;
@@ -205,6 +209,7 @@ public final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .sentNs(loop.nanoTime() - delayNs)
                 .aheadNs(aheadNs)
+                .clockId(loop.clockId())
                 .limit());
     }
 
@@ -279,22 +284,23 @@ public final class ShardLink implements LinkHandler {
         return records;
     }
 
-    long replicaClockNs() {
+    /** Tells the replica of this link's clock, and returns its reading. */
+    Moment tellClock() {
         shard.await(() -> aheadNs != PingEncoder.aheadNsNullValue());
-        return loop.nanoTime() + aheadNs;
+        ping();
+        return new Moment(loop.clockId(), loop.nanoTime());
     }
 
-    long positionAt(long replicaClockNs) {
+    Stamp stampAt(Moment moment) {
         answered = false;
-        byte[] bytes =
-                EncodedLists.<Long>encode(List.of(replicaClockNs), (moment, to) -> to.writeWord(moment, Long.BYTES));
-        send(frame -> new QueryPastPositionsEncoder()
+        byte[] bytes = EncodedLists.encode(List.of(moment), Moment::write);
+        send(frame -> new QueryPastStampsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .request(0)
                 .putMoments(bytes, 0, bytes.length)
                 .limit());
         shard.await(() -> answered);
-        return pastPosition;
+        return pastStamp;
     }
 
     List<Setting> rules() {
@@ -446,9 +452,9 @@ public final class ShardLink implements LinkHandler {
                         SessionRecord::read);
                 answered = true;
             }
-            case PastPositionsDecoder.TEMPLATE_ID -> {
-                new PastPositionsDecoder().wrapAndApplyHeader(frame, 0, in).wrapPositions(bytes);
-                pastPosition = bytes.getLong(0);
+            case PastStampsDecoder.TEMPLATE_ID -> {
+                new PastStampsDecoder().wrapAndApplyHeader(frame, 0, in).wrapStamps(bytes);
+                pastStamp = Stamp.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
                 answered = true;
             }
             case OrderStateDecoder.TEMPLATE_ID -> orderStates++;
@@ -495,6 +501,7 @@ public final class ShardLink implements LinkHandler {
             for (events.wrapBlock(blocks, block); events.next(); ) {
                 if (events.kind == EventKind.ACTION) {
                     matched.add(events.action.clientId.toString());
+                    stamps.put(events.action.clientId.toString(), new Stamp(events.epoch, events.timeMicros));
                 } else if (events.kind == EventKind.CONTROL && events.control instanceof Setting.Listing listing) {
                     toldBeforeItsEvent.putIfAbsent(listing, told.contains(listing));
                 }

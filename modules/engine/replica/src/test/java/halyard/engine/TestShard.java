@@ -39,6 +39,9 @@ public final class TestShard {
     public final List<ShardReplica> replicas = new ArrayList<>();
 
     public final List<FakeLoop> loops = new ArrayList<>();
+    /** Whether a restart is only of the process. */
+    boolean keepsClocks;
+
     private final Venue venue;
 
     public TestShard(FakeWorld world, List<? extends Disk> disks, ReplicaSettings settings) {
@@ -54,23 +57,31 @@ public final class TestShard {
         this.venue = venue;
         this.world = world;
         for (Site site : Site.values()) {
-            start(site, disks.get(site.ordinal()), settings.get(site.ordinal()));
+            start(site, disks.get(site.ordinal()), settings.get(site.ordinal()), newLoop(site));
         }
         awaitAllServing();
     }
 
     void restart(Site site, Disk disk, ReplicaSettings settings) {
-        loops.remove(site.ordinal()).kill();
+        FakeLoop former = loops.remove(site.ordinal());
+        former.kill();
+        FakeLoop loop = newLoop(site);
+        if (keepsClocks) {
+            loop.takeClocksOf(former);
+        }
         replicas.remove(site.ordinal());
-        start(site, disk, settings);
+        start(site, disk, settings, loop);
     }
 
     void awaitAllServing() {
         await(() -> count(Phase.PRIMARY) == 1 && count(Phase.BACKUP) == 2);
     }
 
-    private void start(Site site, Disk disk, ReplicaSettings settings) {
-        FakeLoop loop = world.newLoop(site.toString(), site.ordinal());
+    private FakeLoop newLoop(Site site) {
+        return world.newLoop(site.toString(), site.ordinal());
+    }
+
+    private void start(Site site, Disk disk, ReplicaSettings settings, FakeLoop loop) {
         loops.add(site.ordinal(), loop);
         loop.start(self -> {
             replicas.add(site.ordinal(), new ShardReplica(venue, site, 0, self, disk, settings));

@@ -289,7 +289,7 @@ final class Campaign {
     private void appendStartRecord(int positionsInDoubt) {
         MutableDirectBuffer record =
                 Batch.newStartRecord(positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
-        journal.stampAndAppend(record, record.capacity(), self.epoch, loop.wallMicros());
+        journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch));
         self.startRecordEnd = journal.end();
     }
 

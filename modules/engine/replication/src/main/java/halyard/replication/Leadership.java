@@ -135,7 +135,9 @@ final class Leadership {
         if (!self.diskLow || lacksTwoDisksWithRoom(nowNs)) {
             hadRoomNs = nowNs;
         }
-        return isUnfit(nowNs) || isStuck(nowNs) || isOnlyLowDisk(nowNs) ? fittest(nowNs) : betterPlaced(nowNs);
+        boolean mustLeave =
+                isUnfit(nowNs) || isStuck(nowNs) || isOnlyLowDisk(nowNs) || self.stamps.isFarAheadIn(self.epoch, nowNs);
+        return mustLeave ? fittest(nowNs) : betterPlaced(nowNs);
     }
 
     /** Why {@link #work} named a successor. */
@@ -145,6 +147,9 @@ final class Leadership {
         }
         if (isStuck(nowNs)) {
             return "its disk or matcher is stuck, or too slow";
+        }
+        if (self.stamps.isFarAheadIn(self.epoch, nowNs)) {
+            return "its clock was set back";
         }
         return isOnlyLowDisk(nowNs) ? "its peers have more room on disk" : successor.site + " is better placed";
     }

@@ -63,7 +63,7 @@ public final class Replication {
         this.loop = loop;
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts);
+        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts, new StampClock(loop));
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts, loop);
@@ -166,6 +166,11 @@ public final class Replication {
     /** Whether it has recovered, and matched all that was acked before it started. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
         return caughtUp && !self.isDisputed();
+    }
+
+    /** The time for the next batch of the epoch that it leads. */
+    public long nextStampMicros() {
+        return self.stamps.next(self.epoch);
     }
 
     public ReadBarrier readBarrier() {

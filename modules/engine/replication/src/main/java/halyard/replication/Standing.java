@@ -22,6 +22,7 @@ final class Standing {
     final Parcels parcels;
     final Capacities capacities;
     final DiskPace disk;
+    final StampClock stamps;
 
     Role role = Role.BACKUP;
     /** The epoch that it follows, asks for or leads. */
@@ -64,7 +65,8 @@ final class Standing {
     /** What it had promised when the operator's word came. */
     int promisedBeforeWaiver;
 
-    Standing(Site site, long nonce, Journal journal, Timeouts timeouts) {
+    Standing(Site site, long nonce, Journal journal, Timeouts timeouts, StampClock stamps) {
+        this.stamps = stamps;
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;

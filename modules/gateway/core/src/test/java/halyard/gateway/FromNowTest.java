@@ -23,17 +23,16 @@ class FromNowTest {
 
     @ParameterizedTest
     @CsvSource({"0, 3", "1, 1", "5000, 0", "5000, 3", "3, 5000", "5000, 700"})
-    void onAShardWhoseReplicasHaveAllRestartedSince(int before, int after) {
+    void onAShardThatTheGatewayHasNeverHeard(int before, int after) {
         venue.restElsewhere(1, "before", before);
         venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
         venue.restartGateway();
         venue.run(1000);
 
-        RawClient client = venue.logOn(1);
-        venue.shard.timeMicros = venue.gateway.wallMicros();
+        RawClient client = logOn(1);
         venue.restElsewhere(1, "after", after);
         venue.run(1000);
-        restartReplicas();
+        serveAgain();
         venue.run(1000);
         venue.restElsewhere(1, "afterwards", 1);
         venue.run(100);
@@ -51,12 +50,11 @@ class FromNowTest {
         for (int session = 1; session <= 200; session++) {
             venue.restElsewhere(session, "before-" + session + "-", 1);
             venue.run(10);
-            crowd.add(venue.logOn(session));
-            venue.shard.timeMicros = venue.gateway.wallMicros() - venue.shard.position;
+            crowd.add(logOn(session));
             venue.restElsewhere(session, "after-" + session + "-", 1);
         }
 
-        restartReplicas();
+        serveAgain();
         venue.run(1000);
 
         assertThat(crowd)
@@ -70,13 +68,12 @@ class FromNowTest {
         venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
         GatewayCore core = venue.startCore();
         open(core, 1);
-        venue.shard.timeMicros = core.wallMicros();
         venue.restElsewhere(2, "before", 5000);
         long atLogon = venue.shard.position;
         venue.run(1000);
         Session later = open(core, 2);
 
-        restartReplicas();
+        serveAgain();
         assertThat(venue.world.runUntil(() -> later.reportPosition(0) != Session.NO_POSITION, 1000 * TestVenue.MS))
                 .isTrue();
 
@@ -91,7 +88,7 @@ class FromNowTest {
         venue.restElsewhere(1, "before", 3);
         venue.run(100);
 
-        RawClient client = venue.logOn(1);
+        RawClient client = logOn(1);
         venue.restElsewhere(1, "after", 2);
         venue.run(1000);
         heal();
@@ -99,25 +96,47 @@ class FromNowTest {
         assertThat(client.reportNumbers).containsExactly(4L, 5L);
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void orFromAnEarlierLogonThatItNames(boolean byTimeOfDay) {
+    @Test
+    void orFromAnEarlierMomentThatItNames() {
         venue.restElsewhere(1, "before", 3);
         venue.run(100);
         long firstNs = venue.gateway.nanoTime();
-        venue.shard.timeMicros = venue.gateway.wallMicros();
         venue.restElsewhere(1, "after", 2);
         venue.run(100);
 
-        RawClient client = venue.connect();
-        client.defersStart = true;
-        client.logOn(TestVenue.KEY, 1);
-        venue.run(200);
-        assertThat(client.reportCursor.position()).isNegative();
-        client.startFrom(byTimeOfDay ? 0 : firstNs, byTimeOfDay ? venue.shard.timeMicros : 0);
-        venue.run(500);
+        assertThat(startFrom("", firstNs).reportNumbers).containsExactly(4L, 5L);
+    }
 
-        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    @Test
+    void orFromAFirstLogonAtACutOffGatewayThatHasSinceDied() {
+        cutNorthOff();
+        venue.shard.lead(Site.SOUTH);
+        cutNorthOff();
+        venue.restElsewhere(1, "before", 3);
+        String first = logOn(1).firstLogon;
+        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
+        venue.restElsewhere(1, "after", 2);
+
+        venue.restartGateway();
+        heal();
+
+        assertThat(startFrom(first, 0).reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void orFromOneThatNoReplicaRemembers() {
+        venue.restElsewhere(1, "heard", 1);
+        venue.run(10);
+        cutNorthOff();
+        venue.restElsewhere(1, "before", 2);
+        String first = logOn(1).firstLogon;
+        venue.restElsewhere(1, "after", 2);
+
+        venue.restartGateway();
+        venue.shard.replicas.forEach(replica -> replica.aheadNsByClock.clear());
+        heal();
+
+        assertThat(startFrom(first, 0).reportNumbers).containsExactly(4L, 5L);
     }
 
     @Test
@@ -127,7 +146,7 @@ class FromNowTest {
         venue.secondShard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
         venue.run(100);
 
-        assertThat(core.venueMicros()).isEqualTo(core.wallMicros());
+        assertThat(core.venueMicros(open(core, 1))).isEqualTo(core.wallMicros());
     }
 
     @Test
@@ -137,7 +156,17 @@ class FromNowTest {
         slow.loop.jumpWallClock(-5_000_000);
         venue.run(100);
 
-        assertThat(slow.loop.wallMicros() - core.venueMicros()).isBetween(0L, 10_000L);
+        assertThat(slow.loop.wallMicros() - core.venueMicros(open(core, 1))).isBetween(0L, 10_000L);
+    }
+
+    @Test
+    void norIsItThatOfABackupOfAShardThatWasHeard() {
+        GatewayCore core = venue.startCore();
+        venue.shard.in(Site.WEST).loop.jumpWallClock(-60_000_000);
+        Session session = open(core, 1);
+        venue.run(100);
+
+        assertThat(core.wallMicros() - core.venueMicros(session)).isBetween(0L, 10_000L);
     }
 
     @Test
@@ -146,7 +175,7 @@ class FromNowTest {
         followed.holdingEvents = true;
         venue.restElsewhere(1, "before", 3);
 
-        RawClient client = venue.logOn(1);
+        RawClient client = logOn(1);
         venue.restElsewhere(1, "after", 2);
         followed.holdingEvents = false;
         venue.run(100);
@@ -155,22 +184,28 @@ class FromNowTest {
     }
 
     @Test
-    void aSavedTimeFromAnotherShardsClocksLosesNothingOnASlowOne() {
-        ScriptedReplica primary = venue.shard.in(Site.NORTH);
-        primary.loop.jumpWallClock(-10_000_000);
+    void anOrderBehindTheLogonDoesNotWaitAndMakesItsStartNoEarlier() {
+        ScriptedReplica followed = venue.shard.in(Site.NORTH);
+        logOn(1);
+        venue.run(50);
+        followed.holdingEvents = true;
         venue.restElsewhere(1, "before", 3);
-        long savedMicros = venue.secondShard.in(Site.NORTH).loop.wallMicros();
-        venue.run(100);
-        venue.shard.timeMicros = primary.loop.wallMicros();
-        venue.restElsewhere(1, "after", 2);
+        long before = venue.shard.position;
 
         RawClient client = venue.connect();
-        client.defersStart = true;
         client.logOn(TestVenue.KEY, 1);
-        client.startFrom(0, savedMicros);
-        venue.run(500);
+        client.submit(TestVenue.sell("own", 1, 100));
+        venue.run(5);
+        assertThat(venue.shard.position).isEqualTo(before + 1);
+        followed.holdingEvents = false;
+        venue.run(100);
 
-        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+        assertThat(client.reportNumbers).containsExactly(4L);
+    }
+
+    @Test
+    void aDamagedFirstLogonIsRefused() {
+        assertThat(startFrom(logOn(1).firstLogon.substring(4), 0).answers).containsExactly("close BAD_CURSOR");
     }
 
     @Test
@@ -178,7 +213,7 @@ class FromNowTest {
         int number = 64_001;
         assertThat(SessionKey.mayBeGivenToAName(number)).isTrue();
         venue.shard.in(Site.NORTH).swallowing = true;
-        RawClient client = venue.logOn(number);
+        RawClient client = logOn(number);
         venue.run(100);
 
         venue.restElsewhere(number, "after", 3);
@@ -187,6 +222,24 @@ class FromNowTest {
         venue.run(3000);
 
         assertThat(client.answers).hasSize(3).allMatch(answer -> answer.contains("after"));
+    }
+
+    private RawClient logOn(int session) {
+        RawClient client = venue.logOn(session);
+        assertThat(venue.world.runUntil(() -> client.accepted, 250 * TestVenue.MS))
+                .isTrue();
+        return client;
+    }
+
+    private RawClient startFrom(String firstLogon, long clockNs) {
+        RawClient client = venue.connect();
+        client.defersStart = true;
+        client.logOn(TestVenue.KEY, 1);
+        venue.run(200);
+        assertThat(client.reportCursor.position()).isNegative();
+        client.startFrom(firstLogon, clockNs);
+        venue.run(500);
+        return client;
     }
 
     private void cutNorthOff() {
@@ -202,9 +255,8 @@ class FromNowTest {
         venue.run(1000);
     }
 
-    private void restartReplicas() {
+    private void serveAgain() {
         venue.run(1);
-        venue.shard.replicas.forEach(replica -> replica.timeline.clear());
         venue.shard.lead(Site.NORTH);
     }
 

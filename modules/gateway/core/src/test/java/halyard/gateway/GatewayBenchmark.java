@@ -3,7 +3,6 @@ package halyard.gateway;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
-import halyard.clientprotocol.sbe.PingEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
@@ -135,13 +134,15 @@ final class GatewayBenchmark implements Loop {
                     .startedMicros(0)
                     .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
-            logon.cursorsCount(0);
+            logon.cursorsCount(1)
+                    .next()
+                    .shard(0)
+                    .position(0)
+                    .reportNumber(0)
+                    .era(0)
+                    .seen(0);
             client.hear(frame, logon.key(TestVenue.KEY).limit());
             if (i < sessionCount) {
-                // A Ping ends the wait for a fresh position, which nobody here would give.
-                client.hear(
-                        frame,
-                        new PingEncoder().wrapAndApplyHeader(frame, 0, header).limit());
                 sessions.add(client);
             } else {
                 var subscribe = new SubscribeEncoder()

@@ -3,7 +3,6 @@ package halyard.gateway;
 import static halyard.gateway.TestVenue.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -55,7 +54,7 @@ class LateLogonTest {
         RawClient successor = venue.logOn(1);
         RawClient dead = venue.connect();
 
-        dead.logOn(KEY, 1, new Cursor(0, 0, 0), new Cursor(1, 0, 0)); // With cursors, it is taken at once.
+        dead.logOn(KEY, 1);
         dead.hangUp();
         venue.run(50);
 

@@ -94,6 +94,7 @@ final class RawClient implements LinkHandler {
     boolean reachable;
     long startedMicros;
     boolean defersStart;
+    String firstLogon = "";
     int earlierReports;
     boolean pinging = true;
     /** Of the last ack. */
@@ -108,7 +109,7 @@ final class RawClient implements LinkHandler {
     private final Link link;
     private long pingDueNs;
     private long request;
-    private boolean accepted;
+    boolean accepted;
 
     RawClient(FakeLoop loop, Address gateway) {
         this.loop = loop;
@@ -124,11 +125,11 @@ final class RawClient implements LinkHandler {
         send(logon(key, session, cursors));
     }
 
-    void startFrom(long momentNs, long timeMicros) {
+    void startFrom(String earlierLogon, long momentNs) {
         send(encode(frame -> new StartFromEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .clockNs(momentNs)
-                .timeMicros(timeMicros)
+                .firstLogon(earlierLogon)
                 .limit()));
     }
 
@@ -265,9 +266,9 @@ final class RawClient implements LinkHandler {
                         .forEach(instrument -> symbols.add(instrument.symbol()));
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
                 accepted = true;
-                clockNs = new LogonAcceptedDecoder()
-                        .wrapAndApplyHeader(frame, 0, in)
-                        .clockNs();
+                var answer = new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, in);
+                clockNs = answer.clockNs();
+                firstLogon = answer.firstLogon();
             }
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in));
             case AckDecoder.TEMPLATE_ID -> {

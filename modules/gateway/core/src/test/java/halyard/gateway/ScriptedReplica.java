@@ -19,8 +19,11 @@ import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
+import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -39,7 +42,7 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
-import halyard.shardprotocol.sbe.PastPositionsEncoder;
+import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
@@ -47,7 +50,7 @@ import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
-import halyard.shardprotocol.sbe.QueryPastPositionsDecoder;
+import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
@@ -116,10 +119,10 @@ final class ScriptedReplica implements Duty {
     int presences;
     int armingPresences;
     int sessionQueries;
-    /** How far it had matched, by its own clock. A restart would empty it. */
-    final TreeMap<Long, Long> timeline = new TreeMap<>();
-
     final TreeMap<Long, Long> sequenced = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    final StampTimeline timeline = new StampTimeline();
+    /** By ID, how far its clock is ahead of each gateway's. */
+    final Map<Long, Long> aheadNsByClock = new HashMap<>();
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -183,7 +186,7 @@ final class ScriptedReplica implements Duty {
         if (!stalled) {
             matchedLength = shard.length;
             matchedPosition = shard.position;
-            timeline.put(nowNs, matchedPosition);
+            timeline.note(shard.lastStamp.epoch(), shard.lastStamp.micros(), nowNs);
         }
         if (nowNs >= statusDueNs) {
             statusDueNs = nowNs + 40_000_000;
@@ -290,8 +293,8 @@ final class ScriptedReplica implements Duty {
                                 values -> shard.claim(SessionValue.read(values)));
                     }
                 }
-                case QueryPastPositionsDecoder.TEMPLATE_ID ->
-                    recall(new QueryPastPositionsDecoder().wrapAndApplyHeader(frame, 0, in));
+                case QueryPastStampsDecoder.TEMPLATE_ID ->
+                    recall(new QueryPastStampsDecoder().wrapAndApplyHeader(frame, 0, in));
                 default -> {}
             }
         }
@@ -347,6 +350,7 @@ final class ScriptedReplica implements Duty {
         }
 
         private void onPing(PingDecoder ping) {
+            aheadNsByClock.put(ping.clockId(), ping.aheadNs());
             pings++;
             aheadNs = ping.aheadNs() + (loop.nanoTime() - ping.sentNs() - ping.aheadNs()) / 2;
         }
@@ -444,17 +448,23 @@ final class ScriptedReplica implements Duty {
                     .limit());
         }
 
-        private void recall(QueryPastPositionsDecoder query) {
-            byte[] positions = encode(to -> {
+        private void recall(QueryPastStampsDecoder query) {
+            byte[] stamps = encode(to -> {
                 for (ByteReader moments = bytesAt(query.buffer(), query.limit()); moments.hasMore(); ) {
-                    Map.Entry<Long, Long> then = timeline.floorEntry(moments.readWord(Long.BYTES));
-                    to.writeWord(then == null ? -1 : then.getValue(), Long.BYTES);
+                    Moment moment = Moment.read(moments);
+                    Long ahead = aheadNsByClock.get(moment.clockId());
+                    (ahead == null
+                                    ? Stamp.NONE
+                                    : timeline.reachedBy(moment.clockNs()
+                                            + ahead
+                                            - (loop.nanoTime() - ahead - moment.clockNs()) / Moment.DRIFT_PARTS))
+                            .write(to);
                 }
             });
-            send(frame -> new PastPositionsEncoder()
+            send(frame -> new PastStampsEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .request(query.request())
-                    .putPositions(positions, 0, positions.length)
+                    .putStamps(stamps, 0, stamps.length)
                     .limit());
         }
 

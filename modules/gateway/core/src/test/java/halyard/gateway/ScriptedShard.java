@@ -19,12 +19,14 @@ import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.NameResolver;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.DirectBuffer;
@@ -46,15 +48,25 @@ final class ScriptedShard {
     int length;
     long position;
     int epoch;
-    /** An event's time is this and its position. */
+    Stamp lastStamp = Stamp.NONE;
     long timeMicros;
 
+    private final LongSupplier nowMicros;
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
     private final Map<Key, Amendment> amendments = new HashMap<>();
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
     private final Map<Integer, Long> lastReportPositions = new HashMap<>();
     private final Map<Integer, SessionRecord.Stored> owners = new HashMap<>();
+
+    ScriptedShard(LongSupplier nowMicros) {
+        this.nowMicros = nowMicros;
+    }
+
+    private long nextMicros() {
+        lastStamp = new Stamp(epoch, timeMicros + nowMicros.getAsLong());
+        return lastStamp.micros();
+    }
 
     ScriptedReplica in(Site site) {
         return replicas.get(site.ordinal());
@@ -65,7 +77,7 @@ final class ScriptedShard {
         do {
             epoch++;
         } while (Site.owning(epoch) != site);
-        writer.begin(++position, epoch, timeMicros + position);
+        writer.begin(++position, epoch, nextMicros());
         writer.epochStart();
         writer.flush();
         for (ScriptedReplica replica : replicas) {
@@ -115,7 +127,7 @@ final class ScriptedShard {
                     new Amendment(action.refId.copy(), result.orderId != 0));
         }
         int first = length;
-        writer.begin(++position, epoch, timeMicros + position);
+        writer.begin(++position, epoch, nextMicros());
         writer.action(action, result, nextReport(action.session));
         var fill = new Fill();
         for (var in = new ByteReader().wrap(fills, 0, out.offset()); in.hasMore(); ) {
@@ -131,7 +143,7 @@ final class ScriptedShard {
         }
         groups.put(
                 new Key(action.account, action.instrument, action.clientId.copy()),
-                new Group(position, epoch, timeMicros + position, parts));
+                new Group(position, epoch, lastStamp.micros(), parts));
         for (ScriptedReplica replica : replicas) {
             replica.sequenced.put(replica.loop.nanoTime(), position);
             replica.wake();
@@ -149,7 +161,7 @@ final class ScriptedShard {
     }
 
     void set(Setting setting) {
-        writer.begin(++position, epoch, timeMicros + position);
+        writer.begin(++position, epoch, nextMicros());
         writer.control(setting);
         writer.flush();
         replicas.forEach(ScriptedReplica::wake);
@@ -160,7 +172,7 @@ final class ScriptedShard {
         cancel.session = session;
         var result = new Result();
         books.apply(cancel, result, fill -> {});
-        writer.begin(++position, epoch, timeMicros + position);
+        writer.begin(++position, epoch, nextMicros());
         writer.venueCancel(CancelCause.END_OF_DAY, cancel, result, nextReport(session));
         writer.flush();
         replicas.forEach(ScriptedReplica::wake);

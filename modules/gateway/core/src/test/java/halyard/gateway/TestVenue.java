@@ -39,8 +39,8 @@ final class TestVenue {
     static final int CLIENT_ZONE = 5;
 
     final FakeWorld world;
-    final ScriptedShard shard = new ScriptedShard();
-    final ScriptedShard secondShard = new ScriptedShard();
+    final ScriptedShard shard = new ScriptedShard(this::nowMicros);
+    final ScriptedShard secondShard = new ScriptedShard(this::nowMicros);
     /** The internal errors that the gateway has outlived, if {@link #survives} is set. Otherwise they fail the test. */
     final List<RuntimeException> survived = new ArrayList<>();
 
@@ -147,6 +147,10 @@ final class TestVenue {
         gateway.kill();
         run(5);
         gateway = startGateway();
+    }
+
+    private long nowMicros() {
+        return world.nowNs() / 1000;
     }
 
     private FakeLoop startGateway() {

@@ -39,7 +39,7 @@ class SocketTest extends VenueTest {
             first.ask(with(order(178, "I17", "missed", "buy", "1", "1"), NEW));
         }
         try (Stream second = north.stream("'session':178,'defers_start':true")) {
-            second.send("{'type':'start_from','time_micros':'1'}");
+            second.send("{'type':'start_from','clock_ns':'1'}");
 
             assertHas(second.next(), "{'client_id':'missed','report_number':'1'}");
         }

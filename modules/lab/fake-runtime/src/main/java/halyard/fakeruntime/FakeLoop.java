@@ -46,7 +46,7 @@ public final class FakeLoop implements Loop {
     private final String name;
     private final int zone;
     private final RandomGenerator random;
-    private final FakeClock clock;
+    private FakeClock clock;
     private final Timeline.Alarm turnAlarm;
     private final Runnable turn = this::turn;
     private final List<FakeWorker> workers = new ArrayList<>();
@@ -157,6 +157,11 @@ public final class FakeLoop implements Loop {
         spawned.forEach(loop -> loop.busyUntilNs = Math.max(loop.busyUntilNs, world.nowNs() + ns));
     }
 
+    /** Call it before the start, for a process that runs on the same machine as an earlier one, with no reboot between. */
+    public void takeClocksOf(FakeLoop earlier) {
+        clock = earlier.clock;
+    }
+
     public void jumpWallClock(long micros) {
         clock.jumpWall(micros);
     }
@@ -201,6 +206,11 @@ public final class FakeLoop implements Loop {
     @Override
     public long nanoTime() {
         return clock.nanoTime();
+    }
+
+    @Override
+    public long clockId() {
+        return clock.id();
     }
 
     @Override

@@ -24,7 +24,7 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
+import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
@@ -105,10 +105,10 @@ class ReplicaPortFuzzTest {
                         .epoch(3)
                         .putValues(new byte[] {1, 1, 1, 1, 'a'}, 0, 5)
                         .limit()),
-                Frames.encode(frame -> new QueryPastPositionsEncoder()
+                Frames.encode(frame -> new QueryPastStampsEncoder()
                         .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
                         .request(1)
-                        .putMoments(new byte[Long.BYTES], 0, Long.BYTES)
+                        .putMoments(new byte[2 * Long.BYTES], 0, 2 * Long.BYTES)
                         .limit()),
                 Frames.encode(frame -> new HandoverEncoder()
                         .wrapAndApplyHeader(frame, 0, header)

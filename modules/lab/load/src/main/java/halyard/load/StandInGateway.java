@@ -150,6 +150,7 @@ final class StandInGateway implements Duty {
                     .lastAccount(Integer.MAX_VALUE)
                     .shardCount(positions.length)
                     .site(SiteCode.NORTH)
+                    .firstLogon("")
                     .limit());
             peers.add(this);
             sendHeartbeat();

@@ -26,8 +26,6 @@ final class TextSimulation {
     /** For the bytes of closed connections, and the cancels that gateways hold for them. */
     private static final long STRAGGLER_LIMIT_NS = 2 * SECOND;
 
-    private static final String CLOCK_JUMP = "CLOCK_JUMP";
-
     private final FakeWorld world;
     private final RandomGenerator random;
     private final SimulatedVenue venue;
@@ -44,11 +42,6 @@ final class TextSimulation {
         venue.gateways.forEach(SimulatedGateway::serveText);
         narrator = world.newLoop("fault", 0);
         var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
-        venue.onLog(line -> {
-            if (line.text().startsWith(CLOCK_JUMP)) {
-                textVenue.onClockJump();
-            }
-        });
         clients = new TextClients(
                 textVenue,
                 venue.gateways.stream()
@@ -122,7 +115,7 @@ final class TextSimulation {
             }
             default -> {
                 long micros = random.nextLong(-5_000_000, 5_000_000);
-                narrator.log(CLOCK_JUMP + " by " + micros / 1000 + " ms at " + thread.name());
+                narrator.log("CLOCK_JUMP by " + micros / 1000 + " ms at " + thread.name());
                 thread.jumpWallClock(micros);
             }
         }

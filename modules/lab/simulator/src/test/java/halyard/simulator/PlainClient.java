@@ -23,6 +23,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -44,7 +45,7 @@ final class PlainClient implements LinkHandler {
     private long pingDueNs = Long.MAX_VALUE;
 
     /** Returns once it has logged on. */
-    PlainClient(SimulatedVenue venue, Site gateway, int zone, int session) {
+    PlainClient(SimulatedVenue venue, Site gateway, int zone, int session, OptionalLong cursor) {
         this.venue = venue;
         this.zone = zone;
         venue.world.network().setDelay(zone, gateway.ordinal(), 25_000, 0);
@@ -58,11 +59,15 @@ final class PlainClient implements LinkHandler {
                     .startedMicros(0)
                     .defersStart(Bool.NO)
                     .session(session);
-            logon.cursorsCount(0);
+            LogonEncoder.CursorsEncoder cursors = logon.cursorsCount(cursor.isPresent() ? 1 : 0);
+            cursor.ifPresent(position -> cursors.next()
+                    .shard(0)
+                    .position(position)
+                    .reportNumber(0)
+                    .era(0)
+                    .seen(position));
             return logon.key(SimulatedVenue.KEY).limit();
         });
-        // A Ping ends the wait for a fresh position, by which any fence would have come.
-        send(frame -> new PingEncoder().wrapAndApplyHeader(frame, 0, out).limit());
         venue.await("a logon", SimulatedVenue.SECOND, () -> reachable);
         pingDueNs = loop.nanoTime() + 500 * SimulatedVenue.MS;
         loop.wake();

@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.MS;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Site;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 
 /** One shard, led by North, for stories about one session whose connections are {@link PlainClient}s. */
@@ -29,7 +30,17 @@ abstract class PlainScenario {
     }
 
     final PlainClient logOn(Site gateway, int session) {
-        return new PlainClient(venue, gateway, nextZone++, session);
+        return new PlainClient(venue, gateway, nextZone++, session, OptionalLong.empty());
+    }
+
+    /** With a cursor where its site stands, so that it is answered before any news from another site can come. */
+    final PlainClient logOnAtOnce(Site gateway) {
+        return new PlainClient(
+                venue,
+                gateway,
+                nextZone++,
+                1,
+                OptionalLong.of(venue.replica(gateway, 0).replica().position()));
     }
 
     /** A connection whose order "order" rests. */

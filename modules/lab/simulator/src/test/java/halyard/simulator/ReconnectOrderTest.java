@@ -119,7 +119,7 @@ final class ReconnectOrderTest extends PlainScenario {
         PlainClient old = logOnWithOrder(Site.SOUTH);
         old.close();
 
-        PlainClient next = logOn(Site.WEST);
+        PlainClient next = logOnAtOnce(Site.WEST);
         next.reduce("reduce", "order", 0);
 
         assertThat(next.awaitAnswer("reduce")).isEqualTo("reduce RESTED");
@@ -138,7 +138,7 @@ final class ReconnectOrderTest extends PlainScenario {
     void norIsItsMassCancel() {
         logOnWithOrder(Site.SOUTH).close();
 
-        PlainClient next = logOn(Site.WEST);
+        PlainClient next = logOnAtOnce(Site.WEST);
         next.cancelAll("all");
 
         assertThat(next.awaitAnswer("all")).isEqualTo("all swept 1");
@@ -150,7 +150,7 @@ final class ReconnectOrderTest extends PlainScenario {
     void aReduceThatIsSentAgainKeepsItsPlace(long pauseMs) {
         logOnWithOrder(Site.SOUTH).close();
 
-        PlainClient next = logOn(Site.WEST);
+        PlainClient next = logOnAtOnce(Site.WEST);
         next.reduce("1", "order", 0);
         run(pauseMs);
         next.reduce("2", "order", 0);
@@ -167,7 +167,7 @@ final class ReconnectOrderTest extends PlainScenario {
         PlainClient next = logOnWithOrder(Site.SOUTH);
         next.close();
         run(200);
-        PlainClient old = logOn(Site.WEST);
+        PlainClient old = logOnAtOnce(Site.WEST);
         old.reduce("first", "order", 0);
         old.cancelAll("all");
         run(1);

@@ -32,7 +32,7 @@ import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
-import halyard.shardprotocol.sbe.QueryPastPositionsDecoder;
+import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
@@ -63,6 +63,7 @@ public final class InboundLink implements LinkHandler {
             VenueFiles files,
             SessionWrites sessionWrites,
             Sequencer sequencer,
+            PastStamps pastStamps,
             PositionTimeline timeline) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
@@ -274,6 +275,7 @@ public final class InboundLink implements LinkHandler {
                 transit.measure(request.as(ping).sentNs(), heardNs);
                 if (ping.aheadNs() != PingDecoder.aheadNsNullValue()) {
                     transit.bound(ping.aheadNs(), heardNs);
+                    desk.pastStamps.onPing(ping.clockId(), ping.sentNs(), ping.aheadNs());
                 }
             }
             case GatewayLinkDecoder.TEMPLATE_ID -> {
@@ -286,9 +288,9 @@ public final class InboundLink implements LinkHandler {
             }
             case QueryFreshDecoder.TEMPLATE_ID ->
                 fresh.ask(request.as(new QueryFreshDecoder()).request(), heardNs);
-            case QueryPastPositionsDecoder.TEMPLATE_ID ->
-                replies.pastPositions(
-                        request.as(new QueryPastPositionsDecoder()).request(), desk.timeline.answer(request.rest()));
+            case QueryPastStampsDecoder.TEMPLATE_ID ->
+                replies.pastStamps(
+                        request.as(new QueryPastStampsDecoder()).request(), desk.pastStamps.answer(request.rest()));
             case ChangeSessionsDecoder.TEMPLATE_ID -> {
                 requireGateway();
                 ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());

@@ -14,10 +14,12 @@ public final class MatcherFeed {
     private final Journal journal;
     private final JournalReader reader;
     private final Mailbox.Sender batches;
+    private final PastStamps pastStamps;
     private final int mostAhead;
     private long sent;
 
-    public MatcherFeed(Journal journal, Crossing crossing) {
+    public MatcherFeed(Journal journal, Crossing crossing, PastStamps pastStamps) {
+        this.pastStamps = pastStamps;
         this.journal = journal;
         reader = journal.newReader();
         batches = crossing.batches.sender;
@@ -42,6 +44,7 @@ public final class MatcherFeed {
             message.putLong(0, sent);
             message.putBytes(Long.BYTES, reader.buffer(), batch, length);
             batches.commit(Crossing.BATCH, Long.BYTES + length);
+            pastStamps.onFinal(sent, Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
             sent += length;
         }
         batches.flush();

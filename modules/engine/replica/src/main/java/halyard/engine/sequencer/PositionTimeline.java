@@ -1,9 +1,5 @@
 package halyard.engine.sequencer;
 
-import halyard.orders.ByteReader;
-import halyard.orders.EncodedLists;
-import halyard.orders.SessionRecord;
-import java.util.List;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -60,12 +56,6 @@ public final class PositionTimeline {
     /** For a replica that doesn't serve, whose position says nothing of its shard's. */
     public void forget() {
         count = 0;
-    }
-
-    byte[] answer(ByteReader moments) {
-        List<Long> found = EncodedLists.readAll(
-                moments, SessionRecord.MAX_IN_A_MESSAGE, in -> positionAt(in.readWord(Long.BYTES)));
-        return EncodedLists.<Long>encode(found, (position, out) -> out.writeWord(position, Long.BYTES));
     }
 
     long positionAt(long clockNs) {

@@ -205,7 +205,7 @@ public final class Sequencer {
     /** Appends what has been sequenced as one batch. */
     public void seal() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
-            journal.stampAndAppend(batch, out.offset(), epoch, loop.wallMicros());
+            journal.stampAndAppend(batch, out.offset(), epoch, replication.nextStampMicros());
             long nowNs = loop.nanoTime();
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), nowNs);
             timeline.note(position, nowNs);

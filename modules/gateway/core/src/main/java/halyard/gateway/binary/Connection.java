@@ -8,7 +8,6 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
-import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
@@ -48,14 +47,13 @@ final class Connection implements LinkHandler, Client {
     private static final int FILLED_READ_BYTES = 64 << 10;
 
     private final BinaryServer server;
-    private final Link link;
     private final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
     private final Arrival arrival;
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
-    /** One that waits for a fresh start. */
-    private RequestReader.@Nullable Logon heldLogon;
+    /** A {@link HeldLink} until the logon has its answer. */
+    private Link link;
 
     private @Nullable Session session;
     private long heardNs;
@@ -125,6 +123,10 @@ final class Connection implements LinkHandler, Client {
 
     void close(CloseCode cause, String reason) {
         if (!closed) {
+            if (link instanceof HeldLink held && held.isEmpty()) {
+                link = held.link;
+            }
+            onHoldEnded();
             server.sessions.close(link, cause, reason);
             link.close();
             onClosed(link);
@@ -147,7 +149,6 @@ final class Connection implements LinkHandler, Client {
             heardNs = server.core.awakeNs();
             return;
         }
-        releaseLogon(); // No request waits for a fresh start.
         if (closed || (session == null && server.earlyLogons.holds(link, arrival))) {
             onClosed(link);
             return;
@@ -163,7 +164,7 @@ final class Connection implements LinkHandler, Client {
         } else if (requests.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            onLogon(requests.logon());
+            logOn(requests.logon());
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
@@ -208,7 +209,18 @@ final class Connection implements LinkHandler, Client {
     }
 
     void sendHeartbeat() {
-        server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core, silenceNs());
+        if (!(link instanceof HeldLink)) {
+            server.sessions.heartbeat(link, Objects.requireNonNull(session), server.core, silenceNs());
+        }
+    }
+
+    @Override
+    public void onHoldEnded() {
+        if (link instanceof HeldLink held && !closed) {
+            link = held.link;
+            accept(Objects.requireNonNull(session));
+            held.release();
+        }
     }
 
     @Override
@@ -388,10 +400,6 @@ final class Connection implements LinkHandler, Client {
         } else if (asked.session() != 0
                 && leavesForWorker(SessionKey.of(login.firm().id(), asked.session()))) {
             onClosed(link);
-        } else if (FreshStarts.areNeededBy(asked.session(), asked.cursors(), asked.defersStart(), server.shardCount)) {
-            heldLogon = asked;
-            server.forgetStranger(this);
-            server.core.freshStarts.await(this::releaseLogon);
         } else {
             logOn(asked);
         }
@@ -406,14 +414,6 @@ final class Connection implements LinkHandler, Client {
         }
         link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, arrival));
         return true;
-    }
-
-    private void releaseLogon() {
-        RequestReader.Logon held = heldLogon;
-        if (held != null && !closed) {
-            heldLogon = null;
-            logOn(held);
-        }
     }
 
     /** Returns whether a session has opened. */
@@ -436,16 +436,24 @@ final class Connection implements LinkHandler, Client {
             version = logon.version();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
-            if (moved == null) {
-                server.sessions.accept(link, server.core.venueMicros(), version, login);
-            } else {
-                onListed(server.core.instruments().all());
-            }
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             session.onInput(firstInputNs);
-            sendHeartbeat();
+            if (session.start.isHeld()) {
+                link = new HeldLink(link);
+            } else {
+                accept(session);
+            }
         }
         return session != null;
+    }
+
+    private void accept(Session opened) {
+        if (moved == null) {
+            server.sessions.accept(link, server.core.venueMicros(opened), version, opened);
+        } else {
+            onListed(server.core.instruments().all());
+        }
+        sendHeartbeat();
     }
 
     private void refuseKey(String key) {

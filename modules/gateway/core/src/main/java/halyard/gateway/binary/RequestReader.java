@@ -18,7 +18,6 @@ import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.Moment;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -74,7 +73,8 @@ final class RequestReader {
             new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CANCEL_ON_DISCONNECT =
             new Layout("CancelOnDisconnect", CancelOnDisconnectDecoder.BLOCK_LENGTH, List.of(), 0, 0);
-    private static final Layout START_FROM = new Layout("StartFrom", StartFromDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout START_FROM =
+            new Layout("StartFrom", StartFromDecoder.BLOCK_LENGTH, List.of(), 1, Short.BYTES);
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -152,7 +152,7 @@ final class RequestReader {
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
             case StartFromDecoder.TEMPLATE_ID -> {
                 var start = new StartFromDecoder().wrapAndApplyHeader(frame, 0, header);
-                session.startFrom(new Moment(start.clockNs(), start.timeMicros()));
+                session.start.endDeferral(start.firstLogon(), start.clockNs());
             }
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> {

@@ -50,7 +50,8 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, long venueMicros, ClientVersion version, Login login) {
+    void accept(Link link, long venueMicros, ClientVersion version, Session session) {
+        Login login = session.login;
         Firm firm = login.firm();
         if (listedVersion != instruments.version()) {
             listedVersion = instruments.version();
@@ -61,16 +62,18 @@ final class SessionWriter {
         if (version.knowsEntitlements()) {
             entitlements(link, login);
         }
-        link.commit(new LogonAcceptedEncoder()
-                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+        String firstLogon = session.start.firstLogon();
+        LogonAcceptedEncoder accepted = new LogonAcceptedEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.roomFor(firstLogon)), 0, header)
                 .venueId(venue.id())
                 .firstAccount(firm.firstAccount())
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
                 .clockNs(loop.nanoTime())
-                .timeMicros(venueMicros)
-                .limit());
+                .timeMicros(venueMicros);
+        version.endBlock(accepted, LogonAcceptedEncoder.BLOCK_LENGTH);
+        link.commit((version.knowsShards() ? accepted.firstLogon(firstLogon) : accepted).limit());
     }
 
     private void entitlements(Link link, Login login) {

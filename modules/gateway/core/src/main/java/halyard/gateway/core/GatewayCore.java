@@ -7,7 +7,6 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
-import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.FairPlaces;
@@ -16,6 +15,7 @@ import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.HeldLogons;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
@@ -45,7 +45,7 @@ public final class GatewayCore implements Duty {
     public final Context context;
     public final Shard[] shards;
     public final Presence presence;
-    public final FreshStarts freshStarts;
+    public final HeldLogons heldLogons;
     public final Repeats repeats;
     private final DirectoryCopies directory;
 
@@ -84,7 +84,7 @@ public final class GatewayCore implements Duty {
         sessions = new FairPlaces(settings.sessions());
         repeats = new Repeats(clock);
         presence = new Presence(context);
-        freshStarts = new FreshStarts(context);
+        heldLogons = new HeldLogons(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules));
@@ -221,13 +221,15 @@ public final class GatewayCore implements Duty {
     }
 
     /**
-     * The earliest time of day that this gateway's clock or any heard engine's shows. No later report is stamped before
-     * it, unless an unheard engine is behind them all.
+     * A time of day that none of the session's later reports is stamped before, as far as this gateway has heard the
+     * engines' clocks. On a shard where its reports have yet to start, any replica may stamp them.
      */
-    public long venueMicros() {
+    public long venueMicros(Session session) {
         long nowNs = context.loop().nanoTime();
         long earliest = Arrays.stream(shards)
-                .mapToLong(shard -> shard.replicas.earliestMicrosAt(nowNs))
+                .mapToLong(shard -> session.reportPosition(shard.index) == Session.NO_POSITION
+                        ? shard.replicas.earliestMicrosAt(nowNs)
+                        : shard.replicas.primaryMicrosAt(nowNs))
                 .min()
                 .orElseThrow();
         return Math.min(earliest, context.loop().wallMicros());
@@ -277,7 +279,7 @@ public final class GatewayCore implements Duty {
         context.clock().onTurn(nowNs);
         reviewSessions();
         long waitNs = context.clock().tickNs();
-        freshStarts.work(shards);
+        heldLogons.work();
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
             if (!claim.work()) {

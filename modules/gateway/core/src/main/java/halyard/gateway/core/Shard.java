@@ -177,6 +177,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
                 router.onEpochStart(epoch);
             }
             streams.onLiveBlock(buffer, block);
+            if (block + EventBlock.length(buffer, block) == end) {
+                cursors.starts.past.onLiveBlock(buffer, block);
+            }
         }
     }
 

@@ -30,6 +30,7 @@ public final class Marks {
     private static final long ASK_AGAIN_NS = 5_000_000_000L;
 
     private final SessionContext context;
+    private final Session session;
     private final List<ShardCursor> shards;
     private final long openedNs;
     private long searchEndsNs = NEVER;
@@ -48,6 +49,7 @@ public final class Marks {
     private long periodNs = PERIOD_NS;
 
     public Marks(SessionContext context, Session session, Orders orders) {
+        this.session = session;
         this.context = context;
         shards = IntStream.range(0, context.shardCount())
                 .mapToObj(shard -> new ShardCursor(context, session, orders, shard))
@@ -228,7 +230,7 @@ public final class Marks {
                 .orElse(0);
         // The time orders only two ReplayAlls that reached no shard in common.
         long replays = context.logon().replaysAll()
-                ? Math.max(earlierReplays + 1, context.core().venueMicros())
+                ? Math.max(earlierReplays + 1, context.core().venueMicros(session))
                 : earlierReplays;
         shards.forEach(shard -> shard.begin(isNew, firstUnanswered, replays));
     }

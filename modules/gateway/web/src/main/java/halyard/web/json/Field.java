@@ -23,7 +23,7 @@ public enum Field {
     STARTED_MICROS,
     DEFERS_START,
     CLOCK_NS,
-    TIME_MICROS,
+    FIRST_LOGON,
     KEY,
     VENUE_ID,
     CURSOR,

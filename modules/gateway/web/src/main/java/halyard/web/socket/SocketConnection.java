@@ -3,19 +3,16 @@ package halyard.web.socket;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.queries.FreshStarts;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
-import halyard.venue.Venue;
 import halyard.web.WebServer;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
-import halyard.web.json.Reports;
 import halyard.web.net.Peer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -42,6 +39,9 @@ final class SocketConnection implements Peer.Protocol {
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
     /** A ping at the end of a backlog comes too late, so a client that is busy reading needs some on the way. */
     private static final int PING_EVERY_BYTES = 16 << 10;
+
+    /** Past this, requests wait for the logon's answer too. */
+    private static final int MAX_HELD_BYTES = 64 << 10;
 
     private static final int CONTROL_BYTES = 128;
     private static final int MAX_CONTROLS_BEFORE_LOGON = 32;
@@ -72,6 +72,10 @@ final class SocketConnection implements Peer.Protocol {
     private long logonSinceNs;
     private @Nullable Logon accepted;
     private @Nullable SocketSession session;
+    /** What is sent while the logon has no answer, and must follow that. */
+    private @Nullable List<byte[]> held;
+
+    private int heldBytes;
 
     SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder, long serial) {
         this.serial = serial;
@@ -85,7 +89,34 @@ final class SocketConnection implements Peer.Protocol {
         send(message.finish());
     }
 
+    int backlog() {
+        return peer.backlog() + heldBytes;
+    }
+
+    boolean isHeld() {
+        return held != null;
+    }
+
+    /** Answers the logon, unless that has been done. */
+    void accept() {
+        List<byte[]> later = held;
+        if (later != null && session != null) {
+            held = null;
+            heldBytes = 0;
+            send(session.welcome());
+            session.onTick();
+            later.forEach(this::send);
+            server.cores.later(() -> peer.setHandling(true));
+        }
+    }
+
     void send(byte[] json) {
+        if (held != null) {
+            held.add(json);
+            heldBytes += json.length;
+            peer.setHandling(heldBytes <= MAX_HELD_BYTES);
+            return;
+        }
         head.clear().put(FINAL_TEXT);
         if (json.length < LENGTH_IN_SHORT) {
             head.put((byte) json.length);
@@ -164,7 +195,7 @@ final class SocketConnection implements Peer.Protocol {
 
     @Override
     public int keptBytes() {
-        return decoder.keptBytes() + (fragments == null ? 0 : fragments.capacity());
+        return decoder.keptBytes() + heldBytes + (fragments == null ? 0 : fragments.capacity());
     }
 
     /** The decoder has checked that a continuation continues something. */
@@ -228,20 +259,10 @@ final class SocketConnection implements Peer.Protocol {
             accepted = logon;
             logonSinceNs = peer.inputSinceNs();
             if (logon.graceMs() == 0) {
-                server.cores.usePatiently(this::awaitStart);
+                server.cores.usePatiently(this::finishLogon);
             } else {
-                server.cores.use(this::awaitStart); // Its grace period is running on the shards that are in reach.
+                server.cores.use(this::finishLogon); // Its grace period is running on the shards that are in reach.
             }
-        }
-    }
-
-    /** A request that comes meanwhile ends the wait. */
-    private void awaitStart(GatewayCore core) {
-        Logon logon = Objects.requireNonNull(accepted);
-        if (FreshStarts.areNeededBy(logon.session(), logon.cursors(), logon.defersStart(), server.shardCount)) {
-            core.freshStarts.await(() -> server.cores.later(() -> finishLogon(core)));
-        } else {
-            finishLogon(core);
         }
     }
 
@@ -257,14 +278,13 @@ final class SocketConnection implements Peer.Protocol {
             close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
             return;
         }
-        Venue venue = server.host.venue().current();
-        send(Reports.welcome("logon_accepted", venue, server.host.site(), login)
-                .integer("session", logon.session())
-                .wide("clock_ns", peer.clockNs())
-                .wide("time_micros", core.venueMicros()));
         peer.markHeard();
         session = new SocketSession(server, this, core, login, logon);
         session.onInput(logonSinceNs);
+        held = new ArrayList<>();
+        if (!session.isHeld()) {
+            accept();
+        }
         for (Early each : early) {
             session.onRequest(each.json, each.expiresNs);
         }
@@ -288,6 +308,8 @@ final class SocketConnection implements Peer.Protocol {
 
     private void close(Closing cause, WebSocketCloseStatus status, String reason) {
         if (peer.isOpen()) {
+            held = heldBytes == 0 ? null : held;
+            accept();
             send(JsonOut.of("close").name("cause", cause).text("reason", reason));
             end(new CloseWebSocketFrame(status, Names.of(cause)));
         }

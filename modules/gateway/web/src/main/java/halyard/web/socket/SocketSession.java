@@ -15,7 +15,6 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
-import halyard.gateway.core.streams.Moment;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -25,6 +24,7 @@ import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
@@ -81,7 +81,18 @@ final class SocketSession implements Client {
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
-        onTick();
+    }
+
+    boolean isHeld() {
+        return session.start.isHeld();
+    }
+
+    JsonOut welcome() {
+        return Reports.welcome("logon_accepted", server.host.venue().current(), server.host.site(), login)
+                .integer("session", SessionKey.number(session.key))
+                .wide("clock_ns", connection.peer.clockNs())
+                .text("first_logon", session.start.firstLogon())
+                .wide("time_micros", core.venueMicros(session));
     }
 
     void onInput(long sinceNs) {
@@ -107,14 +118,21 @@ final class SocketSession implements Client {
 
     @Override
     public int backlog() {
-        return connection.peer.backlog();
+        return connection.backlog();
     }
 
     @Override
     public void onTick() {
         lateActions.forEachOverdue(core.awakeNs(), this::onUnknown);
-        connection.send(FeedMessages.heartbeat(
-                session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
+        if (!connection.isHeld()) {
+            connection.send(FeedMessages.heartbeat(
+                    session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
+        }
+    }
+
+    @Override
+    public void onHoldEnded() {
+        connection.accept();
     }
 
     @Override
@@ -330,11 +348,10 @@ final class SocketSession implements Client {
                 session.unsubscribe();
             }
             case "start_from" -> {
-                var start = new Moment(
-                        fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, Long.MAX_VALUE),
-                        fields.number(Field.TIME_MICROS, 1, Long.MAX_VALUE, 0));
+                String firstLogon = Objects.requireNonNullElse(fields.optional(Field.FIRST_LOGON), "");
+                long clockNs = fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, 0);
                 fields.requireAllRead();
-                session.startFrom(start);
+                session.start.endDeferral(firstLogon, clockNs);
             }
             case "ping" -> {} // It has done its work by arriving.
             case "logon" -> throw new BadRequest("this connection has logged on already");

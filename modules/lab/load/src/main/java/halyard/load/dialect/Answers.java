@@ -65,7 +65,8 @@ public final class Answers {
                 .firstAccount(firm.firstAccount())
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
-                .site(code(site)));
+                .site(code(site))
+                .firstLogon("by-the-clock")); // Any text makes the library name its time.
     }
 
     /** For a dialect without streams. It says which shards the gateway can send to, and claims no report as sent. */

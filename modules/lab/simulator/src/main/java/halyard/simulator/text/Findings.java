@@ -2,9 +2,7 @@ package halyard.simulator.text;
 
 import halyard.simulator.SimulationFailure;
 import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -24,18 +22,13 @@ final class Findings {
         NO_REPORT_LOST,
         WHOLE_REPLAY,
         NO_EARLY_START,
-        NO_LATE_START,
-        NO_START_BY_A_SET_CLOCK
+        NO_LATE_START
     }
-
-    /** The README's known issues break these. The property halyard.audit.all shows them. */
-    private static final Set<Promise> KNOWN_ISSUES =
-            EnumSet.of(Promise.NO_EARLY_START, Promise.NO_START_BY_A_SET_CLOCK);
 
     private final Map<Promise, String> breaches = new EnumMap<>(Promise.class);
 
     void require(boolean holds, Promise promise, Supplier<String> otherwise) {
-        if (!holds && (!KNOWN_ISSUES.contains(promise) || Boolean.getBoolean("halyard.audit.all"))) {
+        if (!holds) {
             breaches.computeIfAbsent(promise, first -> otherwise.get());
         }
     }

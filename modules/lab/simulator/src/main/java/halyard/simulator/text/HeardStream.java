@@ -28,7 +28,6 @@ final class HeardStream {
     private final long heardBeforeLogon;
     private final Set<String> names = new LinkedHashSet<>();
     private long acceptedNs = Long.MAX_VALUE;
-    private boolean wasSavedAsATime;
 
     /** Make it before the logon is sent. */
     HeardStream(TextVenue venue, String client, int shard, Start start) {
@@ -48,11 +47,6 @@ final class HeardStream {
 
     void onLogonAccepted() {
         acceptedNs = Math.min(acceptedNs, venue.world.nowNs());
-    }
-
-    /** Its cursors were saved before it had a position. */
-    void onSavedAsATime() {
-        wasSavedAsATime = true;
     }
 
     /** Returns whether it is new. */
@@ -80,10 +74,7 @@ final class HeardStream {
                     switch (start) {
                         case NEW_SESSION -> Promise.NO_REPORT_LOST;
                         case FIRST_REPORT -> Promise.WHOLE_REPLAY;
-                        case NOW ->
-                            wasSavedAsATime && !venue.didClocksAgreeUntil(venue.world.nowNs())
-                                    ? Promise.NO_START_BY_A_SET_CLOCK
-                                    : Promise.NO_LATE_START;
+                        case NOW -> Promise.NO_LATE_START;
                     },
                     () -> this + " never had " + report.name() + " of " + report.cause());
             venue.findings.require(

@@ -123,19 +123,12 @@ final class LibraryReader implements AuditedClient, ClientListener {
             } else if (restless) {
                 loop.kill();
                 if (venue.oneIn(2)) {
-                    restartFrom(running.reportCursors());
+                    launch(running.reportCursors());
                 } else {
                     start();
                 }
             }
         });
-    }
-
-    private void restartFrom(Cursors saved) {
-        saved.shards().stream()
-                .filter(cursor -> cursor.sinceMicros() != 0)
-                .forEach(cursor -> shards.get(cursor.shard()).onSavedAsATime());
-        launch(saved);
     }
 
     private void hear(int instrument, long position, String name) {

@@ -28,7 +28,6 @@ public final class TextVenue {
     private final Function<Service, List<Port>> ports;
     private final Consumer<LogLine> log;
     private final long[] heardThrough;
-    private long firstClockJumpNs = Long.MAX_VALUE;
 
     public TextVenue(
             FakeWorld world,
@@ -69,14 +68,6 @@ public final class TextVenue {
 
     boolean oneIn(int chances) {
         return random.nextInt(chances) == 0;
-    }
-
-    public void onClockJump() {
-        firstClockJumpNs = Math.min(firstClockJumpNs, world.nowNs());
-    }
-
-    boolean didClocksAgreeUntil(long timeNs) {
-        return timeNs < firstClockJumpNs;
     }
 
     void onHeard(int shard, long position) {

@@ -115,6 +115,7 @@ public final class Acks {
     /** The session's own report answers the attempt that made it, if it is coming soon. Any others get a copy. Returns whether there were any. */
     private boolean settle(Session session, EventReader event, Streams streams) {
         boolean awaited = false;
+        noteStart(session, event);
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
         for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
             next = table.candidateAfter(attempt);
@@ -136,6 +137,13 @@ public final class Acks {
             }
         }
         return awaited;
+    }
+
+    private void noteStart(Session session, EventReader event) {
+        Attempt maker = session.start.isPlaced() ? null : table.makerOf(event.action);
+        if (maker != null && session.equals(maker.session)) {
+            parts.cursors.starts.onOwnRequest(session.reports(shard), event.position);
+        }
     }
 
     private void awaitCopy(Attempt attempt, EventReader event) {

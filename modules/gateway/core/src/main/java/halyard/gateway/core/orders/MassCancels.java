@@ -86,6 +86,7 @@ public final class MassCancels {
     }
 
     private final Context context;
+    private final Shard owner;
     private final int shard;
     private final Replicas replicas;
     private final Router router;
@@ -100,6 +101,7 @@ public final class MassCancels {
 
     public MassCancels(Context context, Shard owner) {
         this.context = context;
+        this.owner = owner;
         shard = owner.index;
         replicas = owner.replicas;
         router = owner.router;
@@ -149,7 +151,7 @@ public final class MassCancels {
     /** Hears each control of the live stream. */
     public void onEvent(EventReader event) {
         if (event.control instanceof Control.StartMassCancel start) {
-            onStart(start);
+            onStart(start, event.position);
         }
         Control.Swept swept = event.endedMassCancel();
         if (swept == null) {
@@ -177,12 +179,13 @@ public final class MassCancels {
         return Streams.POLL_NS;
     }
 
-    private void onStart(Control.StartMassCancel start) {
+    private void onStart(Control.StartMassCancel start, long position) {
         start.request().toStandIn(start.session(), startedStandIn);
         boolean awaited = false;
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
+                owner.cursors.starts.onOwnRequest(part.session().reports(shard), position);
                 sessionOrderQueue.remove(part);
                 awaited |= part.session().key == start.session();
             }

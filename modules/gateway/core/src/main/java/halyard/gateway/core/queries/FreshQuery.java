@@ -33,6 +33,12 @@ final class FreshQuery extends Query {
         return session.firmId();
     }
 
+    /** An answer from before its session's reports start would leave a gap between the two. */
+    @Override
+    public boolean isReady() {
+        return !session.start.isHeld();
+    }
+
     @Override
     public boolean isAbandoned() {
         return !session.isOpen();

@@ -13,12 +13,13 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.FirstIdDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastPositionsDecoder;
+import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
@@ -101,8 +102,8 @@ public final class Queries {
         switch (header.templateId()) {
             case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
             case SessionsDecoder.TEMPLATE_ID -> onSessions(new SessionsDecoder().wrapAndApplyHeader(frame, 0, header));
-            case PastPositionsDecoder.TEMPLATE_ID ->
-                onPastPositions(new PastPositionsDecoder().wrapAndApplyHeader(frame, 0, header));
+            case PastStampsDecoder.TEMPLATE_ID ->
+                onPastStamps(new PastStampsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case FirstIdDecoder.TEMPLATE_ID -> onFirstId(new FirstIdDecoder().wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
@@ -159,7 +160,7 @@ public final class Queries {
             if (!tryToAsk(query) && !query.isPatient() && clock.since(query.dueNs) > ANSWER_LIMIT_NS) {
                 query.onFailed(RejectCause.OVERLOAD);
             }
-        } else if (replica.generation != query.replicaGeneration || !replica.isServing()) {
+        } else if (replica.generation != query.replicaGeneration || !query.canBeAnsweredBy(replica)) {
             endView(query);
             query.onFailed(RejectCause.UNREACHABLE);
         } else if (query.state == Query.State.PAUSED) {
@@ -245,15 +246,11 @@ public final class Queries {
         }
     }
 
-    private void onPastPositions(PastPositionsDecoder answer) {
+    private void onPastStamps(PastStampsDecoder answer) {
         Query query = waiting(answer.request());
-        in.wrap(
-                answer.buffer(),
-                answer.limit() + PastPositionsDecoder.positionsHeaderLength(),
-                answer.positionsLength());
+        in.wrap(answer.buffer(), answer.limit() + PastStampsDecoder.stampsHeaderLength(), answer.stampsLength());
         if (query != null) {
-            query.onPastPositions(
-                    EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, each -> each.readWord(Long.BYTES)));
+            query.onPastStamps(EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, Stamp::read));
         }
     }
 

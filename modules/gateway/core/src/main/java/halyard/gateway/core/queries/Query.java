@@ -9,6 +9,7 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
 import java.util.Objects;
@@ -67,6 +68,10 @@ public abstract class Query {
         return needsIndex() ? replicas.index() : replicas.source();
     }
 
+    public boolean canBeAnsweredBy(ReplicaLink asked) {
+        return asked.isServing();
+    }
+
     /** Whether it holds a view open on the replica. */
     boolean isView() {
         return false;
@@ -85,7 +90,7 @@ public abstract class Query {
 
     public void onSessions(List<SessionRecord> records) {}
 
-    public void onPastPositions(List<Long> positions) {}
+    public void onPastStamps(List<Stamp> stamps) {}
 
     public void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
 

@@ -5,6 +5,7 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
+import halyard.gateway.core.streams.SessionStart;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -17,8 +18,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A protocol adapter's end of a {@link Session}. Arguments are valid only during a call. Only {@link #onTick} may call
- * back into the session.
+ * A protocol adapter's end of a {@link Session}. Arguments are valid only during a call. Only {@link #onTick} and
+ * {@link #onHoldEnded} may call back into the session.
  */
 public interface Client {
     /** Bytes that the client has yet to take. The core paces streams by it. */
@@ -58,10 +59,13 @@ public interface Client {
         return false;
     }
 
-    /** Whether the shards that it has no cursor for wait for {@link Session#startFrom}, and don't start from now. */
+    /** Whether the shards that it has no cursor for wait for {@link SessionStart#endDeferral}, and don't start from now. */
     default boolean defersStart() {
         return false;
     }
+
+    /** The logon of a {@linkplain SessionStart#isHeld held} session may now be answered. */
+    default void onHoldEnded() {}
 
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);

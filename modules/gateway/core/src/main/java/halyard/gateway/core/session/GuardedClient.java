@@ -148,6 +148,11 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public void onHoldEnded() {
+        tell(client::onHoldEnded);
+    }
+
+    @Override
     public void onListed(List<Instrument> instruments) {
         tell(() -> client.onListed(instruments));
     }

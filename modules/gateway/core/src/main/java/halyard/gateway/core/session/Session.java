@@ -16,8 +16,8 @@ import halyard.gateway.core.queries.Freshness;
 import halyard.gateway.core.queries.SessionQueries;
 import halyard.gateway.core.queries.StatusListener;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.Moment;
 import halyard.gateway.core.streams.Reader;
+import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.core.streams.StatusWatch;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.streams.Subscription;
@@ -58,6 +58,7 @@ public final class Session {
 
     public final LivenessProof livenessProof;
     public final Outflow outflow;
+    public final SessionStart start;
     public final Set<StatusWatch> watches = new LinkedHashSet<>();
 
     public int pendingQueries;
@@ -96,12 +97,13 @@ public final class Session {
                 new LivenessProof(core.context.clock(), core.context.loop().nanoTime());
         lines = new Backlog.Lines[core.shards.length];
         shares = new AttemptTable.Share[core.shards.length];
+        start = new SessionStart(core, this);
         reports = new Reader[core.shards.length];
         for (int shard = 0; shard < reports.length; shard++) {
             Cursor cursor = isNamed() ? Cursor.find(cursors, shard) : null;
             reports[shard] = Reader.ofReports(this, shard, cursor);
             if (isNamed() && cursor == null && this.client.keepsCursors()) {
-                core.shards[shard].cursors.markStart(reports[shard], client.defersStart());
+                start.add(core.shards[shard], reports[shard]);
             }
         }
     }
@@ -109,16 +111,6 @@ public final class Session {
     public void startReports(List<Cursor> cursors) {
         for (int shard = 0; isNamed() && shard < reports.length; shard++) {
             core.shards[shard].cursors.admit(reports[shard], Cursor.find(cursors, shard));
-        }
-    }
-
-    /** Starts the reports that its client {@linkplain Client#defersStart has deferred}. It does nothing a second time. */
-    public void startFrom(Moment named) {
-        Moment moment = named.onTheClock(core.context.loop().nanoTime(), core.shards);
-        for (int shard = 0; shard < reports.length; shard++) {
-            if (open && core.shards[shard].cursors.endDeferral(reports[shard], moment) && hasItsNumber()) {
-                core.shards[shard].cursors.admit(reports[shard], null);
-            }
         }
     }
 

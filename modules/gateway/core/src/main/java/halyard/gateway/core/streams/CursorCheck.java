@@ -5,8 +5,6 @@ import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.Session;
-import halyard.runtime.Loop;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -47,54 +45,21 @@ public final class CursorCheck {
         }
     }
 
+    public final Starts starts;
+
     private final AwakeClock clock;
     private final Shard shard;
     private final EraSurvey survey;
-    private final Loop loop;
-    private final LateStarts lateStarts;
     /** Those that need another look. */
     private final Set<Claim> claims = new LinkedHashSet<>();
 
     private long nextLookNs;
-    // The highest that FreshStarts has been given, and whether its last question failed.
-    private long freshStart;
-    private boolean lacksFreshStart;
 
     public CursorCheck(Context context, Shard shard, Queries queries) {
         this.clock = context.clock();
         this.shard = shard;
         survey = new EraSurvey(clock, queries);
-        loop = context.loop();
-        lateStarts = new LateStarts(clock, shard, this::start);
-    }
-
-    /** Has a reader with no cursor start from this moment, however much later it is admitted or the shard is heard. */
-    public void markStart(Reader reader, boolean isDeferred) {
-        shard.streams.expect(reader);
-        if (isDeferred) {
-            reader.isDeferred = true;
-            return;
-        }
-        reader.place = Place.after(freshStart).orLater(shard.streams.now());
-        if (lacksFreshStart || !shard.replicas.isCurrent() || shard.replicas.isStreamBehind()) {
-            reader.startsAt = Moment.ofClock(loop.nanoTime());
-        }
-    }
-
-    /** Takes a position that covers all that was acked before the logons that wait, or {@link Session#NO_POSITION}. */
-    public void onFreshStart(long position) {
-        freshStart = Math.max(freshStart, position);
-        lacksFreshStart = position == Session.NO_POSITION;
-    }
-
-    /** Gives a deferred reader its start, after which it must be admitted again. Returns false for any other. */
-    public boolean endDeferral(Reader reader, Moment start) {
-        if (!reader.isDeferred) {
-            return false;
-        }
-        reader.isDeferred = false;
-        reader.startsAt = start;
-        return true;
+        starts = new Starts(context, shard, this::startIfPlaced);
     }
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
@@ -102,11 +67,8 @@ public final class CursorCheck {
         shard.streams.expect(reader);
         reader.doubted = true;
         if (cursor == null) {
-            if (reader.startsAt != null) {
-                lateStarts.add(reader);
-            } else if (!reader.isDeferred) {
-                start(reader);
-            }
+            reader.isAdmitted = true;
+            startIfPlaced(reader);
             return;
         }
         reader.seen = cursor.seen();
@@ -124,7 +86,7 @@ public final class CursorCheck {
 
     /** Returns how long it can wait for its next turn. */
     public long work() {
-        lateStarts.work();
+        starts.work();
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
             claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));
@@ -182,6 +144,12 @@ public final class CursorCheck {
         }
         survey.lookInto(reader, cursor.era(), cursor.seen(), shard.streams.position());
         return false;
+    }
+
+    private void startIfPlaced(Reader reader) {
+        if (reader.isAdmitted && reader.start == null) {
+            start(reader);
+        }
     }
 
     private void start(Reader reader) {

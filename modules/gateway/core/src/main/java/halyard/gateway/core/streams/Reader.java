@@ -29,13 +29,10 @@ public final class Reader {
     @Nullable
     Place place;
 
-    /** When it must start from, if its place may lie before that. */
-    @Nullable
-    Moment startsAt;
-    /** That moment by each site's clock as it was known at the logon, in case one is set forward afterwards. */
-    long @Nullable [] startMicrosBySite;
-    /** Its client has yet to say when. */
-    boolean isDeferred;
+    /** Set while it has no cursor and its place is only a lower bound. */
+    Starts.@Nullable Start start;
+    /** Whether only its start keeps it from the stream. */
+    boolean isAdmitted;
     /** Its session's record has been asked for, which may show that it has nothing to replay. */
     boolean hasAskedForRecord;
 
@@ -124,10 +121,6 @@ public final class Reader {
 
     boolean lacks(long position, long blockOffset) {
         return position > place().position() && blockOffset >= place().offset();
-    }
-
-    void startNoEarlierThan(long position) {
-        place = place == null ? Place.after(position) : place.orLater(Place.after(position));
     }
 
     /** Whether it has all the reports that the record knows of. A report's cursor names the position before it. */

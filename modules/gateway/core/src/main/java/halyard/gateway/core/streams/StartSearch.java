@@ -6,36 +6,35 @@ import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.Query;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.RejectCause;
-import halyard.orders.Site;
+import halyard.shardprotocol.Stamp;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
+import java.util.function.ObjLongConsumer;
 import org.agrona.DirectBuffer;
 
-/** Places readers before the first block that was stamped at or after their times of day. Each page serves all of them. */
+/** Finds, for each reader, the last position up to a stamp. Each page serves all of them. */
 final class StartSearch {
     private static final class Sought {
         final Reader reader;
-        /** By the clock of each site, since that of a block's primary stamps it. */
-        final ToLongFunction<Site> micros;
+        final Stamp stamp;
         // Its place lies between these positions.
         long low;
         long high;
 
-        Sought(Reader reader, ToLongFunction<Site> micros, long high) {
+        Sought(Reader reader, Stamp stamp, long high) {
             this.reader = reader;
-            this.micros = micros;
+            this.stamp = stamp;
+            low = reader.place().position();
 
-            this.high = high;
+            this.high = stamp.equals(Stamp.NONE) ? low : high;
         }
 
         void narrow(DirectBuffer buffer, int first, int end) {
             for (int block = first; block < end && low < high; block += EventBlock.length(buffer, block)) {
                 long start = EventBlock.position(buffer, block);
-                if (EventBlock.timeMicros(buffer, block)
-                        >= micros.applyAsLong(Site.owning(EventBlock.epoch(buffer, block)))) {
+                if (new Stamp(EventBlock.epoch(buffer, block), EventBlock.timeMicros(buffer, block)).compareTo(stamp)
+                        > 0) {
                     high = Math.max(low, Math.min(high, start - 1));
                     return;
                 }
@@ -49,18 +48,18 @@ final class StartSearch {
 
     private final AwakeClock clock;
     private final Queries queries;
-    private final Consumer<Reader> onPlaced;
+    private final ObjLongConsumer<Reader> onFound;
     private final ArrayDeque<Sought> waiting = new ArrayDeque<>();
     private final List<Sought> served = new ArrayList<>();
 
-    StartSearch(AwakeClock clock, Queries queries, Consumer<Reader> onPlaced) {
+    StartSearch(AwakeClock clock, Queries queries, ObjLongConsumer<Reader> onFound) {
         this.clock = clock;
         this.queries = queries;
-        this.onPlaced = onPlaced;
+        this.onFound = onFound;
     }
 
-    void add(Reader reader, ToLongFunction<Site> micros, long high) {
-        waiting.add(new Sought(reader, micros, high));
+    void add(Reader reader, Stamp stamp, long high) {
+        waiting.add(new Sought(reader, stamp, high));
     }
 
     void work() {
@@ -83,8 +82,7 @@ final class StartSearch {
         if (sought.low < sought.high) {
             return false;
         }
-        sought.reader.startNoEarlierThan(sought.high);
-        onPlaced.accept(sought.reader);
+        onFound.accept(sought.reader, sought.high);
         return true;
     }
 

@@ -59,6 +59,9 @@ public final class Streams {
     private final List<Reader> riders = new ArrayList<>();
     private final Int2IntCounterMap feedsByFirm = new Int2IntCounterMap(0);
     private final Long2LongHashMap lastServed = new Long2LongHashMap(0);
+    /** A reader can join a scan only between blocks. */
+    private boolean isReadingLive;
+
     private long servings;
     private long liveUpdatesThisTurn;
     private long liveBytesThisTurn;
@@ -106,7 +109,9 @@ public final class Streams {
 
     public void onLiveBlock(DirectBuffer buffer, int block) {
         recent.append(buffer, block, live);
+        isReadingLive = true;
         live.read(buffer, block);
+        isReadingLive = false;
         liveBytesThisTurn += EventBlock.length(buffer, block);
         liveUpdatesThisTurn += live.takeUpdates();
         if (liveUpdatesThisTurn > UPDATES_OF_A_BUSY_TURN) {
@@ -134,7 +139,7 @@ public final class Streams {
         if (isStarted() && reader.place == null) {
             reader.place = now();
         }
-        if (!isStarted() || !tryToGoLive(reader)) {
+        if (!isStarted() || isReadingLive || !tryToGoLive(reader)) {
             fallBehind(reader);
         }
     }
@@ -230,7 +235,7 @@ public final class Streams {
     }
 
     private static boolean isReady(Reader reader) {
-        return !reader.ended && reader.session.outflow.hasRoom();
+        return !reader.ended && !reader.session.start.isHeld() && reader.session.outflow.hasRoom();
     }
 
     /** No history is read for a session until its record has shown that there may be something in it. */

@@ -134,12 +134,7 @@ public final class ReplicaLink implements LinkHandler {
         return isInServingPhase() && Era.of(epoch) == listener.era();
     }
 
-    /** What its own clock showed, at the least, at a past time on the loop's. It must be serving. */
-    public long clockNsAt(long loopNs) {
-        return loopNs + aheadNs - Math.abs(timeReadNs - loopNs) / DRIFT_PARTS;
-    }
-
-    /** The same for its time of day, or {@link Long#MAX_VALUE} if it has never been heard. */
+    /** Its time of day, at the least, at a time on the loop's clock, or {@link Long#MAX_VALUE} if it has never been heard. */
     long timeMicrosAt(long loopNs) {
         long sinceNs = loopNs - timeReadNs;
         return timeMicros == 0

@@ -9,6 +9,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
@@ -27,7 +28,7 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastPositionsEncoder;
+import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
@@ -141,6 +142,7 @@ public final class ReplicaRequests {
         commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header)
                 .sentNs(sentNs)
                 .aheadNs(aheadNs)
+                .clockId(loop.clockId())
                 .limit());
     }
 
@@ -284,9 +286,9 @@ public final class ReplicaRequests {
                 .limit());
     }
 
-    public void queryPastPositions(long request, List<Long> momentsNs) {
-        byte[] bytes = EncodedLists.<Long>encode(momentsNs, (moment, to) -> to.writeWord(moment, Long.BYTES));
-        commit(new QueryPastPositionsEncoder()
+    public void queryPastStamps(long request, List<Moment> moments) {
+        byte[] bytes = EncodedLists.encode(moments, Moment::write);
+        commit(new QueryPastStampsEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .request(request)
                 .putMoments(bytes, 0, bytes.length)

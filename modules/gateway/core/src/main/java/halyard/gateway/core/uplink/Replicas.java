@@ -131,18 +131,13 @@ public final class Replicas {
         }
     }
 
-    public List<ReplicaLink> serving() {
-        return Arrays.stream(links).filter(ReplicaLink::isServing).toList();
+    public List<ReplicaLink> heard() {
+        return Arrays.stream(links).filter(ReplicaLink::isHeard).toList();
     }
 
-    /** A site's time of day at a time on the loop's clock. One that has never been heard is given the earliest. */
-    public long microsAt(Site site, long loopNs) {
-        for (ReplicaLink link : links) {
-            if (link.site == site && link.timeMicrosAt(loopNs) != Long.MAX_VALUE) {
-                return link.timeMicrosAt(loopNs);
-            }
-        }
-        return earliestMicrosAt(loopNs);
+    /** Its primary's time of day at a time on the loop's clock, or with none in reach the {@link #earliestMicrosAt}. */
+    public long primaryMicrosAt(long loopNs) {
+        return primary == null ? earliestMicrosAt(loopNs) : primary.timeMicrosAt(loopNs);
     }
 
     /** The earliest of the replicas' times of day at a time on the loop's clock, or {@link Long#MAX_VALUE}. */

@@ -1,0 +1,145 @@
+package halyard.gateway.core.streams;
+
+import halyard.events.EventBlock;
+import halyard.gateway.core.Context;
+import halyard.gateway.core.Shard;
+import halyard.gateway.core.queries.Query;
+import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.MalformedDataException;
+import halyard.orders.RejectCause;
+import halyard.orders.SessionRecord;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.Moment;
+import halyard.shardprotocol.Stamp;
+import halyard.shardprotocol.StampTimeline;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ObjLongConsumer;
+import org.agrona.DirectBuffer;
+
+/**
+ * Finds where a shard stood at past moments. Each replica, and this gateway, proves a stamp from its own
+ * {@link StampTimeline}. The highest counts, and the {@link StartSearch} finds its position. No time of day is compared.
+ */
+public final class PastPositions {
+    /** Of any two replicas, one had all that was final. */
+    private static final int QUORUM = 2;
+
+    private static final class Sought {
+        final Reader reader;
+        final Moment moment;
+        final long freshPosition;
+        Stamp proven;
+
+        Sought(Reader reader, Moment moment, Stamp proven, long freshPosition) {
+            this.freshPosition = freshPosition;
+            this.reader = reader;
+            this.moment = moment;
+            this.proven = proven;
+        }
+    }
+
+    private final Loop loop;
+    private final Shard shard;
+    private final StampTimeline timeline = new StampTimeline();
+    private final StartSearch search;
+    private final ArrayDeque<Sought> waiting = new ArrayDeque<>();
+    private final List<Sought> asked = new ArrayList<>();
+    private int unanswered;
+    private int answers;
+
+    PastPositions(Context context, Shard shard, ObjLongConsumer<Reader> onFound) {
+        loop = context.loop();
+        this.shard = shard;
+        search = new StartSearch(context.clock(), shard.queries, onFound);
+    }
+
+    public void onLiveBlock(DirectBuffer buffer, int block) {
+        timeline.note(EventBlock.epoch(buffer, block), EventBlock.timeMicros(buffer, block), loop.nanoTime());
+    }
+
+    /** What this gateway's own stream proves. */
+    Stamp seenBy(Moment moment) {
+        return moment.clockId() == loop.clockId() ? timeline.reachedBy(moment.clockNs()) : Stamp.NONE;
+    }
+
+    /** {@code proven} is known to lie before the moment. */
+    void find(Reader reader, Moment moment, Stamp proven) {
+        Stamp known = proven.orLater(seenBy(moment));
+        shard.fresh.await(reader, fresh -> waiting.add(new Sought(reader, moment, known, fresh)));
+    }
+
+    void work() {
+        search.work();
+        if (waiting.isEmpty() || unanswered > 0) {
+            return;
+        }
+        List<ReplicaLink> heard = shard.replicas.heard();
+        if (heard.size() >= QUORUM) {
+            while (!waiting.isEmpty() && asked.size() < SessionRecord.MAX_IN_A_MESSAGE) {
+                asked.add(waiting.remove());
+            }
+            unanswered = heard.size();
+            answers = 0;
+            heard.forEach(link -> shard.queries.start(new Question(link)));
+        }
+    }
+
+    private void onQuestionEnded() {
+        if (--unanswered > 0) {
+            return;
+        }
+        if (answers < QUORUM) {
+            waiting.addAll(asked);
+        } else {
+            asked.forEach(each -> search.add(each.reader, each.proven, each.freshPosition));
+        }
+        asked.clear();
+    }
+
+    private final class Question extends Query {
+        private final ReplicaLink link;
+
+        Question(ReplicaLink link) {
+            this.link = link;
+        }
+
+        @Override
+        public ReplicaLink addressee(Replicas replicas) {
+            return link;
+        }
+
+        /** One that is recovering may be the only one that was running then. */
+        @Override
+        public boolean canBeAnsweredBy(ReplicaLink addressee) {
+            return addressee.isHeard();
+        }
+
+        @Override
+        public void ask(ReplicaRequests to, long id) {
+            to.queryPastStamps(id, asked.stream().map(each -> each.moment).toList());
+        }
+
+        @Override
+        public void onPastStamps(List<Stamp> stamps) {
+            if (stamps.size() != asked.size()) {
+                throw new MalformedDataException("an answer has other moments than were asked for");
+            }
+            finish();
+            for (int i = 0; i < stamps.size(); i++) {
+                asked.get(i).proven = asked.get(i).proven.orLater(stamps.get(i));
+            }
+            answers++;
+            onQuestionEnded();
+        }
+
+        @Override
+        public void onFailed(RejectCause cause) {
+            finish();
+            onQuestionEnded();
+        }
+    }
+}
