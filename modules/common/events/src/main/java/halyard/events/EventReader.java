@@ -173,6 +173,7 @@ public final class EventReader {
                 position,
                 fill.price,
                 fill.quantity,
+                result.side,
                 takerBuys ? taker : maker,
                 takerBuys ? maker : taker);
     }

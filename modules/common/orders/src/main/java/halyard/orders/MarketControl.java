@@ -110,6 +110,7 @@ public sealed interface MarketControl extends Control {
             long position,
             long price,
             long quantity,
+            Side takerSide,
             Party buyer,
             Party seller)
             implements OfInstrument {

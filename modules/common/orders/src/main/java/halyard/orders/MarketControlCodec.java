@@ -66,7 +66,8 @@ final class MarketControlCodec {
                     bust.index(),
                     bust.position(),
                     bust.price(),
-                    bust.quantity());
+                    bust.quantity(),
+                    bust.takerSide().ordinal());
             writeParty(bust.buyer(), out);
             writeParty(bust.seller(), out);
         } else if (control instanceof MarketControl.Delist delist) {
@@ -125,6 +126,7 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         in.readVarLong(),
                         in.readVarLong(),
+                        readConstant(Side.values(), in),
                         readParty(in),
                         readParty(in));
             case DELIST -> new MarketControl.Delist(in.readVarInt());

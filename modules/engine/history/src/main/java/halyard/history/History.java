@@ -3,7 +3,9 @@ package halyard.history;
 import halyard.events.EventBlock;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
@@ -121,6 +123,14 @@ public final class History implements AutoCloseable {
 
     public void note(Fill fill, int startInBlock) {
         index.noted().addFill(fill, Place.of(end(), startInBlock, 0));
+    }
+
+    public void note(Cut cut, int startInBlock) {
+        index.noted().addCut(cut, Place.of(end(), startInBlock, 0));
+    }
+
+    public void note(MarketControl.Bust trade, int startInBlock) {
+        index.noted().addBust(trade, Place.of(end(), startInBlock, 0));
     }
 
     /**

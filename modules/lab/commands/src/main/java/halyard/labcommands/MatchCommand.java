@@ -1,12 +1,7 @@
 package halyard.labcommands;
 
-import halyard.book.Books;
-import halyard.book.StepListener;
 import halyard.flow.FlowFile;
 import halyard.flow.FlowScope;
-import halyard.flow.FlowSource;
-import halyard.orders.Action;
-import halyard.orders.Result;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -58,7 +53,7 @@ public final class MatchCommand implements Callable<Integer> {
                 if (reference) {
                     new ReferenceMatch(trades).run(flow.withAllRules(), ids);
                 } else {
-                    match(flow, ids, new Books(hashSeed), trades);
+                    new EngineMatch(hashSeed, trades).run(flow.withAllRules(), ids);
                 }
             } finally {
                 trades.flush(); // Trades made before a broken stream still count.
@@ -68,29 +63,6 @@ public final class MatchCommand implements Callable<Integer> {
                 err.println("halyard: skipped " + skipped + " malformed " + (skipped == 1 ? "row" : "rows"));
             }
             return skipped == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
-        }
-    }
-
-    private static void match(FlowSource flow, SeenIds ids, Books books, TradePrinter trades) {
-        var result = new Result();
-        var action = new Action();
-        StepListener printer = fill -> trades.print(
-                action.instrument,
-                result.sequence,
-                fill,
-                action.account,
-                action.hasRef() ? action.refId : action.clientId);
-        var rows = new ReadAhead(flow);
-        var group = new Action[Books.PREFETCH_GROUP];
-        for (int count = rows.next(group); count > 0; count = rows.next(group)) {
-            ids.prefetch(group, count);
-            books.prefetch(group, count);
-            for (int i = 0; i < count; i++) {
-                action.set(group[i]);
-                if (ids.admit(action)) {
-                    books.apply(action, result, printer);
-                }
-            }
         }
     }
 }

@@ -2,7 +2,6 @@ package halyard.labcommands;
 
 import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
-import halyard.orders.Action;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +30,8 @@ final class ReadAhead {
         coming = fillLater(new Batch());
     }
 
-    /** Puts actions in the array, valid until the next call, and returns how many. That is 0 at the end. */
-    int next(Action[] into) {
+    /** Puts rows in the array, valid until the next call, and returns how many. That is 0 at the end. */
+    int next(FlowRow[] into) {
         if (taken == current.count && !last) {
             Batch used = current;
             current = coming.join();
@@ -45,7 +44,7 @@ final class ReadAhead {
             throw current.failure;
         }
         for (int i = 0; i < count; i++) {
-            into[i] = current.rows[taken++].action;
+            into[i] = current.rows[taken++];
         }
         return count;
     }

@@ -28,7 +28,7 @@ final class ReferenceMatch {
             if (row.operatorAction != null) {
                 inputsOf(row.operatorAction).forEach(input -> apply(row.timeMicros, input));
             } else if (ids.admit(row.action)) {
-                apply(row.timeMicros, new Input.Order(row.action, row.terms));
+                apply(row.timeMicros, new Input.Order(row.action, row.action.terms()));
             }
         }
     }

@@ -103,7 +103,7 @@ class MatchCommandTest {
     }
 
     @Test
-    void onlyTheReferenceBookRunsAuctionsAndTerms(@TempDir Path folder) throws IOException {
+    void bothBooksRunAuctionsAndTerms(@TempDir Path folder) throws IOException {
         Path flow = Files.writeString(folder.resolve("flow.csv"), """
                 time_us,account,instrument,action,client_id,ref_id,side,price,quantity,tif,stop_price,peak,expires_us
                 0,1,I0001,new,s,,sell,100,1,,,,
@@ -130,10 +130,7 @@ class MatchCommandTest {
                 I0001,10,101,2,1,ice,2,b1
                 I0001,14,105,1,6,near,5,x
                 """, ""));
-        Run engine = match(flow);
-        assertThat(engine.status()).isNotZero();
-        assertThat(engine.out()).isEqualTo(beforeTheCall);
-        assertThat(engine.err()).contains("line 4: stopped", "--reference");
+        assertThat(match(flow)).isEqualTo(match(flow, "--reference"));
     }
 
     private static Run match(Path flow, String... options) {

@@ -83,8 +83,8 @@ public final class FlowFile implements FlowSource {
                 parser.parse(record, row);
                 if (onlyPlainRows && !row.isPlain()) {
                     throw new FlowFileException(
-                            name + ", line " + row.line + ": stopped, because the engine has no " + missingFor(row)
-                                    + "; only `halyard match --reference` can run this file",
+                            name + ", line " + row.line + ": stopped, because a running venue takes no "
+                                    + missingFor(row) + "; only `halyard match` can run this file",
                             null);
                 }
                 return true;
@@ -104,16 +104,16 @@ public final class FlowFile implements FlowSource {
         if (row.operatorAction != null) {
             return "auctions or corridors";
         }
-        if (row.terms.stopPrice != OrderTerms.NO_STOP) {
+        if (row.action.terms().stopPrice != OrderTerms.NO_STOP) {
             return "stop orders";
         }
-        if (row.terms.peak != OrderTerms.NO_PEAK) {
+        if (row.action.terms().peak != OrderTerms.NO_PEAK) {
             return "icebergs";
         }
-        if (row.terms.expiresMicros != OrderTerms.NEVER) {
+        if (row.action.terms().expiresMicros != OrderTerms.NEVER) {
             return "gtd orders";
         }
-        return row.terms.auctionOnly ? "auctions" : "self-trade mode but cancel_incoming";
+        return row.action.terms().auctionOnly ? "auctions" : "self-trade mode but cancel_incoming";
     }
 
     /** How many rows have been skipped so far. */

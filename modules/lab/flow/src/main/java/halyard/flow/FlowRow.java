@@ -1,16 +1,14 @@
 package halyard.flow;
 
 import halyard.orders.Action;
-import halyard.orders.OrderTerms;
 import halyard.orders.Site;
 import org.jspecify.annotations.Nullable;
 
 /** One action of a flow, with when and where to send it. Mutable and reused. */
 public final class FlowRow {
+    /** An expiry in its terms is on the clock of {@link #timeMicros}. */
     public final Action action = new Action();
-    /** The action's. An expiry is on the clock of {@link #timeMicros}. */
-    public final OrderTerms terms = new OrderTerms();
-    /** If this is an operator's row, the action and its terms mean nothing. */
+    /** If this is an operator's row, the action means nothing. */
     public @Nullable OperatorAction operatorAction;
     /** From the start of the flow; never decreasing. */
     public long timeMicros;
@@ -23,7 +21,7 @@ public final class FlowRow {
 
     /** Whether it is an action with no terms. Only {@link FlowFile#withAllRules} gives any other. */
     public boolean isPlain() {
-        return operatorAction == null && terms.isPlain();
+        return operatorAction == null && !action.hasTerms();
     }
 
     /** The row's site, or else North or South, always the same for one account. */

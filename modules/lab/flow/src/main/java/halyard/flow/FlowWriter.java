@@ -48,7 +48,7 @@ public final class FlowWriter implements AutoCloseable {
             setOperatorAction(row.operatorAction);
         } else {
             setAction(row.action);
-            setTerms(row.terms);
+            setTerms(row.action.terms());
         }
         csv.writeRecord(fields);
     }

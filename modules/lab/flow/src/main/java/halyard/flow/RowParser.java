@@ -33,6 +33,7 @@ final class RowParser {
     private final FlowScope scope;
     private final Map<String, Integer> instruments = new HashMap<>();
     private final Map<String, Integer> instrumentsInAnyCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final OrderTerms parsedTerms = new OrderTerms();
     private Fields record = new Fields();
     private long lastTimeMicros;
 
@@ -56,10 +57,12 @@ final class RowParser {
         row.site = isEmpty(Column.SITE) ? null : keyword(Column.SITE, SITES);
         ActionKind kind = find(Column.ACTION, KINDS);
         row.operatorAction = kind != null ? null : operatorAction(furtherKeyword(Column.ACTION, KINDS, OPERATOR_KINDS));
-        row.terms.clear();
+
         if (kind != null) {
             row.action.kind = kind;
-            parseAction(row.action, row.terms);
+            parsedTerms.clear();
+            parseAction(row.action, parsedTerms);
+            row.action.setTerms(parsedTerms);
             check(row);
         }
         lastTimeMicros = row.timeMicros;
@@ -123,10 +126,8 @@ final class RowParser {
     }
 
     private static void check(FlowRow row) throws Malformed {
-        // An action doesn't know its terms, and so would refuse a replace that leaves a stop with no limit.
-        boolean replacesStop = row.action.kind == ActionKind.REPLACE && !row.terms.isPlain();
-        String problem = replacesStop ? null : row.action.problem();
-        problem = problem != null ? problem : row.terms.problem(row.action, row.timeMicros);
+        String problem = row.action.problem();
+        problem = problem != null ? problem : row.action.terms().problem(row.action, row.timeMicros);
         if (problem != null) {
             throw new Malformed(problem);
         }
@@ -173,7 +174,7 @@ final class RowParser {
     private <T extends Enum<T>> T furtherKeyword(Column column, Enum<?>[] usual, T[] further) throws Malformed {
         T found = find(column, further);
         if (found == null) {
-            throw mustBe(column, oneOf(usual) + " (or, for the reference book, " + oneOf(further) + ")");
+            throw mustBe(column, oneOf(usual) + " (or, for `halyard match`, " + oneOf(further) + ")");
         }
         return found;
     }

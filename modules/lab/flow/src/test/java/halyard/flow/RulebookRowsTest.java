@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.orders.OrderTerms;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -50,7 +51,7 @@ class RulebookRowsTest {
             assertThat(flow.next(new FlowRow())).isTrue();
             assertThatThrownBy(() -> flow.next(new FlowRow()))
                     .isInstanceOf(FlowFileException.class)
-                    .hasMessageContainingAll("line 3", "the engine has no", "--reference");
+                    .hasMessageContainingAll("line 3", "a running venue takes no", "`halyard match`");
         });
     }
 
@@ -96,7 +97,9 @@ class RulebookRowsTest {
     void aWriterOfPlainRowsDropsNoTerm() {
         var row = new FlowRow();
         file(HEADER + PLAIN).next(row);
-        row.terms.peak = 1;
+        var terms = new OrderTerms();
+        terms.peak = 1;
+        row.action.setTerms(terms);
         try (var writer = new FlowWriter(new ByteArrayOutputStream(), FlowScope.DEFAULT)) {
             assertThatThrownBy(() -> writer.write(row)).hasMessageContaining("peak column");
         }

@@ -6,6 +6,8 @@ import halyard.events.EventReader;
 import halyard.orders.Control;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryChange;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
 import halyard.orders.Reopening;
 import halyard.orders.Revocation;
 import halyard.orders.SessionKey;
@@ -23,7 +25,7 @@ public final class ControlExport {
     private static final String HEADER = "time,operator,change,subject,detail,shard,epoch,position";
     private static final String NONE = "none";
 
-    private record Change(String kind, String subject, String detail) {}
+    record Change(String kind, String subject, String detail) {}
 
     private final Names names;
     private final CsvWriter csv;
@@ -32,6 +34,7 @@ public final class ControlExport {
 
     private String operator = "";
     private int signedSettings;
+    private long lastControlPosition;
     private long count;
     private boolean seedHasBegun;
 
@@ -61,6 +64,7 @@ public final class ControlExport {
                         signedSettings = 0;
                     } else if (event.kind == EventKind.CONTROL) {
                         onControl(Objects.requireNonNull(event.control), replica.shard(), wanted);
+                        lastControlPosition = event.position;
                     }
                 }
             }
@@ -73,9 +77,15 @@ public final class ControlExport {
         if (control instanceof Control.Signature signature) {
             operator = signature.operator();
             signedSettings = signature.settings();
+        } else if (control instanceof MarketControl market && !(market instanceof MarketControl.ByPrimary)) {
+            String who = takeSignature() ? operator : "";
+            if (wanted) {
+                writeRow(who, new MarketChanges(names).describe(market), shard);
+            }
+        } else if (control instanceof Notice.Declined && event.position != lastControlPosition) {
+            takeSignature(); // It stands in place of a setting.
         } else if (control instanceof Setting setting && !comesFromAGateway(setting)) {
-            boolean signed = signedSettings > 0;
-            signedSettings -= signed ? 1 : 0;
+            boolean signed = takeSignature();
             // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
             // gave.
             seedHasBegun |= setting instanceof Setting.Definition && !(setting instanceof Setting.Listing);
@@ -84,6 +94,12 @@ public final class ControlExport {
                 writeRow(signed ? operator : "", describe(setting), shard);
             }
         }
+    }
+
+    private boolean takeSignature() {
+        boolean signed = signedSettings > 0;
+        signedSettings -= signed ? 1 : 0;
+        return signed;
     }
 
     /** Shard 0 decides the directory, and the others only copy it. */
@@ -164,10 +180,8 @@ public final class ControlExport {
         return Cells.text(instrumentOf(setting).symbol());
     }
 
-    /** Earlier releases took settings for an instrument that was never listed. It is shown by ID, in ticks and lots. */
     private Instrument instrumentOf(Setting setting) {
-        return names.find(setting.subject())
-                .orElseGet(() -> new Instrument(setting.subject(), "unlisted-" + setting.subject()));
+        return names.orUnlisted(setting.subject());
     }
 
     private String firmOf(Setting setting) {

@@ -5,7 +5,7 @@ import halyard.events.EventReader;
 import halyard.history.StoredHistory;
 import java.util.function.Consumer;
 
-/** One instrument's actions and fills. */
+/** One instrument's steps, fills, cuts and busts. */
 final class Events implements AutoCloseable {
     /** Holds the event. Its action and result stay through the fills that follow them. */
     final EventReader event = new EventReader();
@@ -53,7 +53,7 @@ final class Events implements AutoCloseable {
     boolean next() {
         while (true) {
             while (event.next()) {
-                boolean isOfBook = event.kind == EventKind.ACTION || event.kind == EventKind.FILL;
+                boolean isOfBook = event.kind != EventKind.CONTROL && event.kind != EventKind.EPOCH_START;
                 if (isOfBook && event.action.instrument == instrument) {
                     return true;
                 }

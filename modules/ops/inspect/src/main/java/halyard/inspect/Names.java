@@ -92,4 +92,9 @@ public final class Names {
             return replay.state.definitions();
         }
     }
+
+    /** A shard takes controls for an instrument that was never listed. It is shown by ID, in ticks and lots. */
+    Instrument orUnlisted(int id) {
+        return find(id).orElseGet(() -> new Instrument(id, "unlisted-" + id));
+    }
 }

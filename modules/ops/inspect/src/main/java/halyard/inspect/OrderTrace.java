@@ -7,9 +7,13 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.orders.StepKind;
 import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.Writer;
@@ -17,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Every event about one order: the actions that name it, also a cancel that overtook it or came late, and its fills. */
 public final class OrderTrace {
@@ -48,7 +53,10 @@ public final class OrderTrace {
         try (var events = new Events(replica, instrument.id(), start, notes)) {
             EventReader event = events.event;
             while (events.next() && event.result.sequence <= orderId) {
-                if (event.result.sequence == orderId && event.action.kind == ActionKind.NEW) {
+                if (event.kind == EventKind.ACTION
+                        && event.result.sequence == orderId
+                        && event.result.orderId == orderId
+                        && event.action.kind == ActionKind.NEW) {
                     return new Name(event.action.account, event.action.clientId.copy());
                 }
             }
@@ -83,17 +91,29 @@ public final class OrderTrace {
         try (var events = new Events(replica, instrument.id(), start, notes)) {
             EventReader event = events.event;
             while (events.next()) {
+                if (event.kind == EventKind.CUT || event.kind == EventKind.BUST) {
+                    lossCells(event, name).map(cells -> row(event, cells)).forEach(csv::writeRecord);
+                    continue;
+                }
                 boolean acts = event.action.account == name.account
                         && orderIdOf(event.action).equals(name.id);
                 boolean rests = event.kind == EventKind.FILL
                         && event.fill.makerAccount == name.account
                         && event.fill.makerId.equals(name.id);
                 if (acts || rests) {
-                    csv.writeRecord(row(event, rests));
+                    csv.writeRecord(row(
+                            event,
+                            event.kind != EventKind.FILL
+                                    ? actionCells(event)
+                                    : rests ? makerCells(event) : takerCells(event)));
                 }
+                // A quote's other side may go on.
                 if (rests
-                        ? event.fill.makerOpenQuantity == 0
-                        : acts && event.result.orderId != 0 && event.result.openQuantity == 0) {
+                        ? event.fill.makerOpenQuantity == 0 && !event.fill.makerDetails.terms.quote
+                        : acts
+                                && event.result.orderId != 0
+                                && event.result.openQuantity == 0
+                                && !event.result.details.terms.quote) {
                     events.endAfter(
                             Math.max(throughMicros, event.timeMicros + TimeUnit.SECONDS.toMicros(LATE_SECONDS)));
                 }
@@ -112,30 +132,84 @@ public final class OrderTrace {
         return action.hasRef() ? action.refId : action.clientId;
     }
 
-    private List<String> row(EventReader event, boolean rests) {
+    private List<String> row(EventReader event, List<String> cells) {
         List<String> row = new ArrayList<>(List.of(
                 Cells.time(event.timeMicros),
                 Integer.toString(event.epoch),
                 Long.toString(event.position),
                 Long.toString(event.result.sequence)));
-        row.addAll(event.kind != EventKind.FILL ? actionCells(event) : rests ? makerCells(event) : takerCells(event));
+        row.addAll(cells);
         return row;
+    }
+
+    /** The cells of a cut or a bust, if it concerns the order. */
+    private Stream<List<String>> lossCells(EventReader event, Name name) {
+        if (event.kind == EventKind.CUT) {
+            OpenOrder order = event.cut.order;
+            return !name.equals(new Name(order.account, order.clientId))
+                    ? Stream.of()
+                    : Stream.of(List.of(
+                            event.action.isQuote() ? "requote" : "self_trade",
+                            Cells.text(order.clientId),
+                            names.firmOf(order.session),
+                            Integer.toString(SessionKey.number(order.session)),
+                            Long.toString(order.orderId),
+                            Cells.word(order.side),
+                            "",
+                            "",
+                            lots(event.cut.quantity),
+                            Cells.word(order.openQuantity == 0 ? Outcome.CANCELLED : Outcome.RESTED),
+                            lots(order.openQuantity),
+                            lots(order.filledQuantity),
+                            Integer.toString(event.action.account),
+                            Cells.text(orderIdOf(event.action))));
+        }
+        return Stream.of(Side.values()).flatMap(side -> bustCells(event.bust(), side, name));
+    }
+
+    private Stream<List<String>> bustCells(MarketControl.Bust bust, Side side, Name name) {
+        MarketControl.Party own = side == Side.BUY ? bust.buyer() : bust.seller();
+        MarketControl.Party other = side == Side.BUY ? bust.seller() : bust.buyer();
+        return !name.equals(new Name(own.account(), own.id()))
+                ? Stream.of()
+                : Stream.of(List.of(
+                        "bust",
+                        Cells.text(own.id()),
+                        names.firmOf(own.session()),
+                        Integer.toString(SessionKey.number(own.session())),
+                        Long.toString(own.orderId()),
+                        Cells.word(side),
+                        "",
+                        instrument.tick().format(bust.price()),
+                        lots(bust.quantity()),
+                        "",
+                        "",
+                        "",
+                        Integer.toString(other.account()),
+                        Cells.text(other.id())));
     }
 
     private List<String> actionCells(EventReader event) {
         Action action = event.action;
         Result result = event.result;
         boolean hasOrder = result.orderId != 0;
+        boolean isOffer = event.stepKind == StepKind.OFFER;
+        long price = isOffer ? action.terms().offerPrice : action.price;
+        Enum<?> what = switch (event.stepKind) {
+            case ACTION -> action.kind;
+            case CANCEL -> event.cancelCause;
+            default -> event.stepKind;
+        };
         return List.of(
-                Cells.word(action.isByVenue() ? event.cancelCause : action.kind),
+                Cells.word(what),
                 Cells.text(action.clientId),
                 names.firmOf(action.session),
                 Integer.toString(SessionKey.number(action.session)),
                 hasOrder ? Long.toString(result.orderId) : "",
                 hasOrder ? Cells.word(result.side) : "",
                 action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
-                action.price == Action.MARKET_PRICE ? "" : instrument.tick().format(action.price),
-                action.hasQuantity() ? lots(action.quantity) : "",
+                price == Action.MARKET_PRICE ? "" : instrument.tick().format(price),
+                action.hasQuantity() ? lots(isOffer ? action.terms().offerQuantity : action.quantity) : "",
                 Cells.word(result.outcome),
                 hasOrder ? lots(result.openQuantity) : "",
                 hasOrder ? lots(result.filledQuantity) : "",

@@ -8,8 +8,11 @@ import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.Fill;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderDetails;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
@@ -19,6 +22,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -30,6 +34,7 @@ public final class PastBook {
     public static final long LATEST = Long.MAX_VALUE;
 
     private static final Comparator<OpenOrder> BEST_FIRST = Comparator.<OpenOrder, Side>comparing(order -> order.side)
+            .thenComparing(order -> order.price != Action.MARKET_PRICE)
             .thenComparingLong(order -> order.side == Side.BUY ? -order.price : order.price)
             .thenComparingLong(order -> order.priority);
 
@@ -45,7 +50,7 @@ public final class PastBook {
         long timeMicros = 0;
         try (var events = new Events(replica, instrument.id(), startFromCheckpoint(replica, wanted), notes)) {
             EventReader event = events.event;
-            for (boolean whole = true; (sequence < wanted || !whole) && events.next(); whole = event.endsGroup) {
+            for (boolean whole = true; (sequence < wanted || !whole) && events.next(); whole = event.endsStep) {
                 apply(event);
                 position = event.position;
                 timeMicros = event.timeMicros;
@@ -60,14 +65,17 @@ public final class PastBook {
         }
     }
 
-    /** Bids and then offers, each in the order in which they would trade. */
+    /** Bids and then offers, each in the order in which they would trade. Parked stops are in no book. */
     public void write(Names names, Writer out) throws IOException {
         CsvWriter csv =
                 Cells.writer(out, "side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id");
         for (OpenOrder order : sorted()) {
+            if (order.details.terms.hasStop()) {
+                continue;
+            }
             csv.writeRecord(
                     Cells.word(order.side),
-                    instrument.tick().format(order.price),
+                    order.price == Action.MARKET_PRICE ? "" : instrument.tick().format(order.price),
                     instrument.lot().format(order.openQuantity),
                     instrument.lot().format(order.filledQuantity),
                     Long.toString(order.orderId),
@@ -114,27 +122,45 @@ public final class PastBook {
     }
 
     private void apply(EventReader event) {
-        Result result = event.result;
-        sequence = result.sequence;
+        sequence = event.result.sequence;
         if (event.kind == EventKind.FILL) {
-            resize(event.fill.makerOrderId, event.fill.makerOpenQuantity, event.fill.makerFilledQuantity);
-            return;
-        }
-        if (result.change == BookChange.ADDED) {
-            orders.put(result.orderId, orderOf(event.action, result));
-        }
-        if (result.change == BookChange.ADDED || result.change == BookChange.MOVED) {
-            OpenOrder order = open(result.orderId);
-            order.price = event.action.price;
-            order.priority = sequence;
-        }
-        if (result.change != BookChange.NONE) {
-            resize(result.orderId, result.openQuantity, result.filledQuantity);
+            Fill fill = event.fill;
+            resize(fill.makerOrderId, fill.makerOpenQuantity, fill.makerFilledQuantity, fill.makerDetails);
+        } else if (event.kind == EventKind.CUT) {
+            OpenOrder after = event.cut.order;
+            resize(after.orderId, after.openQuantity, after.filledQuantity, after.details);
+        } else if (event.kind == EventKind.BUST) {
+            MarketControl.Bust bust = event.bust();
+            Stream.of(bust.buyer(), bust.seller())
+                    .map(party -> orders.get(party.orderId()))
+                    .filter(Objects::nonNull)
+                    .forEach(order -> order.filledQuantity -= bust.quantity());
+        } else {
+            applyStep(event.action, event.result);
         }
     }
 
-    private void resize(long orderId, long openQuantity, long filledQuantity) {
+    private void applyStep(Action action, Result result) {
+        if (result.orderId == sequence && result.openQuantity > 0) {
+            orders.put(result.orderId, orderOf(action, result));
+        }
+        if (result.change == BookChange.ADDED || result.change == BookChange.MOVED) {
+            OpenOrder order = open(result.orderId);
+            order.price = action.price;
+            order.priority = sequence;
+        }
+        if (result.change != BookChange.NONE || orders.containsKey(result.orderId)) {
+            resize(result.orderId, result.openQuantity, result.filledQuantity, result.details);
+        }
+    }
+
+    private void resize(long orderId, long openQuantity, long filledQuantity, OrderDetails details) {
         OpenOrder order = open(orderId);
+        if (details.exists) {
+            order.price = details.price;
+            order.priority = details.priority;
+            order.details.terms.set(details.terms);
+        }
         order.openQuantity = openQuantity;
         order.filledQuantity = filledQuantity;
         if (openQuantity == 0) {

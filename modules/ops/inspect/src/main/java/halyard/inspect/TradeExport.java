@@ -3,15 +3,15 @@ package halyard.inspect;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.orders.Action;
-import halyard.orders.Fill;
+import halyard.orders.MarketControl;
+import halyard.orders.Side;
 import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
-/** Writes trades as CSV, one shard after another, each in the order in which they happened. */
+/** Writes trades as CSV, one shard after another, each in the order in which they happened. A bust repeats its trade with the quantity negated. */
 public final class TradeExport {
     /** The trades stamped from {@code fromMicros} and before {@code toMicros}, on one instrument or, with 0, on all. */
     public record Filter(long fromMicros, long toMicros, int instrument) {}
@@ -93,8 +93,8 @@ public final class TradeExport {
         event.wrapBlock(blocks.buffer(), blocks.block());
         String time = null;
         while (event.next()) {
-            fillNumber = event.kind == EventKind.FILL ? fillNumber + 1 : 0;
-            if (fillNumber > 0
+            fillNumber = event.kind == EventKind.ACTION ? 0 : fillNumber + (event.kind == EventKind.FILL ? 1 : 0);
+            if ((event.kind == EventKind.FILL || event.kind == EventKind.BUST)
                     && event.position > after.position()
                     && (filter.instrument == 0 || filter.instrument == event.action.instrument)) {
                 time = time == null ? Cells.time(event.timeMicros) : time;
@@ -104,25 +104,27 @@ public final class TradeExport {
     }
 
     private void writeTrade(String time, int shard) {
-        Action action = event.action;
-        Fill fill = event.fill;
-        Instrument instrument = names.instrument(action.instrument);
+        boolean isBust = event.kind == EventKind.BUST;
+        MarketControl.Bust trade = isBust ? event.bust() : event.bustOfFill(fillNumber - 1);
+        MarketControl.Party taker = trade.takerSide() == Side.BUY ? trade.buyer() : trade.seller();
+        MarketControl.Party maker = trade.takerSide() == Side.BUY ? trade.seller() : trade.buyer();
+        Instrument instrument = names.instrument(trade.instrument());
         csv.writeRecord(
                 time,
                 symbols.computeIfAbsent(instrument.id(), unused -> Cells.text(instrument.symbol())),
-                Long.toString(event.result.sequence),
-                Integer.toString(fillNumber),
-                instrument.tick().format(fill.price),
-                instrument.lot().format(fill.quantity),
-                Cells.word(event.result.side),
-                names.firmOf(fill.makerSession),
-                Integer.toString(fill.makerAccount),
-                Cells.text(fill.makerId),
-                Long.toString(fill.makerOrderId),
-                names.firmOf(action.session),
-                Integer.toString(action.account),
-                Cells.text(OrderTrace.orderIdOf(action)),
-                Long.toString(event.result.orderId),
+                Long.toString(trade.sequence()),
+                Integer.toString(trade.index() + 1),
+                instrument.tick().format(trade.price()),
+                (isBust ? "-" : "") + instrument.lot().format(trade.quantity()),
+                Cells.word(trade.takerSide()),
+                names.firmOf(maker.session()),
+                Integer.toString(maker.account()),
+                Cells.text(maker.id()),
+                Long.toString(maker.orderId()),
+                names.firmOf(taker.session()),
+                Integer.toString(taker.account()),
+                Cells.text(taker.id()),
+                Long.toString(taker.orderId()),
                 Integer.toString(shard),
                 Integer.toString(event.epoch),
                 Long.toString(event.position));

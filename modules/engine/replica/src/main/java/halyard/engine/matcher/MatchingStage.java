@@ -35,6 +35,7 @@ public final class MatchingStage implements Duty {
     private final Lookups lookups;
     private final Sweeper sweeper;
     private final TrailRestorer trailRestorer;
+    private final Ticker ticker;
     private final SeedCheck seedCheck;
     private final Checkpoints checkpoints;
     private final Catchup catchup;
@@ -58,6 +59,7 @@ public final class MatchingStage implements Duty {
         lookups = new Lookups(parts, this::repliesOf);
         sweeper = new Sweeper(matcher, sequencer);
         trailRestorer = new TrailRestorer(parts, sweeper);
+        ticker = new Ticker(parts, sweeper);
         seedCheck = new SeedCheck(parts);
         checkpoints = new Checkpoints(parts, parts.loop().worker("checkpoints"));
         catchup = new Catchup(parts, checkpoints);
@@ -96,6 +98,7 @@ public final class MatchingStage implements Duty {
     public MatcherView.Start lead(int epoch) {
         sweeper.lead(epoch);
         trailRestorer.lead(epoch);
+        ticker.lead(epoch);
         report();
         MatchedState state = matcher.state();
         return new MatcherView.Start(
@@ -110,6 +113,7 @@ public final class MatchingStage implements Duty {
     public void stopLeading() {
         sweeper.lead(0);
         trailRestorer.lead(0);
+        ticker.lead(0);
         lookups.onEpochEnded();
     }
 
@@ -130,6 +134,7 @@ public final class MatchingStage implements Duty {
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
 
         deadline = Math.min(deadline, Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs)));
+        deadline = Math.min(deadline, ticker.work(nowNs));
         if (!sequencer.standing().isDiskFull()) {
             deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
             deadline = Math.min(deadline, parts.history().work(nowNs));

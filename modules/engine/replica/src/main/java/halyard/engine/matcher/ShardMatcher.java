@@ -6,7 +6,9 @@ import halyard.engine.ReplicaSettings;
 import halyard.events.EventBlock;
 import halyard.history.History;
 import halyard.orders.Action;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import halyard.runtime.Mailbox;
 import halyard.shardprotocol.EventFanOut;
@@ -136,6 +138,21 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     public void note(Fill fill, int startInBlock) {
         history.note(fill, startInBlock);
         eventFanOut.note(fill);
+    }
+
+    @Override
+    public void note(Cut cut, int startInBlock) {
+        history.note(cut, startInBlock);
+    }
+
+    @Override
+    public void note(MarketControl.Bust trade, int startInBlock) {
+        history.note(trade, startInBlock);
+    }
+
+    @Override
+    public void noteMixedGroup() {
+        eventFanOut.noteMixedGroup();
     }
 
     @Override
