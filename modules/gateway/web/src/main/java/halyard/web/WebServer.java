@@ -50,9 +50,11 @@ public final class WebServer implements Duty {
                 server -> server.listen(loop, address));
     }
 
-    /** Takes an HTTP connection from another thread. */
-    public void takeRequests(SocketChannel channel) {
-        HttpConnection.resume(peers.accept(channel), api);
+    /** Takes an HTTP connection from another thread, where its request was due to be read at {@code dueNs}. */
+    public void takeRequests(SocketChannel channel, long dueNs) {
+        Peer peer = peers.accept(channel);
+        peer.wasDueAt(dueNs);
+        HttpConnection.resume(peer, api);
     }
 
     /** Takes a WebSocket from another thread, with its place in the order of logons. */

@@ -180,8 +180,9 @@ public final class HttpConnection implements Peer.Protocol {
             return false;
         }
         if (isIdle() && peer.channel().isActive()) {
+            long dueNs = peer.dueToBeReadNs();
             peer.detach(DetachedChannel.withRequest(peer.channel(), peer, ReferenceCountUtil.retain(request)))
-                    .attach(worker.loop(), arrived -> worker.server().takeRequests(arrived));
+                    .attach(worker.loop(), arrived -> worker.server().takeRequests(arrived, dueNs));
         } else {
             awaitsMove = true;
             peer.putBack(request);

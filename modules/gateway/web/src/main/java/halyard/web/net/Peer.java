@@ -182,6 +182,12 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return inputClock.sinceNs();
     }
 
+    /** For one that has come from another thread, where its first message was {@linkplain #dueToBeReadNs due} then. */
+    public void wasDueAt(long dueNs) {
+        handlingChangedNs = peers.nowNs();
+        unhandledForNs = handlingChangedNs - dueNs;
+    }
+
     /** When what is being read now would have been read, had handling not been off. */
     public long dueToBeReadNs() {
         return peers.nowNs() - (inputClock.sinceNs() < handlingChangedNs ? unhandledForNs : 0);
