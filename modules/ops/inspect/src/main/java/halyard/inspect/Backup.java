@@ -5,30 +5,35 @@ import halyard.history.Archive;
 import halyard.history.StoredHistory;
 import halyard.journal.StoredJournal;
 import halyard.runtime.Disk;
-import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
-import halyard.runtime.FolderTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Copies a replica, which may be running, into a folder that it can start on. A plain copy won't do: the replica reuses
  * journal files meanwhile, a history that is copied later is ahead of the journal, and the state would call the copy whole.
+ *
+ * <p>An incremental one leaves out the files that an earlier one has, and needs a {@link Restore}.
  */
 public final class Backup {
-    private static final int CHUNK = 1 << 20;
-    /** A large flush would delay the journals on the same disk. */
-    private static final int BYTES_A_SYNC = 4 * CHUNK;
+    /**
+     * The index's files keep changing, so it is saved again only when the history has grown by one part in this many. A restored replica indexes the rest itself.
+     */
+    private static final int INDEX_GROWTH = 8;
+
+    private static final String HISTORY = "history/";
 
     /** A running replica writes its history up to a second late. */
     private static final Duration HISTORY_PATIENCE = Duration.ofSeconds(2);
@@ -41,14 +46,21 @@ public final class Backup {
     private final Replica copy;
     private final ReadOnlyDisk from;
     private final Disk to;
-    private final ByteBuffer chunk;
+    private final DraftFolder draft;
+    private final Manifest.@Nullable Shard earlier;
+    private final VerifiedPrefix known;
+    private final List<Manifest.Entry> inherited = new ArrayList<>();
 
-    private Backup(Replica original, ReadOnlyDisk from, Path folder) {
+    private record Saved(Verifier.Report report, Manifest.Shard listing) {}
+
+    private Backup(Replica original, ReadOnlyDisk from, DraftFolder draft, @Nullable Manifest after) {
         this.original = original;
         this.from = from;
-        copy = new Replica(folder, original.owner());
-        to = new FileDisk(folder);
-        chunk = to.allocateAligned(CHUNK);
+        this.draft = draft;
+        copy = new Replica(Manifest.folderOf(draft.path, original.shard(), after != null), original.owner());
+        to = new FileDisk(copy.folder());
+        earlier = after == null ? null : after.find(original);
+        known = earlier == null ? VerifiedPrefix.NONE : earlier.verified();
     }
 
     /**
@@ -57,67 +69,72 @@ public final class Backup {
      */
     public static List<Verifier.Report> make(List<Replica> replicas, @Nullable Path venueFile, Path target)
             throws IOException {
-        return make(replicas, venueFile, target, false);
+        return make(replicas, venueFile, target, null, false);
     }
 
-    /** The same, but it ends wherever each journal does. */
-    public static List<Verifier.Report> makeAsIs(List<Replica> replicas, @Nullable Path venueFile, Path target)
+    /**
+     * The same, with two choices.
+     *
+     * @param after makes it incremental
+     * @param asIs has it end wherever each journal does
+     */
+    public static List<Verifier.Report> make(
+            List<Replica> replicas, @Nullable Path venueFile, Path target, @Nullable Manifest after, boolean asIs)
             throws IOException {
-        return make(replicas, venueFile, target, true);
-    }
-
-    private static List<Verifier.Report> make(
-            List<Replica> replicas, @Nullable Path venueFile, Path target, boolean asIs) throws IOException {
-        Path folder = target.toAbsolutePath().normalize();
-        if (Files.exists(folder, LinkOption.NOFOLLOW_LINKS)) {
-            throw new IllegalArgumentException(target + " is there already; a backup goes into a new folder");
-        }
-        Path parent = Objects.requireNonNull(folder.getParent());
-        for (Replica replica : replicas) {
-            if (parent.toRealPath().startsWith(replica.folder().toRealPath())) {
-                throw new IllegalArgumentException(target + " is inside the folder that is to be copied");
+        UUID id = UUID.randomUUID();
+        var saved = new ArrayList<Saved>();
+        try (var draft =
+                new DraftFolder(target, replicas.stream().map(Replica::folder).toList())) {
+            for (Replica replica : replicas) {
+                try (var from = new ReadOnlyDisk(replica.folder())) {
+                    saved.add(new Backup(replica, from, draft, after).save(id, asIs));
+                }
             }
-        }
-        Path draft = Files.createTempDirectory(parent, folder.getFileName() + ".unfinished-");
-        try {
-            List<Verifier.Report> reports =
-                    replicas.stream().map(replica -> copy(replica, draft, asIs)).toList();
             if (venueFile != null) {
-                Files.write(
-                        draft.resolve("venue.toml"),
-                        Files.readAllBytes(venueFile),
-                        StandardOpenOption.CREATE_NEW,
-                        StandardOpenOption.SYNC);
+                draft.addVenueFile(venueFile);
             }
-            new FileDisk(draft).syncFolder();
-            Files.move(draft, folder);
-            new FileDisk(parent).syncFolder();
-            return reports;
-        } catch (IOException | RuntimeException e) {
-            FolderTree.delete(draft);
-            throw e;
+            new Manifest(Manifest.FORMAT, id, saved.stream().map(Saved::listing).toList()).write(draft.path);
+            draft.finish();
         }
+        return saved.stream().map(Saved::report).toList();
     }
 
-    private static Verifier.Report copy(Replica original, Path dataFolder, boolean asIs) {
+    private Saved save(UUID id, boolean asIs) throws IOException {
         if (original.ask(StoredHistory::hasEventsToFetch)) {
             throw new UnfetchedException(original);
         }
-        try (var from = new ReadOnlyDisk(original.folder())) {
-            var backup = new Backup(original, from, dataFolder.resolve("shard-" + original.shard()));
-            StoredState end = backup.copyJournalThrough(asIs ? 0 : original.ask(StoredHistory::end));
-            backup.awaitHistory(end.historyOffset());
-            backup.copyHistory(end.historyOffset());
-            Verifier.Report report = Verifier.verify(backup.copy);
-            if (!report.findings().isEmpty()) {
-                throw original.damage(report.findings().get(0));
-            }
-            // Only final events reach a history, and the verifier has held this one against the journal.
-            if (backup.copy.ask(StoredHistory::end) >= end.historyOffset()) {
-                StoredJournal.markCopyFinal(backup.to.folder("journal"), original.owner(), end.anchor());
-            }
-            return report;
+        if (!original.ask(known::seemsToStart)) {
+            throw new IllegalArgumentException(
+                    "the history of " + original
+                            + " doesn't go on from the earlier backup's. After a restore or a resume, name a backup from before the cut, or make a full one");
         }
+        StoredState end = copyJournalThrough(asIs ? 0 : original.ask(StoredHistory::end));
+        awaitHistory(end.historyOffset());
+        Manifest.Shard indexSource =
+                earlier != null && end.historyOffset() - earlier.indexSavedAt() < earlier.indexSavedAt() / INDEX_GROWTH
+                        ? earlier
+                        : null;
+        Set<String> indexPaths = copyHistory(end.historyOffset(), indexSource == null);
+        Verifier.Report report = Verifier.verifyAfter(
+                copy, known, inherited.stream().map(Manifest.Entry::path).collect(Collectors.toSet()));
+        if (!report.findings().isEmpty()) {
+            throw original.damage(report.findings().get(0));
+        }
+        // Only final events reach a history, and the verifier has held this one against the journal.
+        if (copy.ask(StoredHistory::end) >= end.historyOffset()) {
+            StoredJournal.markCopyFinal(to.folder("journal"), original.owner(), end.anchor());
+        }
+
+        var files = new ArrayList<>(inherited);
+        var index = new ArrayList<Manifest.Entry>(indexSource == null ? List.of() : indexSource.index());
+        try (Stream<Path> tree = Files.walk(copy.folder())) {
+            for (Path file : tree.filter(Files::isRegularFile).sorted().toList()) {
+                String path = copy.folder().relativize(file).toString();
+                (indexPaths.contains(path) ? index : files).add(new Manifest.Entry(path, Files.size(file), id));
+            }
+        }
+        long indexSavedAt = indexSource == null ? end.historyOffset() : indexSource.indexSavedAt();
+        return new Saved(report, new Manifest.Shard(original.owner(), report.verified(), files, indexSavedAt, index));
     }
 
     /** A replica matches what is final elsewhere before its own disk has it, so its history may be ahead. */
@@ -140,13 +157,13 @@ public final class Backup {
         Disk journal = to.folder("journal");
         journal.list().forEach(journal::delete);
         if (from.list().contains(StoredState.CHECKPOINT)) {
-            copyFile(from, to, StoredState.CHECKPOINT, Long.MAX_VALUE);
+            draft.copyFile(from, to, StoredState.CHECKPOINT, Long.MAX_VALUE);
         }
         try (var replay = new Replay(original)) {
             StoredJournal stored = replay.journal;
             long start = replay.state.anchor().offset();
             for (long offset = start - start % stored.size(); offset < replay.end(); offset += stored.size()) {
-                copyIfThere(from.journal(), journal, stored.fileNameOf(offset));
+                copyIfThere(from.journal(), journal, stored.fileNameOf(offset), Long.MAX_VALUE);
             }
             while (stored.end().offset() < replay.end() && stored.next()) {
                 stored.fileInCopy(journal);
@@ -170,44 +187,52 @@ public final class Backup {
         }
     }
 
-    private void copyHistory(long end) {
+    /** Returns the paths of the index's files. */
+    private Set<String> copyHistory(long end, boolean withIndex) {
         Disk history = to.folder("history");
         try (var stored = new StoredHistory(from.history())) {
+            Map<String, Manifest.Entry> settled = settledFiles(stored);
             for (StoredHistory.Part part : stored.partsBefore(end)) {
-                copyFile(from.history(), history, part.name(), part.bytes());
+                Manifest.Entry same = settled.get(HISTORY + part.name());
+                if (same != null && same.bytes() == part.bytes()) {
+                    inherited.add(same);
+                } else {
+                    copyIfThere(from.history(), history, part.name(), part.bytes());
+                }
             }
             for (String name : stored.completeCopy(history, end)) {
-                copyIfThere(Archive.of(from.history()), Archive.of(history), name);
+                Manifest.Entry same = settled.get(HISTORY + Archive.PATH + name);
+                if (same != null) {
+                    inherited.add(same);
+                } else {
+                    copyIfThere(Archive.of(from.history()), Archive.of(history), name, Long.MAX_VALUE);
+                }
             }
             // A start rebuilds what is missing from the index, and drops what lies past the log.
-            stored.index().files().forEach(name -> copyIfThere(from.history(), history, name));
+            List<String> index = withIndex ? stored.index().files() : List.of();
+            index.forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
+            return index.stream().map(name -> HISTORY + name).collect(Collectors.toSet());
         }
     }
 
-    private void copyIfThere(Disk source, Disk target, String name) {
+    /** By path, the earlier backup's files that end within what it has verified. Their names sort as the history does. */
+    private Map<String, Manifest.Entry> settledFiles(StoredHistory stored) {
+        if (earlier == null) {
+            return Map.of();
+        }
+        Path firstUnsettled = Path.of(stored.fileNameOf(known.lastBlock())).getFileName();
+        return earlier.files().stream()
+                .filter(entry -> Path.of(entry.path()).getFileName().compareTo(firstUnsettled) < 0)
+                .collect(Collectors.toMap(Manifest.Entry::path, entry -> entry));
+    }
+
+    private void copyIfThere(Disk source, Disk target, String name, long maxBytes) {
         try {
-            copyFile(source, target, name, Long.MAX_VALUE);
+            draft.copyFile(source, target, name, maxBytes);
         } catch (UncheckedIOException e) {
             if (!ReadOnlyFile.isGone(e)) {
                 throw e;
             }
         }
-    }
-
-    private void copyFile(Disk source, Disk target, String name, long maxBytes) {
-        target.delete(name);
-        try (DiskFile in = source.open(name);
-                DiskFile out = target.open(name)) {
-            long size = Math.min(maxBytes, in.size());
-            for (long position = 0; position < size; position += CHUNK) {
-                int length = in.read(position, chunk.clear());
-                out.write(position, chunk.flip().limit((int) Math.min(length, size - position)));
-                if ((position + CHUNK) % BYTES_A_SYNC == 0) {
-                    out.sync();
-                }
-            }
-            out.sync();
-        }
-        target.syncFolder();
     }
 }

@@ -4,14 +4,20 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 
 /** Checks that positions and each instrument's sequence numbers have no gap or repeat, and that epochs never fall. */
 final class EventOrder {
+    /** How far it has come. The sequences are by instrument. */
+    record Counts(long position, int epoch, long actions, long fills, Map<Integer, Long> sequences) {}
+
     private final Consumer<String> findings;
     private final EventReader events = new EventReader();
-    private long[] sequences = new long[0];
+    private long[] sequences;
     private boolean skipped;
     private boolean afterGap;
     private long position;
@@ -19,8 +25,26 @@ final class EventOrder {
     private long actions;
     private long fills;
 
-    EventOrder(Consumer<String> findings) {
+    EventOrder(Consumer<String> findings, Counts start) {
         this.findings = findings;
+        position = start.position;
+        epoch = start.epoch;
+        actions = start.actions;
+        fills = start.fills;
+        sequences = new long[start.sequences.keySet().stream().reduce(0, Math::max) + 1];
+        start.sequences.forEach((instrument, sequence) -> sequences[instrument] = sequence);
+    }
+
+    Counts counts() {
+        return new Counts(
+                position,
+                epoch,
+                actions,
+                fills,
+                IntStream.range(0, sequences.length)
+                        .filter(instrument -> sequences[instrument] > 0)
+                        .boxed()
+                        .collect(Collectors.toMap(instrument -> instrument, instrument -> sequences[instrument])));
     }
 
     /** The last position whose group is whole. */

@@ -53,7 +53,8 @@ public final class Replicas {
         }
         List<Path> shardFolders = holdsReplica(folder) ? List.of(folder) : shardFoldersIn(folder);
         if (shardFolders.isEmpty()) {
-            throw new IllegalArgumentException(folder + " holds no replica: it has no shard-N folder and no journal");
+            throw new IllegalArgumentException(folder + " holds no replica: it has no shard-N folder and no journal"
+                    + (Manifest.isIn(folder) ? ". It is an incremental backup, for 'halyard journal restore'" : ""));
         }
         int known = found.size();
         shardFolders.forEach(each -> addShard(each, null));

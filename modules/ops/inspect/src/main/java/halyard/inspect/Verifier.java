@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /** Reads all that a replica needs of its folder, and checks that the parts agree with each other. */
@@ -21,31 +22,43 @@ public final class Verifier {
             long checkpointPosition,
             long journalBytes,
             boolean incomplete,
+            VerifiedPrefix verified,
             List<String> findings) {}
 
     private record Checkpoint(long position, long historyOffset, long eventDigest) {}
 
     private static final int MAX_FINDINGS = 20;
+    private static final String OTHER_HISTORY = "the history is not the one that the checkpoint was made from";
 
     private final Replica replica;
     private final StoredHistory history;
     private final List<String> findings = new ArrayList<>();
-    private final EventOrder order = new EventOrder(this::report);
+    private final EventOrder order;
+    private final Set<String> leftOut;
+    private VerifiedPrefix verified;
     private Checkpoint checkpoint = new Checkpoint(0, 0, 0);
     private long journalBytes;
     private boolean incomplete;
     private boolean unfetched;
 
-    private Verifier(Replica replica, StoredHistory history) {
+    private Verifier(Replica replica, StoredHistory history, VerifiedPrefix known, Set<String> leftOut) {
+        this.leftOut = leftOut;
+        verified = known;
+        order = new EventOrder(this::report, known.counts());
         this.replica = replica;
         this.history = history;
     }
 
     /** Throws {@link UnfetchedException} if it finds no damage, but the history is not all there yet. */
     public static Report verify(Replica replica) {
+        return verifyAfter(replica, VerifiedPrefix.NONE, Set.of());
+    }
+
+    /** Reads only the later events, and checks that they go on from the known ones, whose files may be left out. */
+    static Report verifyAfter(Replica replica, VerifiedPrefix known, Set<String> leftOut) {
         try (var disk = new ReadOnlyDisk(replica.folder());
                 var history = new StoredHistory(disk.history())) {
-            return new Verifier(replica, history).verify();
+            return new Verifier(replica, history, known, leftOut).verify();
         }
     }
 
@@ -59,6 +72,7 @@ public final class Verifier {
         checkHistory();
         history.badHeaders().forEach(name -> report("history/" + name + " has a damaged header"));
         history.badArchivedFiles().stream()
+                .filter(name -> !leftOut.contains("history/" + name))
                 .filter(name -> findings.stream().noneMatch(finding -> finding.contains(name)))
                 .forEach(name -> report("history/" + name + " is damaged or missing"));
         StoredIndex index = history.index();
@@ -74,6 +88,7 @@ public final class Verifier {
                 checkpoint.position,
                 journalBytes,
                 incomplete,
+                verified,
                 findings);
     }
 
@@ -105,9 +120,12 @@ public final class Verifier {
     }
 
     private void checkHistory() {
-        long digest = 0;
+        if (checkpoint.historyOffset == verified.end() && checkpoint.eventDigest != verified.digest()) {
+            report(OTHER_HISTORY);
+        }
+        long digest = verified.digest();
         boolean whole = true;
-        long offset = 0;
+        long offset = verified.end();
         while (offset < Math.max(history.end(), checkpoint.historyOffset)) {
             int block = history.find(offset);
             if (block >= 0) {
@@ -117,7 +135,11 @@ public final class Verifier {
                 offset += EventBlock.length(history.buffer(), block);
                 boolean atCheckpoint = start < checkpoint.historyOffset && offset >= checkpoint.historyOffset;
                 if (whole && atCheckpoint && digest != checkpoint.eventDigest) {
-                    report("the history is not the one that the checkpoint was made from");
+                    report(OTHER_HISTORY);
+                }
+                if (atCheckpoint) {
+                    verified = new VerifiedPrefix(
+                            offset, start, EventBlock.checksum(history.buffer(), block), digest, order.counts());
                 }
             } else if (offset >= checkpoint.historyOffset && history.endsWithinBlock(offset)) {
                 return;

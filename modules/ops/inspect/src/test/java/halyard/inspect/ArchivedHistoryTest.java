@@ -82,6 +82,29 @@ class ArchivedHistoryTest {
         assertThat(export(copy)).isEqualTo(trades);
     }
 
+    @Test
+    void aChainOfBackupsFollowsItsFilesIntoTheArchive() throws IOException {
+        Path live = root.resolve("live");
+        Replica replica = new TradingShard(live)
+                .trade(FLOW.subList(0, FLOW.size() / 2))
+                .rest()
+                .replica(Site.NORTH);
+        Backup.make(List.of(replica), null, root.resolve("plain"));
+        new TradingShard(live, CAPPED)
+                .trade(FLOW.subList(FLOW.size() / 2, FLOW.size()))
+                .rest();
+        Backup.make(List.of(replica), null, root.resolve("moved"), Manifest.read(root.resolve("plain")), false);
+        Backup.make(List.of(replica), null, root.resolve("last"), Manifest.read(root.resolve("moved")), false);
+
+        new Restore(root.resolve("last"), List.of()).into(root.resolve("new"), note -> {});
+        Replica copy = Replica.at(root.resolve("new/shard-0"));
+
+        String oldest = "history/archive/files/events-0000000000000000";
+        assertThat(FileTree.files(root.resolve("last/changes-0"), oldest)).isEmpty();
+        assertThat(FileTree.files(copy.folder(), oldest)).hasSize(1);
+        assertThat(export(copy)).isEqualTo(export(replica));
+    }
+
     private static String export(Replica replica) throws IOException {
         var out = new StringWriter();
         var all = new TradeExport.Filter(Long.MIN_VALUE, Long.MAX_VALUE, 0);

@@ -114,7 +114,9 @@ class BackupTest {
                 .isInstanceOf(StaleException.class);
 
         assertThat(backups).isEmptyDirectory();
-        assertThat(Backup.makeAsIs(west, null, backups.resolve("new")).get(0).actions())
+        assertThat(Backup.make(west, null, backups.resolve("new"), null, true)
+                        .get(0)
+                        .actions())
                 .isLessThan(30);
     }
 

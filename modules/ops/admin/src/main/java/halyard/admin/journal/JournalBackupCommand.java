@@ -1,12 +1,14 @@
 package halyard.admin.journal;
 
 import halyard.inspect.Backup;
+import halyard.inspect.Manifest;
 import halyard.inspect.Replica;
 import halyard.inspect.Replicas;
 import halyard.inspect.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -14,6 +16,13 @@ import picocli.CommandLine.Option;
 final class JournalBackupCommand extends JournalSubcommand {
     @Option(names = "--to", paramLabel = "NEW", required = true, description = "The folder to make.")
     Path target = Path.of("");
+
+    @Option(
+            names = "--after",
+            paramLabel = "BACKUP",
+            description = "Leaves out what this earlier backup stands for. Its manifest.json.gz is enough.")
+    @Nullable
+    Path earlier;
 
     @Override
     boolean run() throws IOException {
@@ -32,12 +41,13 @@ final class JournalBackupCommand extends JournalSubcommand {
                 .orElseThrow(() -> new IllegalArgumentException("give the venue file with --venue: a backup holds it"));
         requireCurrent(all);
         List<Verifier.Report> reports =
-                source.asIs ? Backup.makeAsIs(all, venueFile, target) : Backup.make(all, venueFile, target);
+                Backup.make(all, venueFile, target, earlier == null ? null : Manifest.read(earlier), source.asIs);
         for (Verifier.Report report : reports) {
             print(report.replica() + ": copied and verified, through " + report.end());
         }
         print("The backup is in " + target + ". It has " + all.size() + " of the venue's "
-                + count(all.get(0).owner().shardCount(), "shard") + ".");
+                + count(all.get(0).owner().shardCount(), "shard") + "."
+                + (earlier == null ? "" : " Restoring it needs the earlier ones too."));
         return true;
     }
 }

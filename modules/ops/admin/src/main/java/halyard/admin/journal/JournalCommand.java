@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
             JournalTradesCommand.class,
             JournalControlsCommand.class,
             JournalBackupCommand.class,
+            JournalRestoreCommand.class,
         })
 public final class JournalCommand {
     /** Bypasses {@code System.out}, which would hide a full disk or a closed pipe. */

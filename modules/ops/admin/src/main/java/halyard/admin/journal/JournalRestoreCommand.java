@@ -1,0 +1,66 @@
+package halyard.admin.journal;
+
+import halyard.inspect.DamageException;
+import halyard.inspect.Restore;
+import halyard.inspect.Verifier;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+@Command(
+        name = "restore",
+        description = "Makes a verified data folder from a backup and the earlier ones that it depends on.")
+final class JournalRestoreCommand implements Callable<Integer> {
+    static final class Outcome {
+        @Option(names = "--to", paramLabel = "NEW", description = "The folder to make.")
+        @Nullable
+        Path target;
+
+        @Option(names = "--verify-only", description = "Reads all that a restore would, and copies nothing.")
+        boolean verifyOnly;
+    }
+
+    @Parameters(paramLabel = "BACKUP", description = "The backup to restore.")
+    Path latest = Path.of("");
+
+    @Option(
+            names = "--with",
+            paramLabel = "D",
+            description = "An earlier backup, or a folder of them, if not beside it.")
+    List<Path> elsewhere = new ArrayList<>();
+
+    @ArgGroup(multiplicity = "1")
+    Outcome outcome = new Outcome();
+
+    @Spec
+    CommandSpec spec = CommandSpec.create();
+
+    @Override
+    public Integer call() throws IOException {
+        PrintWriter out = spec.commandLine().getOut();
+        PrintWriter err = spec.commandLine().getErr();
+        Path target = outcome.target;
+        try {
+            var restore = new Restore(latest, elsewhere);
+            for (Verifier.Report report : target == null ? restore.verify() : restore.into(target, err::println)) {
+                out.println(report.replica() + ": verified, through " + report.end());
+            }
+        } catch (DamageException e) {
+            err.println("halyard: " + e.getMessage());
+            return JournalSubcommand.UNSOUND;
+        }
+        out.println(target == null ? "The backup can be restored." : "The data folder is " + target + ".");
+        return ExitCode.OK;
+    }
+}
