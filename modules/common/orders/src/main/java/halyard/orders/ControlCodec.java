@@ -32,6 +32,9 @@ final class ControlCodec {
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final int DIRECTORY_FENCE = FIRST_TAG + 26;
+    /** A second number says which: 0 for a cut, and else the era of a reopening. */
+    private static final int CUT_OR_REOPENING = FIRST_TAG + 31;
+
     private static final int MARKET = 0x70;
     private static final int NOTICE = 0x71;
 
@@ -91,6 +94,10 @@ final class ControlCodec {
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);
                 case DIRECTORY_FENCE -> new DirectoryFence(in.readVarInt());
+                case CUT_OR_REOPENING -> {
+                    int era = in.readVarInt();
+                    yield era == 0 ? HistoryCut.readFields(in) : new Reopening(era);
+                }
                 case REVOCATION -> new Revocation(in.readWord(Long.BYTES));
                 case ACCESS ->
                     new Setting.Access(
@@ -170,6 +177,11 @@ final class ControlCodec {
             change.writeFields(out);
         } else if (setting instanceof DirectoryFence fence) {
             write(out, DIRECTORY_FENCE, fence.era());
+        } else if (setting instanceof HistoryCut cut) {
+            write(out, CUT_OR_REOPENING, 0);
+            cut.writeFields(out);
+        } else if (setting instanceof Reopening reopening) {
+            write(out, CUT_OR_REOPENING, reopening.era());
         } else if (setting instanceof Revocation revocation) {
             out.writeByte(REVOCATION);
             out.writeWord(revocation.digestStart(), Long.BYTES);

@@ -16,6 +16,9 @@ public final class FeatureLevel {
     /** The books have a clock and last prices, which order terms and {@link MarketControl}s need. */
     public static final int MARKETS = DESCRIBED_ORDERS;
 
+    /** An era's start leaves a {@link HistoryCut}. */
+    public static final int CUTS = 6;
+
     /** What this release's start records name. */
     public static final int CURRENT = 6;
 

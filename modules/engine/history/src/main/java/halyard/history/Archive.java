@@ -26,7 +26,7 @@ public final class Archive {
 
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-    static final String PATH = OUTER + "/" + INNER + "/";
+    public static final String PATH = OUTER + "/" + INNER + "/";
 
     private Archive() {}
 

@@ -50,6 +50,7 @@ public final class CheckpointFile {
     private static final int SESSION = 24;
     private static final int FEATURE_LEVEL = 22;
     private static final int HAS_ALL_TRAILS = 29;
+    private static final int TIME = 40;
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
 
@@ -61,6 +62,7 @@ public final class CheckpointFile {
     private final OpenOrder order = new OpenOrder();
     private final long[] header = new long[6];
     private long shardMark;
+    private long journalMicros;
     private boolean hasAllTrails;
     private int featureLevel = FeatureLevel.FIRST;
 
@@ -85,6 +87,8 @@ public final class CheckpointFile {
         out.writeWord(state.shardMark, Long.BYTES);
         out.writeByte(FEATURE_LEVEL);
         out.writeVarLong(state.featureLevel());
+        out.writeByte(TIME);
+        out.writeWord(state.journalMicros, Long.BYTES);
         if (state.hasAllTrails) {
             out.writeByte(HAS_ALL_TRAILS);
         }
@@ -176,6 +180,7 @@ public final class CheckpointFile {
             switch (in.readByte()) {
                 case HEADER -> Arrays.setAll(header, field -> in.readWord(Long.BYTES));
                 case OWNER -> shardMark = in.readWord(Long.BYTES);
+                case TIME -> journalMicros = in.readWord(Long.BYTES);
                 case KEEPS_TRAILS -> featureLevel = FeatureLevel.TRAILS;
                 case HAS_ALL_TRAILS -> hasAllTrails = true;
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
@@ -219,6 +224,7 @@ public final class CheckpointFile {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }
         state.shardMark = shardMark;
+        state.journalMicros = journalMicros;
         state.journalOffset = header[0];
         state.journalChecksum = (int) header[1];
         state.journalEpoch = (int) header[2];

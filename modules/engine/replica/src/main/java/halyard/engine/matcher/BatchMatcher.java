@@ -10,6 +10,7 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.Cut;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.Result;
@@ -64,8 +65,7 @@ public final class BatchMatcher {
         events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
-            state.position++;
-            state.raiseFeatureLevel(Batch.featureLevel(buffer, batch));
+            state.startEpoch(buffer, batch);
         }
         state.setClock(Batch.timeMicros(buffer, batch));
         writer.beginBatch(state.sessions);
@@ -86,6 +86,7 @@ public final class BatchMatcher {
         state.journalOffset += length;
         state.journalChecksum = Batch.checksum(buffer, batch);
         state.journalEpoch = Batch.epoch(buffer, batch);
+        state.journalMicros = state.featureLevel() < FeatureLevel.CUTS ? 0 : Batch.timeMicros(buffer, batch);
     }
 
     private void matchGroup(MatchedState state) {

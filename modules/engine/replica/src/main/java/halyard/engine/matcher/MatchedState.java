@@ -3,11 +3,16 @@ package halyard.engine.matcher;
 import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.journal.Anchor;
+import halyard.journal.Batch;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.EncodedLists;
+import halyard.orders.Era;
 import halyard.orders.FeatureLevel;
+import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.List;
+import java.util.TreeMap;
+import org.agrona.DirectBuffer;
 
 /** All that follows from the journal up to one batch. It is the same on every replica, and is what a checkpoint holds. */
 public final class MatchedState {
@@ -22,6 +27,10 @@ public final class MatchedState {
     public long journalOffset;
     public int journalChecksum;
     public int journalEpoch;
+
+    /** The last batch's time. It is 0 before {@link FeatureLevel#CUTS}, since older checkpoints lack it. */
+    public long journalMicros;
+
     public long position;
     public long historyOffset;
     /** Covers every event so far. */
@@ -65,6 +74,27 @@ public final class MatchedState {
         if (featureLevel >= FeatureLevel.MARKETS) {
             books.setClock(stampMicros);
         }
+    }
+
+    /** Moves past a start record's position. */
+    void startEpoch(DirectBuffer buffer, int batch) {
+        raiseFeatureLevel(Batch.featureLevel(buffer, batch));
+        int era = Era.of(Batch.epoch(buffer, batch));
+        if (era > Era.of(journalEpoch) && featureLevel >= FeatureLevel.CUTS) {
+            var sequences = new TreeMap<Integer, Long>();
+            books.forEachSequence(sequences::put);
+            sequences.values().removeIf(sequence -> sequence == 0);
+            books.rules()
+                    .apply(new HistoryCut(
+                            era,
+                            Era.of(journalEpoch),
+                            position,
+                            Batch.positionsInDoubt(buffer, batch),
+                            journalMicros,
+                            sequences,
+                            Batch.barsOrders(buffer, batch)));
+        }
+        position++;
     }
 
     public Anchor anchor() {

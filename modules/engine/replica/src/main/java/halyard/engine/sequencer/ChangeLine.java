@@ -3,6 +3,7 @@ package halyard.engine.sequencer;
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
 import halyard.orders.MarketControl;
+import halyard.orders.Reopening;
 import halyard.orders.Revocation;
 import halyard.orders.Setting;
 import java.util.LinkedHashMap;
@@ -59,6 +60,9 @@ final class ChangeLine {
         }
         if (setting instanceof DirectoryChange) {
             return "changes to the directory";
+        }
+        if (setting instanceof Reopening reopening) {
+            return "the opening of era " + reopening.era();
         }
         if (setting instanceof Revocation revocation) {
             return "revoked key " + revocation;
