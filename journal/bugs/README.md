@@ -22,6 +22,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel whose guess was wrong followed only one link of its chain](guessed-cancel-follows-one-link.md)
 - [An ID that was used again at another port could lead a request to the wrong order](id-reused-elsewhere-redirects-request.md) †
 - [An ID that another port took while an amendment was on its way redirected it](rival-takes-id-in-flight.md)
+- [A reuse that looked like a resend redirected an earlier amendment](reuse-hidden-by-live-id.md)
 - [A replace was called ambiguous though the one that it named was accepted](pipelined-link-lost-its-date.md) †
 - [An invalid replace's ID could turn a cancel to the wrong order](invalid-replace-misleads-cancel.md) †
 - [A request that changed nothing sent a cancel of a live order's ID to another order](outdated-duplicate-overrules-venue.md) †

@@ -432,6 +432,20 @@ class LongChainTest {
     }
 
     @Test
+    void aCancelThatTakesAnIdByWayOfALiveOneDoesNotPassThoseThatNamedIt() {
+        RequestNote first = client.read(replace("b", "r0"));
+        RequestNote second = client.read(replace("c", "b"));
+        shed("other", "c");
+        client.send(TestVenue.cancel("b", order("other")));
+        venue.run(300);
+        client.send(replace("b", "r0"), first);
+        client.send(replace("c", "b"), second);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(endedByCancelOf("c")).containsExactly("r0");
+    }
+
+    @Test
     void soDoesOneWhoseFirstUseIsStillUnderWay() {
         client.send(replace("twice", "r0"));
         shed("twice", "other");

@@ -199,7 +199,10 @@ public final class RequestNote {
             via.busyUntilNs = busyUntilNs;
         }
         if (replaced != null && !replaced.isAcked(cameNs)) {
-            isReuse = replaced.awaitsEarlier(cameNs) || !replaced.root.equals(root);
+            // One root is no proof if the ways there differ: an ID on one of them may have been in use all along.
+            isReuse = replaced.awaitsEarlier(cameNs)
+                    || !replaced.root.equals(root)
+                    || (via != null && !replaced.named().equals(named));
             earlier = replaced;
             passIdleEarlier(cameNs);
         }
