@@ -61,6 +61,17 @@
       <field name="FirstLogon" required="N"/>
       <field name="OrderSession" required="N"/>
     </message>
+    <message name="News" msgtype="B" msgcat="app">
+      <field name="Headline" required="Y"/>
+      <group name="LinesOfText" required="Y">
+        <field name="Text" required="Y"/>
+      </group>
+      <field name="Shard" required="Y"/>
+      <field name="Era" required="Y"/>
+      <field name="PreviousEra" required="Y"/>
+      <field name="Position" required="Y"/>
+      <field name="TimeMicros" required="Y"/>
+    </message>
     <message name="NewOrderSingle" msgtype="D" msgcat="app">
       <field name="ClOrdID" required="Y"/>
       <field name="Account" required="Y"/>
@@ -252,6 +263,7 @@
     <field number="22" name="SecurityIDSource" type="STRING"/>
     <field number="31" name="LastPx" type="PRICE"/>
     <field number="32" name="LastQty" type="QTY"/>
+    <field number="33" name="LinesOfText" type="NUMINGROUP"/>
     <field number="34" name="MsgSeqNum" type="SEQNUM"/>
     <field number="35" name="MsgType" type="STRING">
       <value enum="0" description="HEARTBEAT"/>
@@ -263,6 +275,7 @@
       <value enum="8" description="EXECUTION_REPORT"/>
       <value enum="9" description="ORDER_CANCEL_REJECT"/>
       <value enum="A" description="LOGON"/>
+      <value enum="B" description="NEWS"/>
       <value enum="D" description="NEW_ORDER_SINGLE"/>
       <value enum="F" description="ORDER_CANCEL_REQUEST"/>
       <value enum="G" description="ORDER_CANCEL_REPLACE_REQUEST"/>
@@ -341,6 +354,7 @@
     <field number="144" name="OnBehalfOfLocationID" type="STRING"/>
     <field number="145" name="DeliverToLocationID" type="STRING"/>
     <field number="146" name="NoRelatedSym" type="NUMINGROUP"/>
+    <field number="148" name="Headline" type="STRING"/>
     <field number="150" name="ExecType" type="CHAR">
       <value enum="0" description="NEW"/>
       <value enum="4" description="CANCELED"/>
@@ -435,6 +449,9 @@
     <field number="20031" name="HistoryChanged" type="BOOLEAN"/>
     <field number="20032" name="CancelOnDisconnectMs" type="INT"/>
     <field number="20033" name="FirstLogon" type="BOOLEAN"/>
+    <field number="20034" name="Shard" type="INT"/>
+    <field number="20035" name="Era" type="INT"/>
+    <field number="20036" name="PreviousEra" type="INT"/>
     <field number="20040" name="TickSize" type="PRICE"/>
     <field number="20041" name="TradingState" type="STRING"/>
     <field number="20042" name="MaxOrderQty" type="QTY"/>

@@ -1,7 +1,7 @@
 """A client for the Halyard matching venue. See docs/python.md."""
 
 from .client import Client
-from .errors import HalyardError, Invalid, Refused, Rejected, Unanswered
+from .errors import Cut, HalyardError, HistoryChanged, Invalid, Refused, Rejected, Unanswered
 from .ids import new_id
 from .messages import (
     Ack,
@@ -27,10 +27,12 @@ __all__ = [
     "Ack",
     "BookOrder",
     "Client",
+    "Cut",
     "Depth",
     "Event",
     "Fill",
     "HalyardError",
+    "HistoryChanged",
     "Instrument",
     "Invalid",
     "Level",

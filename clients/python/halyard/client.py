@@ -191,8 +191,7 @@ class Client:
 
     def cursors(self) -> str:
         """How far the reports have been delivered, for a later client's resume_from."""
-        session = self._session
-        return json.dumps({"venue_id": session.logon.get("venue_id"), **session.reports.save()})
+        return self._session.save(self._session.reports)
 
     async def wait_until_stopped(self) -> None:
         """For a program that only listens. Raises Refused once the client has stopped."""

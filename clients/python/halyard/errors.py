@@ -1,5 +1,8 @@
 """What a call on the client may raise."""
 
+from collections.abc import Sequence
+from dataclasses import dataclass
+
 
 class HalyardError(Exception):
     """The base of the others."""
@@ -29,3 +32,21 @@ class Unanswered(HalyardError):
 
 class Refused(HalyardError):
     """The client has stopped for good. An action that was waiting may still have been sequenced."""
+
+
+@dataclass(frozen=True)
+class Cut:
+    """The shard's acks and fills after the position are void. The time is that of the last entry kept, or 0."""
+
+    shard: int
+    position: int
+    time_micros: int
+
+
+class HistoryChanged(Refused):
+    """An operator has lost reports that this session was given. A new client goes on with resume_from."""
+
+    def __init__(self, reason: str, cuts: Sequence[Cut], resume_from: str) -> None:
+        super().__init__(reason)
+        self.cuts = cuts
+        self.resume_from = resume_from

@@ -69,6 +69,8 @@ class Fill:
     quantity: Decimal
     open_quantity: Decimal
     maker: bool
+    shard: int = 0
+    position: int = 0
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,8 @@ class Ack:
     repeat: bool
     fills: tuple[Fill, ...]
     attempt_tag: int | None = None
+    shard: int = 0
+    position: int = 0
 
 
 @dataclass(frozen=True)

@@ -12,7 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
-from .errors import Invalid, Refused
+from .errors import Cut, HistoryChanged, Invalid, Refused
 from .finder import Finder, Moving, log
 from .messages import Ack, Fill, Json
 from .overtaking import Overtaking
@@ -235,6 +235,9 @@ class Session:
                 self._finder.abandon_logon(socket)
             self._on_left()
 
+    def save(self, reports: Reports) -> str:
+        return json.dumps({"venue_id": self.logon.get("venue_id"), **reports.save()})
+
     async def _ping(self) -> None:
         while True:
             await asyncio.sleep(_PING_INTERVAL_S)
@@ -301,6 +304,9 @@ class Session:
                 feed.on_status_change(message)
             case "update" if feed:
                 feed.on_update(message)
+            case "close" if "cuts" in message:
+                cuts = [Cut(cut["shard"], int(cut["position"]), int(cut["time_micros"])) for cut in message["cuts"]]
+                raise HistoryChanged(message["reason"], cuts, self.save(self.reports.rewound(message["cuts"])))
             case "close":
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:

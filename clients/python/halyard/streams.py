@@ -1,5 +1,6 @@
 """The private reports and the public feed, carried from one connection to the next with no gap or repeat."""
 
+import copy
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, replace
@@ -58,6 +59,16 @@ class Reports:
     def save(self) -> Json:
         """A shard that has yet to be heard may be at work before a restart, which resumes it from the first logon."""
         return {"cursors": self.cursors.to_json(), "first_logon": self._first_logon if self._defers_start() else ""}
+
+    def rewound(self, cuts: Sequence[Json]) -> "Reports":
+        """A copy to save. This one keeps its cursors, so that a program which ignores the cuts is refused again."""
+        other = copy.copy(self)
+        other.cursors = Cursors(self.cursors)
+        for cut in cuts:
+            position, number = int(cut["resume_position"]), int(cut["resume_report_number"])
+            shard, seen = cut["shard"], int(cut["position"])
+            other.cursors[shard] = Cursor(shard, position, number, cut["resume_era"], seen)
+        return other
 
     def for_logon(self) -> Json:
         return {"cursors": self.cursors.to_json(), "defers_start": self._defers_start()}

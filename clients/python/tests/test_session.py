@@ -7,7 +7,7 @@ import unittest
 from typing import Any
 from unittest import mock
 
-from halyard import Ack, Client, Fill, Invalid, Refused, Rejected, Snapshot, Update, messages
+from halyard import Ack, Client, Cut, Fill, HistoryChanged, Invalid, Refused, Rejected, Snapshot, Update, messages
 from halyard.streams import Feed
 
 from .scripted import LISTING, Peer, ScriptedGateway, until
@@ -26,6 +26,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
     async def connect(self, urls: list[str] | None = None, **options: Any) -> Client:
         return await self.enterAsyncContext(Client(urls or self.urls, "key", 1, **options))
+
+    async def test_a_cut_stops_it_with_cursors_that_work(self) -> None:
+        client = await self.connect([self.north.url])
+        resume = {"resume_position": "40", "resume_report_number": "3", "resume_era": 1}
+        cut = {"shard": 0, "position": "41", "time_micros": "7", **resume}
+        self.north.send({"type": "close", "cause": "bad_cursor", "reason": "lost", "cuts": [cut]})
+
+        with self.assertRaises(HistoryChanged) as raised:
+            await client.wait_until_stopped()
+
+        self.assertEqual(raised.exception.cuts, [Cut(0, 41, 7)])
+        cursor = {"shard": 0, "position": 40, "report_number": 3, "era": 1, "seen": 41}
+        self.assertIn(cursor, json.loads(raised.exception.resume_from)["cursors"])
+        self.assertNotIn(cursor, json.loads(client.cursors())["cursors"])
 
     async def test_it_leaves_a_gateway_that_does_not_hear_it(self) -> None:
         await self.connect([self.north.url, self.south.url])

@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.orders.CancelCause;
+import halyard.orders.Sharding;
 
 /**
  * An order that the venue cancelled, and not a request that named it.
@@ -17,7 +18,9 @@ public record Cancellation(
         CancelCause cause,
         int epoch,
         long sequence,
-        long timeMicros) {
+        long timeMicros,
+        int shard,
+        long position) {
     static Cancellation of(Ack ack, Listing listing) {
         return new Cancellation(
                 ack.account,
@@ -28,6 +31,8 @@ public record Cancellation(
                 ack.cancelCause,
                 ack.epoch,
                 ack.sequence,
-                ack.timeMicros);
+                ack.timeMicros,
+                Sharding.shardOf(ack.instrument, listing.shardCount()),
+                ack.position);
     }
 }

@@ -19,6 +19,7 @@ public final class ClientBuilder {
 
     Consumer<Cancellation> onCancel = cancellation -> {};
     Consumer<String> onNotice = line -> {};
+    Consumer<HistoryChange> onHistoryChanged = change -> {};
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
     long graceMs;
@@ -122,6 +123,12 @@ public final class ClientBuilder {
             throw new IllegalArgumentException(problem);
         }
         graceMs = asked;
+        return this;
+    }
+
+    /** Hears which reports are void, and where to go on from, just before the client stops because an operator has lost them. */
+    public ClientBuilder onHistoryChanged(Consumer<HistoryChange> listener) {
+        onHistoryChanged = listener;
         return this;
     }
 

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
+import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
@@ -51,6 +52,7 @@ public final class ClientCore implements Duty {
     private final IntHashSet unconfirmed = new IntHashSet();
 
     private @Nullable Connection connection;
+    private @Nullable HistoryChange historyChange;
     private @Nullable Listing listing;
     private @Nullable FeedStream feed;
     /** Queries and subscriptions count down from -1, and attempts are positive. */
@@ -339,6 +341,10 @@ public final class ClientCore implements Duty {
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
                 case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
                 case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);
+                case CutDecoder.TEMPLATE_ID ->
+                    historyChange = Objects.requireNonNullElseGet(
+                                    historyChange, () -> new HistoryChange(List.of(), reportCursors()))
+                            .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case ListingDecoder.TEMPLATE_ID -> {
                     if (learnFrom(from)) {
                         listener.onListing(Objects.requireNonNull(listing));
@@ -360,8 +366,12 @@ public final class ClientCore implements Duty {
             }
             if (disconnect.cause() == Disconnect.Cause.REFUSED) {
                 close();
+                if (historyChange != null) {
+                    listener.onHistoryChanged(historyChange);
+                }
                 listener.onRefused(disconnect.reason());
             }
+            historyChange = null;
         }
 
         /**

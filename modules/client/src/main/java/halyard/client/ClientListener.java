@@ -25,6 +25,9 @@ public interface ClientListener {
 
     default void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {}
 
+    /** Comes before {@link #onRefused}, if the cursors have seen past a cut. */
+    default void onHistoryChanged(HistoryChange change) {}
+
     /** The venue refused the key or the cursors, or another client took the session, and the client has closed. */
     default void onRefused(String reason) {}
 }

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.Sharding;
 import halyard.orders.Side;
 
 /**
@@ -21,13 +22,19 @@ public record Execution(
         int epoch,
         long sequence,
         int fillIndex,
-        long timeMicros) {
+        long timeMicros,
+        int shard,
+        long position) {
 
     static Execution of(FillReport fill, Listing listing) {
-        return of(fill, listing.symbolOf(fill.instrument), fill.clientId.toString());
+        return of(
+                fill,
+                listing.symbolOf(fill.instrument),
+                fill.clientId.toString(),
+                Sharding.shardOf(fill.instrument, listing.shardCount()));
     }
 
-    static Execution of(FillReport fill, String symbol, String clientId) {
+    static Execution of(FillReport fill, String symbol, String clientId, int shard) {
         return new Execution(
                 fill.account,
                 symbol,
@@ -41,6 +48,8 @@ public record Execution(
                 fill.epoch,
                 fill.sequence,
                 fill.fillIndex,
-                fill.timeMicros);
+                fill.timeMicros,
+                shard,
+                fill.position);
     }
 }

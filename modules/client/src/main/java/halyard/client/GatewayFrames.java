@@ -3,6 +3,7 @@ package halyard.client;
 import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedLimitsDecoder;
 import halyard.clientprotocol.sbe.FeedListedDecoder;
@@ -52,6 +53,7 @@ final class GatewayFrames {
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
     private static final Layout ACCEPTED =
             new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
+    private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
@@ -93,6 +95,7 @@ final class GatewayFrames {
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
             case HeartbeatDecoder.TEMPLATE_ID -> HEARTBEAT;
             case SnapshotPartDecoder.TEMPLATE_ID -> SNAPSHOT;
+            case CutDecoder.TEMPLATE_ID -> CUT;
             case CloseDecoder.TEMPLATE_ID -> CLOSE;
             case InvalidDecoder.TEMPLATE_ID -> INVALID;
             case ListingDecoder.TEMPLATE_ID -> LISTING;

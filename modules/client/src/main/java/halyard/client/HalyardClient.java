@@ -37,6 +37,7 @@ public final class HalyardClient implements AutoCloseable {
     private final @Nullable Consumer<Execution> onFill;
     private final Consumer<Cancellation> onCancel;
     private final Consumer<String> onNotice;
+    private final Consumer<HistoryChange> onHistoryChanged;
     private final NettyLoop loop;
     private final ClientCore core;
     private final Failure windowFull;
@@ -58,6 +59,7 @@ public final class HalyardClient implements AutoCloseable {
         onFill = builder.onFill;
         onCancel = builder.onCancel;
         onNotice = builder.onNotice;
+        onHistoryChanged = builder.onHistoryChanged;
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
                 RejectCause.OVERLOAD,
@@ -388,6 +390,11 @@ public final class HalyardClient implements AutoCloseable {
         @Override
         public void onDisconnected(GatewayAddress gateway, Disconnect disconnect) {
             onNotice.accept("left " + gateway + ": " + disconnect.reason());
+        }
+
+        @Override
+        public void onHistoryChanged(HistoryChange change) {
+            onHistoryChanged.accept(change);
         }
 
         @Override

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
+import halyard.orders.Sharding;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -28,10 +29,11 @@ public record Receipt(
 
     static Receipt of(Ack ack, Listing listing) {
         String symbol = listing.symbolOf(ack.instrument);
+        int shard = Sharding.shardOf(ack.instrument, listing.shardCount());
         // All the fills are of one order, and a sweep has very many.
         String orderName = ack.fillCount == 0 ? "" : ack.fill(0).clientId.toString();
         List<Execution> fills = IntStream.range(0, ack.fillCount)
-                .mapToObj(i -> Execution.of(ack.fill(i), symbol, orderName))
+                .mapToObj(i -> Execution.of(ack.fill(i), symbol, orderName, shard))
                 .toList();
         return new Receipt(
                 ack.kind,

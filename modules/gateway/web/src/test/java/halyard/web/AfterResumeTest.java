@@ -29,6 +29,33 @@ class AfterResumeTest extends VenueTest {
     }
 
     @Test
+    void aCursorPastTheCutIsRefusedWithOneThatWorks() {
+        JsonNode refusal = north.get("/v1/fills?cursor=0.99999.0-0.0.0").body();
+        String position = refusal.at("/cuts/0/position").asText();
+
+        assertThat(refusal.get("cursor").asText()).isEqualTo("1." + position + ".0-0.0.0");
+        assertThat(north.get("/v1/fills?cursor=" + refusal.get("cursor").asText())
+                        .ok()
+                        .get("fills"))
+                .isEmpty();
+        JsonNode listed = north.get("/v1/cuts").ok().at("/cuts/0");
+        assertThat(listed.get("position").asText()).isEqualTo(position);
+        assertThat(listed.get("sequences").toString()).contains("{\"instrument\":\"I3\",\"sequence\":\"2\"}");
+    }
+
+    @Test
+    void soIsAWebSocketsCursor() {
+        Stream stream = north.stream("'session':7,'cursors':[{'shard':0,'position':'1','seen':'99999'}]");
+        JsonNode message = stream.next();
+        while (!message.get("type").asText().equals("close")) {
+            message = stream.next();
+        }
+
+        assertThat(message.at("/cuts/0/resume_position").asText()).isEqualTo("1");
+        assertThat(message.at("/cuts/0/resume_era").asInt()).isEqualTo(1);
+    }
+
+    @Test
     void theEraHasBeenNoted() {
         var folder = new VenueFolder(venue.folder);
 

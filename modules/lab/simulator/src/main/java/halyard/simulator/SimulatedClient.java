@@ -14,6 +14,7 @@ import halyard.client.Failure;
 import halyard.client.FeedListener;
 import halyard.client.FeedUpdate;
 import halyard.client.GatewayAddress;
+import halyard.client.HistoryChange;
 import halyard.client.Listing;
 import halyard.client.Reply;
 import halyard.client.Retries;
@@ -61,6 +62,8 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     final List<VenueCancel> venueCancels = new ArrayList<>();
     /** Why the venue refused its cursors, which fails the run unless a loss was accepted. */
     final List<String> refusals = new ArrayList<>();
+
+    final List<HistoryChange> historyChanges = new ArrayList<>();
 
     private final SimulatedVenue venue;
     private final ArrayDeque<StatusAudit> statusAudits = new ArrayDeque<>();
@@ -291,6 +294,11 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
 
     @Override
     public void onUpdate(FeedUpdate update) {} // The check reads the feed from the record.
+
+    @Override
+    public void onHistoryChanged(HistoryChange change) {
+        historyChanges.add(change);
+    }
 
     @Override
     public void onRefused(String reason) {

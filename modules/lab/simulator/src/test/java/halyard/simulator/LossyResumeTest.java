@@ -5,6 +5,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
+import halyard.client.HistoryChange;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Era;
@@ -77,6 +78,21 @@ final class LossyResumeTest extends Scenario {
     void aConnectedClientIsToldThatWhatItSawIsLost() {
         assertThat(clientAt(south).refusals).isNotEmpty().allMatch(reason -> reason.contains(LOST));
         assertThat(clientAt(south).core().isClosed()).isTrue();
+    }
+
+    @Test
+    void itIsToldTheCutAndGoesOnFromThere() {
+        HistoryChange change = clientAt(south).historyChanges.get(0);
+
+        SimulatedClient next = venue.newClient(Site.SOUTH, SOUTHS_SESSION, change.resumeFrom());
+
+        assertThat(change.voids(0, lastSurvivor)).isFalse();
+        assertThat(change.voids(0, lastSurvivor + 1)).isTrue();
+        assertThat(ack(next, order()).position()).isGreaterThan(lastSurvivor);
+        world.runFor(300 * MS);
+        assertThat(next.refusals).isEmpty();
+        assertThat(next.core().reportCursors().shards().get(0).number())
+                .isEqualTo(reportsBeforeTheLoss.shards().get(0).number() + 1);
     }
 
     @Test

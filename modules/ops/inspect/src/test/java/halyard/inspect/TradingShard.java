@@ -17,6 +17,7 @@ import halyard.runtime.FileDisk;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.SubmitEntry;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
@@ -218,6 +219,7 @@ final class TradingShard implements LinkHandler {
                     .wrapAndApplyHeader(open.claim(256), 0, header)
                     .missingSite((short) missing.ordinal())
                     .leastEra(1)
+                    .barsOrders(Bool.NO)
                     .limit());
         }
         await(this::hasPrimary);

@@ -16,6 +16,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.core.streams.Sequences;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.InstrumentStatus;
@@ -56,6 +57,7 @@ final class Connection implements LinkHandler, Client {
     private Link link;
 
     private @Nullable Session session;
+    private List<Cursor> logonCursors = List.of();
     private long heardNs;
     /** Its logon may be held before it is acted on. */
     private long firstInputNs = Long.MAX_VALUE;
@@ -286,8 +288,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        RejectCause known = cause == RejectCause.BOOK_FULL && version.isOldest() ? RejectCause.OVERLOAD : cause;
-        server.reports.reject(link, request, known, retryAfterMs, trySite);
+        server.reports.reject(link, request, version.nearestTo(cause), retryAfterMs, trySite);
     }
 
     @Override
@@ -346,6 +347,9 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
+        if (cause == EndCause.BAD_CURSOR && version.knowsCuts()) {
+            Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));
+        }
         if (cause == EndCause.SUPERSEDED) {
             superseded = true;
             int[] eras = eras();
@@ -419,6 +423,7 @@ final class Connection implements LinkHandler, Client {
     /** Returns whether a session has opened. */
     private boolean logOn(RequestReader.Logon logon) {
         Login login = server.core.authenticate(logon.key());
+        logonCursors = logon.cursors();
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());
         if (login == null) {

@@ -2,6 +2,7 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
+import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.EntitlementsEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
@@ -12,6 +13,8 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Rewind;
 import halyard.orders.AccountRanges;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
@@ -114,6 +117,19 @@ final class SessionWriter {
             }
         }
         link.commit(heartbeat.limit());
+    }
+
+    void cut(Link link, Rewind rewind) {
+        Cursor resume = rewind.resume();
+        link.commit(new CutEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .shard(resume.shard())
+                .position(rewind.position())
+                .timeMicros(rewind.timeMicros())
+                .resumePosition(resume.position())
+                .resumeReportNumber(resume.reportNumber())
+                .resumeEra(resume.era())
+                .limit());
     }
 
     void close(Link link, CloseCode cause, String reason) {

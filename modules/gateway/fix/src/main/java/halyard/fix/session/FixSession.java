@@ -300,6 +300,9 @@ public final class FixSession implements Sequencing.Listener {
             answer.put(Tag.ORDER_SESSION, logon.session());
         }
         sender.send();
+        if (toldOfChange) {
+            CutNews.send(core, sender);
+        }
         awaitsResendRequest = logon.hidesNextExpected();
         if (awaitsResendRequest) {
             sequencing.askForGapBeforeLogon();

@@ -15,6 +15,7 @@ public final class MsgType {
     public static final char EXECUTION_REPORT = '8';
     public static final char CANCEL_REJECT = '9';
     public static final char LOGON = 'A';
+    public static final char NEWS = 'B';
     public static final char NEW_ORDER = 'D';
     public static final char CANCEL = 'F';
     public static final char REPLACE = 'G';

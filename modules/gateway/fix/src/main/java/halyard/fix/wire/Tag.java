@@ -13,6 +13,7 @@ public final class Tag {
     public static final int SECURITY_ID_SOURCE = 22;
     public static final int LAST_PX = 31;
     public static final int LAST_QTY = 32;
+    public static final int LINES_OF_TEXT = 33;
     public static final int MSG_SEQ_NUM = 34;
     public static final int MSG_TYPE = 35;
     public static final int NEW_SEQ_NO = 36;
@@ -43,6 +44,7 @@ public final class Tag {
     public static final int GAP_FILL_FLAG = 123;
     public static final int RESET_SEQ_NUM_FLAG = 141;
     public static final int NO_RELATED_SYM = 146;
+    public static final int HEADLINE = 148;
     public static final int EXEC_TYPE = 150;
     public static final int LEAVES_QTY = 151;
     public static final int SUBSCRIPTION_REQUEST_TYPE = 263;
@@ -98,6 +100,9 @@ public final class Tag {
     public static final int HISTORY_CHANGED = 20031;
     public static final int CANCEL_ON_DISCONNECT_MS = 20032;
     public static final int FIRST_LOGON = 20033;
+    public static final int SHARD = 20034;
+    public static final int ERA = 20035;
+    public static final int PREVIOUS_ERA = 20036;
     public static final int TICK_SIZE = 20040;
     public static final int TRADING_STATE = 20041;
     public static final int MAX_ORDER_QTY = 20042;

@@ -4,6 +4,7 @@ import halyard.adapter.Host;
 import halyard.adapter.HttpDate;
 import halyard.adapter.OnDemandCore;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.Expiry;
@@ -16,6 +17,7 @@ import halyard.runtime.Loop;
 import halyard.venue.Venue;
 import halyard.web.WebServer;
 import halyard.web.json.BadRequest;
+import halyard.web.json.Cuts;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
@@ -33,6 +35,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -185,6 +188,10 @@ public final class Api {
             case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
             case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
+            case CUTS -> {
+                fields.requireAllRead();
+                cores.usePatiently(core -> listCuts(exchange, core));
+            }
             case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);
             default -> {
                 exchange.headers
@@ -233,6 +240,15 @@ public final class Api {
         SharedSession session = sessions.find(core, login, 0, exchange);
         if (session != null) {
             session.askOpenOrders(exchange, scope);
+        }
+    }
+
+    /** A gateway that is out of touch with a shard must not say that it has had no cut. */
+    private void listCuts(Exchange exchange, GatewayCore core) {
+        if (Arrays.stream(core.shards).allMatch(Shard::knowsRules)) {
+            exchange.answer(Cuts.all(core, sessions.shardCount));
+        } else {
+            exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
         }
     }
 

@@ -8,6 +8,7 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.queries.Freshness;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Rewind;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
@@ -15,14 +16,17 @@ import halyard.orders.Site;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
+import halyard.web.json.Cuts;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +52,7 @@ final class FillPage extends QuietClient {
     private final Requests.Scope scope;
     private final int limit;
     private final FillCursor[] cursors;
+    private final List<FillCursor> askedFrom;
     /** By shard: how many of the fills that come first were on the page before. */
     private final int[] toSkip;
     /** By shard: the position that covers all that was acked before the request. */
@@ -67,6 +72,7 @@ final class FillPage extends QuietClient {
         scope = Requests.scope(fields, core);
         limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
         cursors = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
+        askedFrom = List.of(cursors);
         fields.requireAllRead();
         if (scope.account() != 0 && !core.belongsTo(firm, scope.account())) {
             throw new BadRequest("the account is not the firm's");
@@ -121,11 +127,31 @@ final class FillPage extends QuietClient {
     @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
-            exchange.invalid(reason + "; start again without it");
+            refuseCursor(reason);
         } else {
             exchange.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
         }
         end();
+    }
+
+    private void refuseCursor(String reason) {
+        FillCursor[] good = askedFrom.toArray(FillCursor[]::new);
+        List<Rewind> rewinds = Rewind.ofEach(
+                IntStream.range(0, good.length)
+                        .mapToObj(shard -> good[shard].forCore(shard))
+                        .toList(),
+                core);
+        if (rewinds.isEmpty()) {
+            exchange.invalid(reason + "; start again without it");
+            return;
+        }
+        rewinds.stream()
+                .map(Rewind::resume)
+                .forEach(from -> good[from.shard()] = new FillCursor(from.era(), from.position(), 0));
+        JsonOut refusal = JsonOut.of("invalid").text("reason", reason).text("cursor", FillCursor.format(good));
+        exchange.respond(
+                HttpResponseStatus.BAD_REQUEST,
+                Cuts.addRewinds(refusal, rewinds).finish());
     }
 
     private void read(int shard) {

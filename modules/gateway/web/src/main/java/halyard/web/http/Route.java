@@ -27,6 +27,7 @@ enum Route {
     TRADING_STATUS("/v1/instruments/status", null),
     DEPTH("/v1/depth", null),
     TRADES("/v1/trades", null),
+    CUTS("/v1/cuts", null),
     OPENAPI("/openapi.json", null);
 
     private static final List<Route> ALL = List.of(values());
@@ -79,7 +80,7 @@ enum Route {
     /** Whether it needs no key. A WebSocket shows its key in its first message. */
     boolean isPublic() {
         return switch (this) {
-            case STREAM, INSTRUMENTS, TRADING_STATUS, DEPTH, TRADES, OPENAPI -> true;
+            case STREAM, INSTRUMENTS, TRADING_STATUS, DEPTH, TRADES, CUTS, OPENAPI -> true;
             default -> false;
         };
     }

@@ -6,10 +6,12 @@ import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
 import halyard.web.WebServer;
 import halyard.web.json.BadRequest;
+import halyard.web.json.Cuts;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Names;
@@ -135,6 +137,10 @@ final class SocketConnection implements Peer.Protocol {
 
     void close(Closing cause, String reason) {
         close(cause, cause.status(), reason);
+    }
+
+    void refuseCursors(String reason, List<Rewind> rewinds) {
+        close(Closing.BAD_CURSOR, Closing.BAD_CURSOR.status(), reason, rewinds);
     }
 
     @Override
@@ -307,10 +313,14 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     private void close(Closing cause, WebSocketCloseStatus status, String reason) {
+        close(cause, status, reason, List.of());
+    }
+
+    private void close(Closing cause, WebSocketCloseStatus status, String reason, List<Rewind> rewinds) {
         if (peer.isOpen()) {
             held = heldBytes == 0 ? null : held;
             accept();
-            send(JsonOut.of("close").name("cause", cause).text("reason", reason));
+            send(Cuts.addRewinds(JsonOut.of("close").name("cause", cause).text("reason", reason), rewinds));
             end(new CloseWebSocketFrame(status, Names.of(cause)));
         }
     }

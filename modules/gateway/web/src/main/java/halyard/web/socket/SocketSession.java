@@ -15,6 +15,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -56,6 +57,7 @@ final class SocketSession implements Client {
     private final SocketServer server;
     private final SocketConnection connection;
     private final GatewayCore core;
+    private final List<Cursor> logonCursors;
     private final Session session;
     private final Login login;
     private final boolean saysItsStart;
@@ -77,6 +79,7 @@ final class SocketSession implements Client {
         this.login = login;
         saysItsStart = logon.startedMicros() != 0;
         defersStart = logon.defersStart();
+        logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
@@ -302,10 +305,13 @@ final class SocketSession implements Client {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
+        if (cause == EndCause.BAD_CURSOR) {
+            connection.refuseCursors(reason, Rewind.ofEach(logonCursors, core));
+            return;
+        }
         Closing closing = switch (cause) {
             case TOO_SLOW -> Closing.TOO_SLOW;
             case SUPERSEDED -> Closing.SUPERSEDED;
-            case BAD_CURSOR -> Closing.BAD_CURSOR;
             case REVOKED -> Closing.BAD_KEY;
             default -> Closing.UNAVAILABLE;
         };

@@ -136,7 +136,12 @@ public final class CursorCheck {
     /** An override changes only a history's end, so what a client saw is intact if its last position lies before that. */
     private boolean settleEarlierEra(Reader reader, Cursor cursor) {
         if (survey.isKnownToBeAfter(cursor.era(), cursor.seen())) {
-            return refuse(reader, "covers actions that were lost when an operator resumed the shard, or may have been");
+            return refuse(
+                    reader,
+                    "covers actions that were lost when an operator resumed the shard, or may have been"
+                            + Rewind.of(cursor, shard.rules.definitions.cuts())
+                                    .map(Rewind::inWords)
+                                    .orElse(""));
         }
         if (survey.isKnownToBeWithin(cursor.era(), cursor.seen())) {
             start(reader);
