@@ -19,9 +19,11 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
+import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
+import halyard.shardprotocol.sbe.OnChannelEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
@@ -109,24 +111,22 @@ final class GatewayBenchmark implements Loop {
         gateway.work(0);
         Sink primary = replicas.get(0);
         primary.handler.onOpen(primary);
-        primary.hear(
-                frame,
-                new ReplicaStatusEncoder()
-                        .wrapAndApplyHeader(frame, 0, shardHeader)
-                        .phase(Phase.PRIMARY)
-                        .epoch(3)
-                        .silenceNs(0)
-                        .note("")
-                        .limit());
+        gateway.work(0);
+        hearOnChannel(new ReplicaStatusEncoder()
+                .wrapAndApplyHeader(frame, 0, shardHeader)
+                .phase(Phase.PRIMARY)
+                .epoch(3)
+                .silenceNs(0)
+                .note("")
+                .limit());
+        echoFilter(1);
         List<Setting> seed = new Seed(venue).missingFrom(new Definitions(), 0, DirectoryPlan.of(venue));
         byte[] definitions = Setting.encode(seed);
-        primary.hear(
-                frame,
-                new ShardRulesEncoder()
-                        .wrapAndApplyHeader(frame, 0, shardHeader)
-                        .position(0)
-                        .putSettings(definitions, 0, definitions.length)
-                        .limit());
+        hearOnChannel(new ShardRulesEncoder()
+                .wrapAndApplyHeader(frame, 0, shardHeader)
+                .position(0)
+                .putSettings(definitions, 0, definitions.length)
+                .limit());
         for (int i = 0; i < sessionCount + wholeFeeds; i++) {
             var client = new Sink(acceptor, true);
             var logon = new LogonEncoder()
@@ -155,12 +155,12 @@ final class GatewayBenchmark implements Loop {
         }
         gateway.work(0);
         // The first version had no topics, and the second has all of these.
-        primary.hear(
-                frame,
-                new FilteredEncoder()
-                        .wrapAndApplyHeader(frame, 0, shardHeader)
-                        .version(2)
-                        .limit());
+        echoFilter(2);
+        // With that, it has reached the shared stream.
+        hearOnChannel(events.wrapAndApplyHeader(frame, 0, shardHeader)
+                .historyOffset(0)
+                .putBlocks(blocks, 0, 0)
+                .limit());
         Arrays.setAll(submits, i -> new UnsafeBuffer(ByteBuffer.allocateDirect(128)));
         id.putStringWithoutLengthAscii(0, "a-");
         result.change = BookChange.ADDED;
@@ -200,6 +200,23 @@ final class GatewayBenchmark implements Loop {
         }
         double count = (double) turns * BATCH;
         return new Cost(nanos / count, (threads.getCurrentThreadAllocatedBytes() - bytes) / count, framesToClients);
+    }
+
+    private void echoFilter(long version) {
+        int length = new FilteredEncoder()
+                .wrapAndApplyHeader(frame, 0, shardHeader)
+                .version(version)
+                .limit();
+        replicas.get(0).hear(frame, length);
+        hearOnChannel(length);
+    }
+
+    private void hearOnChannel(int length) {
+        var wrapped = new UnsafeBuffer(new byte[ChannelLink.PREFIX_LENGTH + length]);
+        new OnChannelEncoder().wrapAndApplyHeader(wrapped, 0, shardHeader).channel(1);
+        wrapped.putBytes(ChannelLink.PREFIX_LENGTH, frame, 0, length);
+        replicas.get(0).hear(wrapped, wrapped.capacity());
+        gateway.work(0);
     }
 
     private void releaseThrough(long orders) {

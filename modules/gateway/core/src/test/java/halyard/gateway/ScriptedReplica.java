@@ -20,6 +20,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.Moment;
+import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
@@ -28,6 +29,7 @@ import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
+import halyard.shardprotocol.sbe.CloseChannelDecoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
@@ -41,6 +43,7 @@ import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -58,6 +61,7 @@ import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
+import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
@@ -144,7 +148,7 @@ final class ScriptedReplica implements Duty {
         this.site = site;
         this.loop = loop;
         loop.start(started -> {
-            started.listen(address, 1 << 20, Peer::new);
+            started.listen(address, 1 << 20, link -> new Peer(link, null));
             return this;
         });
     }
@@ -164,7 +168,7 @@ final class ScriptedReplica implements Duty {
 
     /** Releases up to so many more attempts of each kind on each link, while it is {@link #withholding}. */
     void release(int orders, int urgent) {
-        peers.forEach(peer -> peer.release(orders, urgent));
+        links().forEach(peer -> peer.release(orders, urgent));
         wake();
     }
 
@@ -190,7 +194,7 @@ final class ScriptedReplica implements Duty {
         }
         if (nowNs >= statusDueNs) {
             statusDueNs = nowNs + 40_000_000;
-            peers.forEach(Peer::sendStatus);
+            links().forEach(Peer::sendStatus);
         }
         if (!holdingEvents) {
             peers.forEach(Peer::sendEvents);
@@ -198,8 +202,15 @@ final class ScriptedReplica implements Duty {
         return statusDueNs;
     }
 
+    private List<Peer> links() {
+        return peers.stream().filter(peer -> peer.carrier.equals(peer)).toList();
+    }
+
+    /** A link, or a channel in one. */
     private final class Peer implements LinkHandler {
         private final Link link;
+        private final Peer carrier;
+        private final Map<Integer, Peer> channels = new HashMap<>();
         private final MessageHeaderDecoder in = new MessageHeaderDecoder();
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
@@ -207,22 +218,22 @@ final class ScriptedReplica implements Duty {
         private int following = -1;
         private long aheadNs;
 
-        Peer(Link link) {
+        Peer(Link link, @Nullable Peer carrier) {
+            this.carrier = carrier == null ? this : carrier;
             this.link = link;
         }
 
         @Override
         public void onClosed(Link closed) {
-            peers.remove(this);
+            peers.removeIf(peer -> peer.carrier.equals(this));
         }
 
         @Override
         public void onFrame(Link from, DirectBuffer frame, int length) {
             switch (in.wrap(frame, 0).templateId()) {
-                case HelloDecoder.TEMPLATE_ID -> {
-                    peers.add(this);
-                    sendStatus();
-                }
+                case HelloDecoder.TEMPLATE_ID -> greet();
+                case OnChannelDecoder.TEMPLATE_ID -> onChannel(frame, length);
+                case CloseChannelDecoder.TEMPLATE_ID -> peers.remove(this);
                 case FollowDecoder.TEMPLATE_ID -> {
                     following = (int)
                             new FollowDecoder().wrapAndApplyHeader(frame, 0, in).historyOffset();
@@ -236,7 +247,7 @@ final class ScriptedReplica implements Duty {
                             .forEach(shard.books.rules()::apply);
                     shard.replicas.forEach(ScriptedReplica::publishRules);
                 }
-                case UnfollowDecoder.TEMPLATE_ID -> following = -1;
+                case UnfollowDecoder.TEMPLATE_ID, StopEventsDecoder.TEMPLATE_ID -> following = -1;
                 case FilterDecoder.TEMPLATE_ID -> {
                     // It sends more than is asked for, as a replica may.
                     long version =
@@ -296,6 +307,24 @@ final class ScriptedReplica implements Duty {
                 case QueryPastStampsDecoder.TEMPLATE_ID ->
                     recall(new QueryPastStampsDecoder().wrapAndApplyHeader(frame, 0, in));
                 default -> {}
+            }
+        }
+
+        private void greet() {
+            peers.add(this);
+            sendStatus();
+        }
+
+        private void onChannel(DirectBuffer frame, int length) {
+            var inner = new UnsafeBuffer();
+            int number = ChannelLink.unwrap(frame, length, inner);
+            Peer channel = channels.get(number);
+            if (channel == null) {
+                channel = new Peer(new ChannelLink(link, number), this);
+                channels.put(number, channel);
+                channel.greet();
+            } else {
+                channel.onFrame(channel.link, inner, inner.capacity());
             }
         }
 
@@ -361,10 +390,11 @@ final class ScriptedReplica implements Duty {
                 var action = new Action();
                 entry.read(entries);
                 action.read(entries);
-                taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
+                carrier.taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
                 if (entry.names != null) {
-                    entry.names.turnDatesIntoPositions(ns -> Objects.requireNonNull(sequenced.floorEntry(ns + aheadNs))
-                            .getValue());
+                    entry.names.turnDatesIntoPositions(
+                            ns -> Objects.requireNonNull(sequenced.floorEntry(ns + carrier.aheadNs))
+                                    .getValue());
                 }
                 Resolution names = entry.names == null || entry.names.size() == 0
                         ? Resolution.SEQUENCED
@@ -372,7 +402,7 @@ final class ScriptedReplica implements Duty {
                 submit(entry.attempt, submits.epoch(), action, names);
             }
             if (!withholding) {
-                release(Integer.MAX_VALUE, Integer.MAX_VALUE);
+                carrier.release(Integer.MAX_VALUE, Integer.MAX_VALUE);
             }
         }
 

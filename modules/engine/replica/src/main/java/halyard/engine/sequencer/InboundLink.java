@@ -1,53 +1,44 @@
 package halyard.engine.sequencer;
 
-import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
-import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
-import halyard.orders.SessionRecord;
-import halyard.orders.SessionValue;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
+import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
-import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
-import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
-import halyard.shardprotocol.sbe.CopyHistoryDecoder;
-import halyard.shardprotocol.sbe.DefineDecoder;
-import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.CloseChannelDecoder;
 import halyard.shardprotocol.sbe.GatewayLinkDecoder;
 import halyard.shardprotocol.sbe.HandoverDecoder;
-import halyard.shardprotocol.sbe.HasVenueFileDecoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
+import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
-import halyard.shardprotocol.sbe.PresenceDecoder;
-import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
-import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
-import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
-import halyard.shardprotocol.sbe.SubmitsDecoder;
 import halyard.venue.Venue;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One link from a gateway, an operator or a peer, on the sequencer's thread. It takes attempts and commands, and passes
- * whatever needs the books or the history on to its {@code Follower}.
+ * One link from a gateway, an operator or a peer, on the sequencer's thread. It takes commands, and has one status,
+ * clock and credit. Attempts and queries belong to an {@link InboundChannel}: its own, or that of one of a gateway's workers.
  */
 public final class InboundLink implements LinkHandler {
     /** What all of a replica's callers use. */
@@ -71,22 +62,24 @@ public final class InboundLink implements LinkHandler {
     private static final long MAX_SILENCE_AFTER_PING_NS = 1_200_000_000;
 
     private static final int MAX_BACKLOG = 256 << 20;
-    private static final int MAX_UNREAD_REQUEST_BYTES = 32 << 20;
+    private static final int MAX_CHANNELS = 1024;
 
     private final Desk desk;
     private final Consumer<InboundLink> onIdentified;
     private final Link link;
     private final Replies replies;
-    private final FreshPositions fresh;
     private final Request request = new Request();
-    private final SubmitsDecoder submits = new SubmitsDecoder();
+    private final UnsafeBuffer inner = new UnsafeBuffer();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
     private final LongUnaryOperator positionAtSendersTime = this::positionAt;
+    private final Int2ObjectHashMap<InboundChannel> channels = new Int2ObjectHashMap<>();
+    /** A turn visits only these, so that it costs the same however many workers a gateway has. */
+    private final List<InboundChannel> busyChannels = new ArrayList<>();
 
     private @Nullable LinkHandler peer;
     // Both are set by the Hello.
-    private @Nullable RelayedLink relayed;
+    private @Nullable InboundChannel own;
     private Credits.@Nullable Account account;
     private boolean closed;
     private long heardNs;
@@ -96,8 +89,6 @@ public final class InboundLink implements LinkHandler {
     private boolean identified;
     private long dialer;
     private int generation;
-    /** The last epoch whose fences it has been told. */
-    private int fencedEpoch;
 
     /** {@code onIdentified} hears when a gateway has said which of its links this is. */
     InboundLink(Desk desk, Link link, Consumer<InboundLink> onIdentified) {
@@ -105,7 +96,6 @@ public final class InboundLink implements LinkHandler {
         this.desk = desk;
         this.link = link;
         replies = new Replies(link);
-        fresh = new FreshPositions(desk.replication, desk.matcher, replies);
         heardNs = desk.loop.nanoTime();
     }
 
@@ -132,30 +122,23 @@ public final class InboundLink implements LinkHandler {
     }
 
     void onFence(Fences.Fence fence) {
-        if (fencedEpoch == fence.epoch()) {
-            replies.fence(fence, 0);
-        }
+        forEachChannel(channel -> channel.onFence(fence));
     }
 
     void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, String note, long nowNs) {
-        Fences fences = desk.controls.fences();
-        if (identified && fencedEpoch != fences.epoch()) {
-            fencedEpoch = fences.epoch();
-            fences.tell(replies, desk.matcher.progress.position, nowNs);
+        if (own == null) {
+            return;
         }
-        if (relayed != null) {
-            Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
-            replies.status(
-                    shown,
-                    desk.replication,
-                    desk.matcher.progress,
-                    openOrders,
-                    heardNs,
-                    nowNs,
-                    desk.loop.wallMicros(),
-                    note);
-            statusDue = false;
+        Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
+        long micros = desk.loop.wallMicros();
+        Consumer<Replies> status = to ->
+                to.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, note);
+        if (identified) {
+            forEachChannel(channel -> channel.tellFences(nowNs));
         }
+        status.accept(replies);
+        channels.values().forEach(channel -> channel.greet(status));
+        statusDue = false;
     }
 
     void work(long nowNs, long ownPauseNs) {
@@ -163,7 +146,12 @@ public final class InboundLink implements LinkHandler {
         if (nowNs - heardNs > maxSilenceNs || link.backlog() > MAX_BACKLOG) {
             link.close();
         }
-        fresh.work(nowNs);
+        for (int i = busyChannels.size() - 1; i >= 0; i--) {
+            busyChannels.get(i).work(nowNs);
+            if (!busyChannels.get(i).isBusy()) {
+                busyChannels.remove(i);
+            }
+        }
     }
 
     @Override
@@ -195,9 +183,8 @@ public final class InboundLink implements LinkHandler {
             peer.onClosed(from);
         }
         closed = true;
-        desk.files.forget(link);
-        if (relayed != null && account != null) {
-            desk.matcher.close(relayed);
+        forEachChannel(InboundChannel::close);
+        if (account != null) {
             account.close();
         }
     }
@@ -205,29 +192,52 @@ public final class InboundLink implements LinkHandler {
     /** Returns whether the frame has attempts that are still to be read. */
     private boolean read(DirectBuffer frame) {
         int templateId = request.wrap(frame);
-        if (relayed == null || account == null) {
+        if (own == null) {
             greet(frame, templateId);
-        } else if (templateId == SubmitsDecoder.TEMPLATE_ID) {
-            requireGateway();
-            request.as(submits);
-            long arrivedNs = transit.unhinderedArrival(submits.sentNs(), heardNs);
-            desk.arrivals.begin(relayed, account, submits.epoch(), arrivedNs, submits.fencesSeen(), request.rest());
-            return desk.arrivals.readGroup(positionAtSendersTime);
-        } else if (templateId == SubmitMassCancelDecoder.TEMPLATE_ID) {
-            requireGateway();
-            SubmitMassCancelDecoder message = request.as(new SubmitMassCancelDecoder());
-            long arrivedNs = transit.unhinderedArrival(message.sentNs(), heardNs);
-            desk.arrivals.begin(relayed, account, message.epoch(), arrivedNs, message.fencesSeen(), request.rest());
-            desk.arrivals.readMassCancel(
-                    message.attempt(),
-                    message.session(),
-                    message.connection(),
-                    message.followsMassCancel() == Bool.YES);
-        } else if (!obey(templateId)
-                && desk.matcher.forward(relayed, frame, frame.capacity()) > MAX_UNREAD_REQUEST_BYTES) {
-            throw new MalformedDataException("it asks faster than the replica answers");
+            return false;
+        }
+        if (templateId == OnChannelDecoder.TEMPLATE_ID) {
+            return readOnChannel(ChannelLink.unwrap(frame, frame.capacity(), inner));
+        }
+        return !obey(templateId) && readFor(own, templateId, frame);
+    }
+
+    private boolean readOnChannel(int number) {
+        int templateId = request.wrap(inner);
+        InboundChannel channel = channels.get(number);
+        if (channel == null) {
+            if (templateId != GatewayLinkDecoder.TEMPLATE_ID || !identified || channels.size() == MAX_CHANNELS) {
+                throw new MalformedDataException("channel " + number + " is not open");
+            }
+            channels.put(number, newChannel(new ChannelLink(link, number)));
+            statusDue = true;
+        } else if (templateId == CloseChannelDecoder.TEMPLATE_ID) {
+            channels.remove(number).close();
+            busyChannels.remove(channel);
+        } else {
+            return readFor(channel, templateId, inner);
         }
         return false;
+    }
+
+    private boolean readFor(InboundChannel channel, int templateId, DirectBuffer frame) {
+        boolean wasBusy = channel.isBusy();
+        boolean more = channel.read(request, templateId, frame, heardNs);
+        if (!wasBusy && channel.isBusy()) {
+            busyChannels.add(channel);
+        }
+        return more && desk.arrivals.readGroup(positionAtSendersTime);
+    }
+
+    private InboundChannel newChannel(Link carrier) {
+        return new InboundChannel(desk, carrier, transit, Objects.requireNonNull(account));
+    }
+
+    private void forEachChannel(Consumer<InboundChannel> action) {
+        if (own != null) {
+            action.accept(own);
+        }
+        channels.values().forEach(action);
     }
 
     /** What was matched by then reaches further back, and into earlier epochs. */
@@ -241,7 +251,7 @@ public final class InboundLink implements LinkHandler {
             throw new MalformedDataException(ReplicaFrames.OTHER_RELEASE);
         }
         if (Replication.isPeerHello(frame)) {
-            require(Role.ENGINE);
+            require(link, Role.ENGINE);
             peer = desk.replication.accept(link, frame);
             return;
         }
@@ -262,12 +272,12 @@ public final class InboundLink implements LinkHandler {
         }
         // Finality needs several turns, so a burst should wait once, in the socket, and not in each of them.
         link.setReadPerTurn(0);
-        relayed = desk.matcher.open(link);
         account = desk.credits.open(replies);
+        own = newChannel(link);
         statusDue = true;
     }
 
-    /** Returns false for a request that is the matcher's to answer, and that this link may make. */
+    /** Returns false for a request that is a channel's. */
     private boolean obey(int templateId) {
         switch (templateId) {
             case PingDecoder.TEMPLATE_ID -> {
@@ -279,73 +289,43 @@ public final class InboundLink implements LinkHandler {
                 }
             }
             case GatewayLinkDecoder.TEMPLATE_ID -> {
-                requireGateway();
+                requireGateway(link);
                 GatewayLinkDecoder message = request.as(new GatewayLinkDecoder());
                 identified = true;
                 dialer = message.dialer();
                 generation = message.generation();
                 onIdentified.accept(this);
             }
-            case QueryFreshDecoder.TEMPLATE_ID ->
-                fresh.ask(request.as(new QueryFreshDecoder()).request(), heardNs);
-            case QueryPastStampsDecoder.TEMPLATE_ID ->
-                replies.pastStamps(
-                        request.as(new QueryPastStampsDecoder()).request(), desk.pastStamps.answer(request.rest()));
-            case ChangeSessionsDecoder.TEMPLATE_ID -> {
-                requireGateway();
-                ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
-                List<SessionValue> values =
-                        EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
-                desk.sessionWrites.onMessage(change.request(), change.epoch(), values, replies);
-            }
-            case PresenceDecoder.TEMPLATE_ID -> {
-                requireGateway();
-                onPresence(request.as(new PresenceDecoder()));
-            }
-            case HasVenueFileDecoder.TEMPLATE_ID ->
-                desk.files.hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
             case QueryOtherFilesDecoder.TEMPLATE_ID ->
                 replies.otherFiles(desk.files.nodesWithout(
                         request.as(new QueryOtherFilesDecoder()).fingerprint()));
-            case DefineDecoder.TEMPLATE_ID -> {
-                requireGateway();
-                desk.controls.onSeed(request.settings());
-            }
             case ChangeRulesDecoder.TEMPLATE_ID -> {
-                require(Role.OPERATOR);
+                require(link, Role.OPERATOR);
                 desk.controls.onCommand(link.memberName(), request.settings(), OptionalLong.empty(), replies);
             }
             case ChangeRulesIfDecoder.TEMPLATE_ID -> {
-                require(Role.OPERATOR);
+                require(link, Role.OPERATOR);
                 var rulesHash =
                         OptionalLong.of(request.as(new ChangeRulesIfDecoder()).rulesHash());
                 desk.controls.onCommand(link.memberName(), request.settings(), rulesHash, replies);
             }
             case HandoverDecoder.TEMPLATE_ID -> {
-                require(Role.OPERATOR);
+                require(link, Role.OPERATOR);
                 Site to = Site.at(request.as(new HandoverDecoder()).site());
                 replies.commandResult(desk.replication.handOver(to, heardNs));
             }
             case ResumeDecoder.TEMPLATE_ID -> {
-                require(Role.OPERATOR);
+                require(link, Role.OPERATOR);
                 ResumeDecoder resume = request.as(new ResumeDecoder());
                 replies.commandResult(
                         desk.replication.waive(Site.at(resume.missingSite()), resume.leastEra(), heardNs));
             }
             case QueryOverrideDecoder.TEMPLATE_ID -> {
-                require(Role.OPERATOR);
+                require(link, Role.OPERATOR);
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
                     desk.replication.withdrawWaiver();
                 }
                 replies.overrideState(desk.replication.incarnation(), desk.replication.isOverridePending());
-            }
-            case FilterDecoder.TEMPLATE_ID -> {
-                requireGateway();
-                return false;
-            }
-            case CopyCheckpointDecoder.TEMPLATE_ID, CopyHistoryDecoder.TEMPLATE_ID -> {
-                require(Role.ENGINE);
-                return false;
             }
             default -> {
                 return false;
@@ -354,21 +334,13 @@ public final class InboundLink implements LinkHandler {
         return true;
     }
 
-    private void onPresence(PresenceDecoder presence) {
-        RelayedLink from = Objects.requireNonNull(relayed);
-        desk.controls.onPresence(
-                request.settings(),
-                session -> presence.arms() == Bool.YES
-                        && !desk.controls.fences().hasMissed(from, presence.fencesSeen(), session));
-    }
-
-    private void requireGateway() {
+    static void requireGateway(Link link) {
         if (!link.isFrom(Role.GATEWAY)) {
-            require(Role.OPERATOR);
+            require(link, Role.OPERATOR);
         }
     }
 
-    private void require(Role role) {
+    static void require(Link link, Role role) {
         if (!link.isFrom(role)) {
             throw new MalformedDataException("that needs the credentials of the role " + role);
         }

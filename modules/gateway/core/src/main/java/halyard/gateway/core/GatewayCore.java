@@ -16,6 +16,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.HeldLogons;
+import halyard.gateway.core.uplink.Uplink;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
 import halyard.orders.RejectCause;
@@ -64,18 +65,26 @@ public final class GatewayCore implements Duty {
     /** The {@link Logins#version} that all sessions have been held against. */
     private int reviewedLogins;
 
+    /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(venue, new Logins(), site, loop, settings, new Meters());
+        this(Uplink.ofOneCore(venue, site, settings), new Logins(), loop, new Meters());
     }
 
-    /** The cores of one node share its logins. */
     public GatewayCore(Venue venue, Logins logins, Site site, Loop loop, GatewaySettings settings, Meters meters) {
+        this(Uplink.ofOneCore(venue, site, settings), logins, loop, meters);
+    }
+
+    /** The cores of one node share its uplink and logins. */
+    public GatewayCore(Uplink uplink, Logins logins, Loop loop, Meters meters) {
+        Venue venue = uplink.venue;
+        GatewaySettings settings = uplink.settings;
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
         context = new Context(
                 venue,
-                site,
-                new CoreLoop(loop, this::restart),
+                uplink.site,
+                loop,
+                uplink.attach(loop),
                 settings,
                 clock,
                 meters,
@@ -163,7 +172,7 @@ public final class GatewayCore implements Duty {
      * that it was serving. If the failure came through the core, all sessions end too, and the core starts anew.
      */
     public void recoverFrom(RuntimeException failure) {
-        if (CoreLoop.passedThroughCore(failure)) {
+        if (CoreFailures.passedThroughCore(failure)) {
             restart(failure);
         } else {
             context.loop().survive("closes a connection", failure);
@@ -257,7 +266,13 @@ public final class GatewayCore implements Duty {
 
     @Override
     public long work(long nowNs) {
+        long dueNs = takeTurnOrRestart(nowNs);
+        return Math.min(dueNs, context.uplink().send(nowNs));
+    }
+
+    private long takeTurnOrRestart(long nowNs) {
         try {
+            context.uplink().receive(nowNs);
             long dueNs = takeTurn(nowNs);
             if (damage != null) {
                 throw damage;
@@ -346,7 +361,7 @@ public final class GatewayCore implements Duty {
 
     /** The core is in the middle of its work, so the session ends later in the turn. */
     public void onClientFailed(Session session, RuntimeException failure) {
-        if (CoreLoop.passedThroughCore(failure)) {
+        if (CoreFailures.passedThroughCore(failure)) {
             damage = failure;
         } else {
             context.loop().survive("closes a connection", failure);

@@ -125,8 +125,9 @@ public final class Backlog {
     /** Offers the exit what a link has credit for. It must {@link #remove} each. */
     void serve(ReplicaRequests link, Lane.Exit exit) {
         if (!isEmpty()) {
-            urgent.serve(link.credit(true), attempt -> true, exit);
-            servedSinceLook += heldCancels > 0 ? 0 : orders.serve(link.credit(false), isFirstOfItsSession, exit);
+            urgent.serve(link.credit(true, urgent.size()), attempt -> true, exit);
+            servedSinceLook +=
+                    heldCancels > 0 ? 0 : orders.serve(link.credit(false, orders.size()), isFirstOfItsSession, exit);
         }
         demand.onServed(link.takeSent());
     }

@@ -311,7 +311,7 @@ public final class Router {
         }
         if (verdict == ConnectionFence.Verdict.REFUSE) {
             rejects.turnAway(attempt, RejectCause.OVERLOAD);
-        } else if (primary.requests.credit(attempt.action.kind.isUrgent()) > 0 && backlog.isClearFor(attempt)) {
+        } else if (primary.requests.credit(attempt.action.kind.isUrgent(), 1) > 0 && backlog.isClearFor(attempt)) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
         } else {
             dispatch.enqueue(attempt, false);

@@ -1,11 +1,14 @@
 package halyard.gateway.core.uplink;
 
+import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.MessageHeaderDecoder;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
 
 /**
- * The topics that this gateway wants of one shard, and which of them the live stream covers. Each change has a version,
+ * The topics that a worker, or the whole gateway, wants of one shard, and which of them the live stream covers. Each change has a version,
  * which the replica echoes at the point of the stream from which it holds.
  */
 public final class EventFilter {
@@ -29,6 +32,10 @@ public final class EventFilter {
     private long followed;
 
     private long covered;
+
+    static long versionEchoedBy(MessageHeaderDecoder header, DirectBuffer filtered) {
+        return new FilteredDecoder().wrapAndApplyHeader(filtered, 0, header).version();
+    }
 
     /** Keeps topics until each is {@link #release}d. Returns the first version that has them all. */
     public long add(int[] topics) {
@@ -74,7 +81,7 @@ public final class EventFilter {
     }
 
     /** Tells a new source all the topics. Call it just before asking it to follow. */
-    void sendAll(ReplicaRequests source) {
+    void sendAll(LinkRequests source) {
         forgetUnwanted();
         added.clear();
         wishes.forEachInt((topic, wish) -> added.addInt(topic));
@@ -82,7 +89,7 @@ public final class EventFilter {
         followed = sent;
     }
 
-    void sendChanges(ReplicaRequests source) {
+    void sendChanges(LinkRequests source) {
         if (!added.isEmpty() || !unwanted.isEmpty()) {
             send(source, forgetUnwanted());
         }
@@ -102,7 +109,7 @@ public final class EventFilter {
         return true;
     }
 
-    private void send(ReplicaRequests source, IntArrayList removed) {
+    private void send(LinkRequests source, IntArrayList removed) {
         source.filter(++sent, added, removed);
         added.clear();
     }

@@ -4,6 +4,7 @@ import halyard.runtime.Link;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a new session's attempts off a link until the live stream covers that session, since one that was sequenced
@@ -11,7 +12,8 @@ import org.agrona.DirectBuffer;
  */
 final class FilterBarrier {
     @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
-    private record Waiting(long version, byte[] frame) {}
+    private record Waiting(
+            long version, byte[] frame, @Nullable CreditAccount paidBy) {}
 
     private final List<Waiting> waiting = new ArrayList<>();
     private int bytes;
@@ -20,10 +22,10 @@ final class FilterBarrier {
         return bytes;
     }
 
-    void hold(long version, DirectBuffer frame, int length) {
+    void hold(long version, DirectBuffer frame, int length, @Nullable CreditAccount paidBy) {
         var copy = new byte[length];
         frame.getBytes(0, copy);
-        waiting.add(new Waiting(version, copy));
+        waiting.add(new Waiting(version, copy, paidBy));
         bytes += length;
     }
 
@@ -39,6 +41,11 @@ final class FilterBarrier {
     }
 
     void clear() {
+        for (Waiting each : waiting) {
+            if (each.paidBy != null) {
+                each.paidBy.refund();
+            }
+        }
         waiting.clear();
         bytes = 0;
     }

@@ -8,14 +8,8 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.runtime.Address;
-import halyard.runtime.Dials;
-import halyard.runtime.Link;
-import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
-import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FenceDecoder;
 import halyard.shardprotocol.sbe.FencedDecoder;
@@ -23,8 +17,6 @@ import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
-import halyard.shardprotocol.sbe.PingEncoder;
-import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
@@ -33,22 +25,16 @@ import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a link to one replica, remembers its last status, and decodes what it sends. */
-public final class ReplicaLink implements LinkHandler {
-    // The listings of a million instruments come in one frame.
-    private static final int MAX_FRAME_LENGTH = 80 << 20;
-    private static final long MAX_PING_INTERVAL_NS = 300_000_000;
+/** Keeps a worker's channel to one replica, remembers its last status, and decodes what it sends. */
+public final class ReplicaLink {
     /** Two clocks drift apart by less than one part in this many. */
     static final long DRIFT_PARTS = 1000;
 
     private static final RejectCause[] CAUSES = RejectCause.values();
-    private static final long UNKNOWN = PingEncoder.aheadNsNullValue();
-    private static final String SILENT = "it is silent";
-    private static final String CLOSED = "it closed";
 
     final Site site;
     public final ReplicaRequests requests;
-    /** Drawn at random, so that the replica can tell this gateway's links from others'. */
+    /** Drawn at random, so that the replica can tell this worker's channels from others'. */
     public final long dialer;
 
     Phase phase = Phase.RECOVERING;
@@ -65,7 +51,7 @@ public final class ReplicaLink implements LinkHandler {
     boolean lacksIndex;
     /** It led its epoch, and has named a successor. */
     public boolean hasHandedOver;
-    /** Counts the links that have ended. What was asked on one is never answered on the next. */
+    /** Counts the channels that have ended. What was asked on one is never answered on the next. */
     public int generation;
     /** It has told of every fence since this time on the loop's clock. */
     public long fencesSinceNs = Long.MIN_VALUE;
@@ -76,26 +62,19 @@ public final class ReplicaLink implements LinkHandler {
     private final AwakeClock clock;
     private final int shard;
     private final ReplicaListener listener;
-    private final Dials dials;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
     private final EventsDecoder events = new EventsDecoder();
     private final RejectDecoder reject = new RejectDecoder();
-    private final CreditDecoder credit = new CreditDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
-    private @Nullable Link link;
+    private @Nullable WorkerChannel channel;
+    private long reopenNs;
     private long heardNs;
     /** When the replica last said that it hears this gateway. */
     private long answeredNs;
-    /** On the loop's own clock, since a replica counts this gateway's long turns as silence. */
-    private long pingedNs;
-
     /** Its last status said that this gateway's pings are overdue. */
     private boolean isUnheard;
-
-    /** How far the replica's clock is ahead of this loop's, at least. */
-    private long aheadNs = UNKNOWN;
 
     private long toldFingerprint;
     // Its time of day in its last status, or 0, and when that was read.
@@ -112,12 +91,7 @@ public final class ReplicaLink implements LinkHandler {
         this.listener = listener;
         this.site = site;
         dialer = context.loop().random().nextLong();
-        requests = new ReplicaRequests(context.loop(), eventFilter, context.creditWith(site));
-        Address address = context.venue().route(context.site(), context.venue().replicaAddress(shard, site));
-        dials = new Dials(
-                () -> context.loop().connect(address, MAX_FRAME_LENGTH, this),
-                2 * clock.timeoutNs(),
-                8 * clock.timeoutNs());
+        requests = new ReplicaRequests(context.loop(), eventFilter);
     }
 
     /** Whether each end hears the other. A status comes every third of a timeout, so this leaves room for a pause of a whole one. */
@@ -147,12 +121,8 @@ public final class ReplicaLink implements LinkHandler {
     }
 
     void work() {
-        if (link == null) {
-            dials.work(clock.nowNs());
-        } else if (clock.since(heardNs) > 5 * clock.timeoutNs()) {
-            drop(SILENT);
-        } else if (requests.isOpen() && clock.turnNs() - pingedNs >= pingIntervalNs()) {
-            ping();
+        if (channel == null && clock.nowNs() >= reopenNs) {
+            channel = context.uplink().open(shard, site, this);
         }
     }
 
@@ -163,82 +133,44 @@ public final class ReplicaLink implements LinkHandler {
         }
     }
 
-    private long pingIntervalNs() {
-        return Math.min(MAX_PING_INTERVAL_NS, clock.timeoutNs() / 3);
-    }
-
-    private void ping() {
-        pingedNs = clock.turnNs();
-        requests.ping(context.loop().nanoTime(), aheadNs);
-    }
-
-    /** Gives the link up. Another is tried soon. */
+    /** Gives the channel up. Another is tried soon. */
     public void drop(String trouble) {
-        boolean stillAway = !lastTrouble.isEmpty() && isAbsence(trouble);
-        if (!trouble.equals(lastTrouble) && !stillAway && requests.isOpen()) {
+        if (!trouble.equals(lastTrouble)) {
             lastTrouble = trouble;
-            listener.log("dropped the link to the replica in " + site + ": " + trouble);
+            listener.log("dropped a channel to the replica in " + site + ": " + trouble);
         }
+        reopenNs = clock.nowNs() + clock.timeoutNs() / 2;
+        onEnded();
+    }
+
+    void onEnded() {
         close();
         generation++;
         filterVersion = 0;
         phase = Phase.RECOVERING;
-        aheadNs = UNKNOWN;
         toldFingerprint = 0;
         repeatedAttempt = -1;
-        dialSoon();
         listener.onReplicaChanged(this);
     }
 
-    private void dialSoon() {
-        dials.dialNextAt(clock.nowNs() + clock.timeoutNs() / 2);
-    }
-
-    /** While a site is away, each new dial fails in one of these ways. Only the first is worth a line. */
-    private static boolean isAbsence(String trouble) {
-        return trouble.equals(SILENT) || trouble.equals(CLOSED);
-    }
-
     void close() {
-        dials.closeAll();
-        if (link != null) {
-            link.close();
+        requests.close();
+        if (channel != null) {
+            channel.close();
         }
-        link = null;
-        requests.use(null);
+        channel = null;
     }
 
-    @Override
-    public void onOpen(Link opened) {
-        if (dials.remove(opened)) {
-            dials.closeAll();
-            link = opened;
-            heardNs = clock.nowNs();
-            requests.use(opened);
-            requests.hello(context.venue(), shard);
-            requests.identify(dialer, generation);
-            ping(); // By it, the replica can tell whether the first attempt was held up.
-        }
-    }
-
-    @Override
-    public void onClosed(Link closed) {
-        if (closed.equals(link)) {
-            drop(CLOSED);
-        } else if (dials.remove(closed)) {
-            dialSoon();
-        }
-    }
-
-    @Override
-    public void onFrame(Link from, DirectBuffer frame, int length) {
-        if (!from.equals(link)) {
-            return;
-        }
+    void onOpen(WorkerChannel opened, CreditPool orders, CreditPool urgent) {
         heardNs = clock.nowNs();
-        if (!ReplicaFrames.isWellFormed(frame, header)) {
-            drop("it does not speak the shard protocol");
-        } else if (header.templateId() == EventsDecoder.TEMPLATE_ID) {
+        requests.open(opened, orders, urgent);
+        requests.identify(dialer, generation);
+    }
+
+    /** The uplink has checked that it is well formed. */
+    void onFrame(DirectBuffer frame) {
+        heardNs = clock.nowNs();
+        if (header.wrap(frame, 0).templateId() == EventsDecoder.TEMPLATE_ID) {
             onEvents(frame); // Outside the try: the live stream can't go on from half a block.
         } else {
             try {
@@ -257,7 +189,6 @@ public final class ReplicaLink implements LinkHandler {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
-            case CreditDecoder.TEMPLATE_ID -> requests.onCredit(credit.wrapAndApplyHeader(frame, 0, header));
             case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(
@@ -269,16 +200,11 @@ public final class ReplicaLink implements LinkHandler {
             case FencesToldDecoder.TEMPLATE_ID ->
                 onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {
-                filterVersion = Math.max(
-                        filterVersion,
-                        new FilteredDecoder()
-                                .wrapAndApplyHeader(frame, 0, header)
-                                .version());
+                filterVersion = Math.max(filterVersion, EventFilter.versionEchoedBy(header, frame));
                 listener.onFiltered(filterVersion);
             }
             case RepeatDecoder.TEMPLATE_ID -> onRepeat(frame);
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
-            case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
             default -> listener.onQueryAnswer(header, frame);
         }
     }
@@ -309,20 +235,14 @@ public final class ReplicaLink implements LinkHandler {
         position = status.position();
         historyOffset = status.historyOffset();
         statusNs = clock.nowNs();
-        isUnheard = status.silenceNs() > 2 * pingIntervalNs();
+        isUnheard = status.silenceNs() > 2 * SharedLink.pingIntervalNs(clock);
         answeredNs = isUnheard ? answeredNs : statusNs;
-        boolean isFirst = aheadNs == UNKNOWN;
         timeMicros = status.timeMicros();
-        timeReadNs = context.loop().nanoTime();
-        aheadNs = status.clockNs() - timeReadNs;
-        if (isFirst) {
-            ping(); // Ahead of any attempt, whose deadline it makes true.
-        }
+        timeReadNs = CarriedChannel.readNsOf(frame);
         directoryVersion = status.directoryVersion();
         lacksIndex = status.lacksIndex() == Bool.YES;
         refusing = false;
         hasHandedOver = status.handedOver() == Bool.YES && site == Site.owning(epoch);
-        lastTrouble = isAbsence(lastTrouble) ? "" : lastTrouble;
         if (isInServingPhase()) {
             listener.onEpoch(epoch);
         }

@@ -1,10 +1,8 @@
 package halyard.gateway.core.uplink;
 
-import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.EncodedLists;
-import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
@@ -13,17 +11,10 @@ import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
-import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
-import halyard.shardprotocol.sbe.FilterEncoder;
-import halyard.shardprotocol.sbe.FollowEncoder;
-import halyard.shardprotocol.sbe.GatewayLinkEncoder;
 import halyard.shardprotocol.sbe.HasVenueFileEncoder;
-import halyard.shardprotocol.sbe.HelloEncoder;
-import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
-import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
@@ -32,56 +23,46 @@ import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
-import halyard.shardprotocol.sbe.UnfollowEncoder;
-import halyard.venue.Venue;
 import java.nio.ByteOrder;
 import java.util.List;
-import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes what a gateway sends to a replica. Without a link, it is dropped. */
-public final class ReplicaRequests {
-    private static final int ROOM = 64 + Action.MAX_ENCODED_LENGTH;
+/** Encodes what a worker sends to a replica, and keeps its credit. */
+public final class ReplicaRequests extends LinkRequests {
     private static final int LENGTH_PREFIX = Integer.BYTES;
-    private static final int MAX_TOPICS_IN_A_MESSAGE = 16_384;
 
-    private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final SubmitBatch batch = new SubmitBatch();
-    private final PingEncoder ping = new PingEncoder();
     private final ByteWriter out = new ByteWriter();
     private final FilterBarrier filterBarrier = new FilterBarrier();
     private final EventFilter eventFilter;
     private final Loop loop;
-    private final int window;
-    private @Nullable Link link;
-
-    // Attempts on the present link, by kind.
-    private long sentAtLastTake;
-    private long ordersSent;
-    private long urgentSent;
-    private long ordersReleased;
-    private long urgentReleased;
+    private CreditAccount orderCredit;
+    private CreditAccount urgentCredit;
+    private long sentSinceTake;
     private long fencesSeen;
 
-    /** It may have {@code window} attempts of each kind that the replica has not released. */
-    ReplicaRequests(Loop loop, EventFilter eventFilter, int window) {
+    ReplicaRequests(Loop loop, EventFilter eventFilter) {
         this.loop = loop;
-        this.window = window;
         this.eventFilter = eventFilter;
+        orderCredit = new CreditAccount(new CreditPool(0), loop::wake);
+        urgentCredit = orderCredit;
     }
 
-    void use(@Nullable Link open) {
-        link = open;
-        filterBarrier.clear();
-        batch.finish();
-        ordersSent = 0;
-        sentAtLastTake = 0;
-        urgentSent = 0;
-        ordersReleased = 0;
-        urgentReleased = 0;
+    void open(Link channel, CreditPool orders, CreditPool urgent) {
+        use(channel);
+        orderCredit = new CreditAccount(orders, loop::wake);
+        urgentCredit = new CreditAccount(urgent, loop::wake);
         fencesSeen = 0;
+    }
+
+    /** The link goes on for other workers, so each attempt that has had credit either leaves or gives it back. */
+    void close() {
+        flushAttempts();
+        filterBarrier.clear();
+        orderCredit.close();
+        urgentCredit.close();
+        use(null);
     }
 
     /** What is sent from now on has been judged with that fence in mind. */
@@ -90,64 +71,27 @@ public final class ReplicaRequests {
         fencesSeen = Math.max(fencesSeen, number);
     }
 
-    /** How many more attempts of a kind may be sent now. */
-    public int credit(boolean urgent) {
-        return (int) Math.max(0, window - (urgent ? urgentSent - urgentReleased : ordersSent - ordersReleased));
+    /** How many of the wanted attempts of a kind may be sent now. */
+    public int credit(boolean urgent, int wanted) {
+        return accountOf(urgent).obtain(wanted);
     }
 
     /** The attempts sent on credit since the last call. */
     public long takeSent() {
-        long taken = ordersSent + urgentSent - sentAtLastTake;
-        sentAtLastTake += taken;
+        long taken = sentSinceTake;
+        sentSinceTake = 0;
         return taken;
-    }
-
-    void onCredit(CreditDecoder credit) {
-        if (credit.orders() < ordersReleased
-                || credit.orders() > ordersSent
-                || credit.urgent() < urgentReleased
-                || credit.urgent() > urgentSent) {
-            throw new MalformedDataException("it released attempts that it was not sent");
-        }
-        ordersReleased = credit.orders();
-        urgentReleased = credit.urgent();
-    }
-
-    boolean isOpen() {
-        return link != null;
     }
 
     public int backlog() {
         return link == null ? 0 : link.backlog() + filterBarrier.bytes();
     }
 
-    void hello(Venue venue, int shard) {
-        commit(new HelloEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
-                .venueId(venue.id())
-                .shardCount(venue.shardCount())
-                .shard(shard)
-                .limit());
-    }
-
-    void identify(long dialer, int generation) {
-        commit(new GatewayLinkEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
-                .dialer(dialer)
-                .generation(generation)
-                .limit());
-    }
-
-    void ping(long sentNs, long aheadNs) {
-        commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header)
-                .sentNs(sentNs)
-                .aheadNs(aheadNs)
-                .clockId(loop.clockId())
-                .limit());
-    }
-
-    /** It leaves with the rest of this turn's, at {@link #flushAttempts} or once they fill a message. */
+    /** It leaves with the rest of this turn's, at {@link #endTurn} or once they fill a message. */
     public void submit(Submission attempt, long nowNs) {
+        if (link == null) {
+            return;
+        }
         long awaited = eventFilter.awaitedBy(attempt.action.session);
         if (awaited != 0 || !batch.suits(attempt)) {
             flushAttempts();
@@ -156,25 +100,28 @@ public final class ReplicaRequests {
             loop.wake(); // This turn's flush may be over.
         }
         batch.add(attempt, nowNs, fencesSeen);
-        if (attempt.epoch != Submission.LOOKUP) {
-            urgentSent += attempt.action.kind.isUrgent() ? 1 : 0;
-            ordersSent += attempt.action.kind.isUrgent() ? 0 : 1;
+        CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
+        if (paidBy != null) {
+            paidBy.spend();
+            sentSinceTake++;
         }
         if (awaited != 0) {
-            filterBarrier.hold(awaited, batch.frame(), batch.finish());
-        } else if (batch.isFull() && link != null) {
+            filterBarrier.hold(awaited, batch.frame(), batch.finish(), paidBy);
+        } else if (batch.isFull()) {
             flushAttempts();
             link.flush();
-        } else if (link == null) {
-            batch.finish();
         }
     }
 
-    void flushAttempts() {
+    void endTurn() {
+        flushAttempts();
+        orderCredit.settle();
+        urgentCredit.settle();
+    }
+
+    private void flushAttempts() {
         if (!batch.isEmpty()) {
-            int length = batch.finish();
-            claim(length).putBytes(0, batch.frame(), 0, length);
-            commit(length);
+            pass(batch.frame(), batch.finish());
         }
     }
 
@@ -201,29 +148,6 @@ public final class ReplicaRequests {
         }
     }
 
-    void filter(long version, IntArrayList added, IntArrayList removed) {
-        int nextAdded = 0;
-        int nextRemoved = 0;
-        int left = added.size() + removed.size();
-        do {
-            int count = Math.min(left, MAX_TOPICS_IN_A_MESSAGE);
-            int addedCount = Math.min(count, added.size() - nextAdded);
-            left -= count;
-            var message = new FilterEncoder()
-                    .wrapAndApplyHeader(claim(ROOM + count * Integer.BYTES), 0, header)
-                    .version(left == 0 ? version : 0);
-            var adds = message.addedCount(addedCount);
-            for (int i = 0; i < addedCount; i++) {
-                adds.next().topic(added.getInt(nextAdded++));
-            }
-            var removals = message.removedCount(count - addedCount);
-            for (int i = addedCount; i < count; i++) {
-                removals.next().topic(removed.getInt(nextRemoved++));
-            }
-            commit(message.limit());
-        } while (left > 0);
-    }
-
     public void presence(byte[] guards, boolean arms) {
         commit(new PresenceEncoder()
                 .wrapAndApplyHeader(claim(ROOM + guards.length), 0, header)
@@ -245,17 +169,6 @@ public final class ReplicaRequests {
                 .wrapAndApplyHeader(claim(ROOM), 0, header)
                 .fingerprint(fingerprint)
                 .limit());
-    }
-
-    void follow(long historyOffset) {
-        commit(new FollowEncoder()
-                .wrapAndApplyHeader(claim(ROOM), 0, header)
-                .historyOffset(historyOffset)
-                .limit());
-    }
-
-    void unfollow() {
-        commit(new UnfollowEncoder().wrapAndApplyHeader(claim(ROOM), 0, header).limit());
     }
 
     public void readHistory(long request, long position, long historyOffset) {
@@ -344,8 +257,8 @@ public final class ReplicaRequests {
                 .limit());
     }
 
-    private MutableDirectBuffer claim(int length) {
-        return link == null ? new ExpandableArrayBuffer(length) : link.claim(length);
+    private CreditAccount accountOf(boolean urgent) {
+        return urgent ? urgentCredit : orderCredit;
     }
 
     private void commitAttempt(MutableDirectBuffer frame, int field, int session) {
@@ -354,7 +267,7 @@ public final class ReplicaRequests {
         if (awaited == 0) {
             commit(length);
         } else if (link != null) {
-            filterBarrier.hold(awaited, frame, length);
+            filterBarrier.hold(awaited, frame, length, null);
         }
     }
 
@@ -362,11 +275,5 @@ public final class ReplicaRequests {
     private int endWritten(MutableDirectBuffer frame, int field) {
         frame.putInt(field, out.offset() - field - LENGTH_PREFIX, ByteOrder.LITTLE_ENDIAN);
         return out.offset();
-    }
-
-    private void commit(int length) {
-        if (link != null) {
-            link.commit(length);
-        }
     }
 }

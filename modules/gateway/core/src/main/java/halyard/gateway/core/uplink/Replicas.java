@@ -16,6 +16,7 @@ public final class Replicas {
     private final AwakeClock clock;
     private final EventFilter eventFilter;
     private final ReplicaListener listener;
+    private final boolean logsChoices;
     /** The local one first, then by distance. */
     private final ReplicaLink[] links = new ReplicaLink[Site.COUNT];
 
@@ -34,6 +35,7 @@ public final class Replicas {
         this.clock = context.clock();
         this.eventFilter = eventFilter;
         this.listener = listener;
+        logsChoices = context.uplink().isFirst;
         var sites = EnumSet.allOf(Site.class);
         sites.removeAll(List.of(context.site(), context.site().nearest()));
         List<Site> byDistance = List.of(
@@ -85,7 +87,7 @@ public final class Replicas {
 
     public void flushAttempts() {
         for (ReplicaLink link : links) {
-            link.requests.flushAttempts();
+            link.requests.endTurn();
         }
     }
 
@@ -198,7 +200,7 @@ public final class Replicas {
             }
         }
         if (!Objects.equals(best, primary)) {
-            listener.log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
+            log(best == null ? "no primary in reach" : "sending to " + best.site + " in epoch " + best.epoch);
             rejoinedAt = best == null ? rejoinedAt : best.position;
         }
         primary = best;
@@ -224,7 +226,7 @@ public final class Replicas {
             }
         }
         if (!Objects.equals(best, source)) {
-            listener.log(best == null ? "no replica to follow" : "following " + best.site);
+            log(best == null ? "no replica to follow" : "following " + best.site);
             if (source != null) {
                 source.requests.unfollow();
             }
@@ -233,6 +235,12 @@ public final class Replicas {
                 eventFilter.sendAll(best.requests);
                 best.requests.follow(listener.streamOffset());
             }
+        }
+    }
+
+    private void log(String choice) {
+        if (logsChoices) {
+            listener.log(choice);
         }
     }
 

@@ -1,0 +1,171 @@
+package halyard.engine.sequencer;
+
+import halyard.engine.RelayedLink;
+import halyard.engine.Replies;
+import halyard.engine.Request;
+import halyard.orders.EncodedLists;
+import halyard.orders.MalformedDataException;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
+import halyard.runtime.Link;
+import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
+import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
+import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.DefineDecoder;
+import halyard.shardprotocol.sbe.FilterDecoder;
+import halyard.shardprotocol.sbe.HasVenueFileDecoder;
+import halyard.shardprotocol.sbe.PresenceDecoder;
+import halyard.shardprotocol.sbe.QueryFreshDecoder;
+import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
+import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
+import halyard.shardprotocol.sbe.SubmitsDecoder;
+import java.util.List;
+import java.util.function.Consumer;
+import org.agrona.DirectBuffer;
+
+/**
+ * One sender of attempts and queries on an {@link InboundLink}. Fences and convoys tell senders apart, so two workers of one
+ * gateway are as two gateways. Whatever needs the books or the history goes on to its {@code Follower}.
+ */
+final class InboundChannel {
+    private static final int MAX_UNREAD_REQUEST_BYTES = 32 << 20;
+
+    private final InboundLink.Desk desk;
+    private final Link link;
+    private final TransitClock transit;
+    private final Credits.Account account;
+    private final RelayedLink relayed;
+    private final Replies replies;
+    private final FreshPositions fresh;
+    private final SubmitsDecoder submits = new SubmitsDecoder();
+    private boolean isGreeted;
+    /** The last epoch whose fences it has been told. */
+    private int fencedEpoch;
+
+    InboundChannel(InboundLink.Desk desk, Link link, TransitClock transit, Credits.Account account) {
+        this.desk = desk;
+        this.link = link;
+        this.transit = transit;
+        this.account = account;
+        relayed = desk.matcher().open(link);
+        replies = relayed.direct;
+        fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
+    }
+
+    void onFence(Fences.Fence fence) {
+        if (fencedEpoch == fence.epoch()) {
+            replies.fence(fence, 0);
+        }
+    }
+
+    /** Call it before each status. */
+    void tellFences(long nowNs) {
+        Fences fences = desk.controls().fences();
+        if (fencedEpoch != fences.epoch()) {
+            fencedEpoch = fences.epoch();
+            fences.tell(replies, desk.matcher().progress.position, nowNs);
+        }
+    }
+
+    /** Sends a worker its one status, after which its gateway gives it those of the link. */
+    void greet(Consumer<Replies> status) {
+        if (!isGreeted) {
+            isGreeted = true;
+            status.accept(replies);
+        }
+    }
+
+    /** Whether it needs {@link #work}. Only a request makes it so. */
+    boolean isBusy() {
+        return fresh.hasQuestions();
+    }
+
+    void work(long nowNs) {
+        fresh.work(nowNs);
+    }
+
+    void close() {
+        desk.files().forget(link);
+        desk.matcher().close(relayed);
+    }
+
+    /** Returns whether the frame has attempts, which the {@link Arrivals} are then ready to read. */
+    boolean read(Request request, int templateId, DirectBuffer frame, long nowNs) {
+        if (templateId == SubmitsDecoder.TEMPLATE_ID) {
+            request.as(submits);
+            beginAttempts(submits.epoch(), submits.sentNs(), submits.fencesSeen(), request, nowNs);
+            return true;
+        }
+        if (templateId == SubmitMassCancelDecoder.TEMPLATE_ID) {
+            SubmitMassCancelDecoder message = request.as(new SubmitMassCancelDecoder());
+            beginAttempts(message.epoch(), message.sentNs(), message.fencesSeen(), request, nowNs);
+            desk.arrivals()
+                    .readMassCancel(
+                            message.attempt(),
+                            message.session(),
+                            message.connection(),
+                            message.followsMassCancel() == Bool.YES);
+        } else if (!obey(request, templateId, nowNs)
+                && desk.matcher().forward(relayed, frame, frame.capacity()) > MAX_UNREAD_REQUEST_BYTES) {
+            throw new MalformedDataException("it asks faster than the replica answers");
+        }
+        return false;
+    }
+
+    private void beginAttempts(int epoch, long sentNs, long fencesSeen, Request request, long nowNs) {
+        InboundLink.requireGateway(link);
+        long arrivedNs = transit.unhinderedArrival(sentNs, nowNs);
+        desk.arrivals().begin(relayed, account, epoch, arrivedNs, fencesSeen, request.rest());
+    }
+
+    /** Returns false for a request that is the matcher's to answer, and that this link may make. */
+    private boolean obey(Request request, int templateId, long nowNs) {
+        switch (templateId) {
+            case QueryFreshDecoder.TEMPLATE_ID ->
+                fresh.ask(request.as(new QueryFreshDecoder()).request(), nowNs);
+            case QueryPastStampsDecoder.TEMPLATE_ID ->
+                replies.pastStamps(
+                        request.as(new QueryPastStampsDecoder()).request(),
+                        desk.pastStamps().answer(request.rest()));
+            case ChangeSessionsDecoder.TEMPLATE_ID -> {
+                InboundLink.requireGateway(link);
+                ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
+                List<SessionValue> values =
+                        EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
+                desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
+            }
+            case PresenceDecoder.TEMPLATE_ID -> {
+                InboundLink.requireGateway(link);
+                onPresence(request.as(new PresenceDecoder()), request);
+            }
+            case HasVenueFileDecoder.TEMPLATE_ID ->
+                desk.files().hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
+            case DefineDecoder.TEMPLATE_ID -> {
+                InboundLink.requireGateway(link);
+                desk.controls().onSeed(request.settings());
+            }
+            case FilterDecoder.TEMPLATE_ID -> {
+                InboundLink.requireGateway(link);
+                return false;
+            }
+            case CopyCheckpointDecoder.TEMPLATE_ID, CopyHistoryDecoder.TEMPLATE_ID -> {
+                InboundLink.require(link, Role.ENGINE);
+                return false;
+            }
+            default -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void onPresence(PresenceDecoder presence, Request request) {
+        desk.controls()
+                .onPresence(
+                        request.settings(),
+                        session -> presence.arms() == Bool.YES
+                                && !desk.controls().fences().hasMissed(relayed, presence.fencesSeen(), session));
+    }
+}

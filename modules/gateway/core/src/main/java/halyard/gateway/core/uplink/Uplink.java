@@ -1,0 +1,91 @@
+package halyard.gateway.core.uplink;
+
+import halyard.gateway.GatewaySettings;
+import halyard.orders.Site;
+import halyard.runtime.Duty;
+import halyard.runtime.Loop;
+import halyard.runtime.Trunks;
+import halyard.venue.Venue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A gateway's links to the replicas, which all of its workers share. Each worker has a channel in each link, on which a
+ * replica treats it as a gateway of its own. Sockets, statuses, credit and the live events are common. Safe from any
+ * thread.
+ */
+public final class Uplink {
+    /** From this many near gateways on, each has half the credit, since all of it may wait at one matcher. */
+    private static final int MANY_GATEWAYS = 8;
+    /** Far credit spends nearly all its time on the way. */
+    private static final int FAR_CREDIT_TIMES = 8;
+
+    public final Venue venue;
+    public final Site site;
+    public final GatewaySettings settings;
+
+    private final boolean hasTrunks;
+    private final List<UplinkThread> threads = new ArrayList<>();
+    private boolean hasWorkers;
+
+    private Uplink(Venue venue, Site site, GatewaySettings settings, boolean hasTrunks) {
+        this.venue = venue;
+        this.site = site;
+        this.settings = settings;
+        this.hasTrunks = hasTrunks;
+    }
+
+    /**
+     * Spawns up to so many threads from a loop, which divide the crews. With 0, the first worker does their work in its
+     * own turns. Every worker's loop must have the same clock.
+     */
+    public static Uplink start(Venue venue, Site site, GatewaySettings settings, Loop loop, int threadCount) {
+        var uplink = new Uplink(venue, site, settings, true);
+        List<List<Integer>> crews = venue.engines().stream()
+                .filter(engine -> engine.site() == site)
+                .flatMap(engine -> venue.crewsOf(engine).stream())
+                .toList();
+        int count = Math.min(threadCount, crews.size());
+        for (int thread = 0; thread < count; thread++) {
+            List<Integer> shards = IntStream.iterate(thread, crew -> crew < crews.size(), crew -> crew + count)
+                    .mapToObj(crews::get)
+                    .flatMap(List::stream)
+                    .toList();
+            loop.spawn("uplink-" + thread, own -> uplink.addThread(own, shards));
+        }
+        return uplink;
+    }
+
+    /** For a core by itself, which runs it. Each replica gets a plain connection. */
+    public static Uplink ofOneCore(Venue venue, Site site, GatewaySettings settings) {
+        return new Uplink(venue, site, settings, false);
+    }
+
+    /** Adds a worker for good. Call it on that worker's loop. */
+    public synchronized WorkerPort attach(Loop worker) {
+        Duty hosted = threads.isEmpty()
+                ? addThread(
+                        worker, IntStream.range(0, venue.shardCount()).boxed().toList())
+                : null;
+        var port = new WorkerPort(worker, threads, hosted, !hasWorkers);
+        hasWorkers = true;
+        return port;
+    }
+
+    /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */
+    int creditWith(Site replica) {
+        long near = venue.gateways().stream()
+                .filter(node -> node.site() != Site.WEST)
+                .count();
+        int parts = near < MANY_GATEWAYS ? 1 : 2;
+        return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
+    }
+
+    private Duty addThread(Loop loop, List<Integer> shards) {
+        Trunks trunks = venue.waysOfGateway(site).on(loop);
+        var thread = new UplinkThread(this, hasTrunks ? trunks : loop, shards);
+        threads.add(thread);
+        return trunks.around(thread);
+    }
+}

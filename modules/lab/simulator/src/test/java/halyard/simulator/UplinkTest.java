@@ -1,0 +1,246 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Meters;
+import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.Uplink;
+import halyard.orders.Action;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.orders.TimeInForce;
+import halyard.runtime.Address;
+import halyard.runtime.Duty;
+import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Workers of one gateway in South behind one uplink, and real replicas. North leads. */
+final class UplinkTest {
+    private final List<String> log = new ArrayList<>();
+    private final FakeWorld world = new FakeWorld(7);
+    private final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> log.add(line.text()));
+    private final FakeLoop process = world.newLoop("workers", Site.SOUTH.ordinal());
+    private final Uplink uplink =
+            Uplink.start(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), new Counting(process), 1);
+    private int connections;
+    private long framesFromReplicas;
+    private int ids;
+
+    @BeforeEach
+    void open() {
+        venue.awaitAllServing();
+        world.runFor(500 * MS);
+    }
+
+    @Test
+    void moreWorkersAddNoConnectionsAndHardlyAnyFrames() {
+        Session trader = new Worker().logOn(1, new Onlooker());
+        new Worker().watch();
+        long withOneFeed = framesOf(() -> trade(trader, 500));
+        List<Onlooker> feeds =
+                IntStream.range(0, 70).mapToObj(i -> new Worker().watch()).toList();
+        trade(trader, 20);
+
+        assertThat(framesOf(() -> trade(trader, 500))).isLessThan(withOneFeed * 5 / 4);
+        assertThat(connections).isEqualTo(Site.COUNT);
+        assertThat(feeds).allSatisfy(feed -> assertThat(feed.heard).isEqualTo(updates(501, 1020)));
+    }
+
+    @Test
+    void othersTradingDoesNotWakeAWorkerButMovesItsCursors() {
+        var quiet = new Worker();
+        Session idle = quiet.logOn(2, new Onlooker());
+        Session trader = new Worker().logOn(1, new Onlooker());
+        trade(trader, 20);
+        quiet.turns = 0;
+
+        for (int i = 0; i < 600; i++) {
+            submit(trader);
+            world.runFor(MS / 2);
+        }
+        world.runFor(30 * MS);
+
+        assertThat(quiet.turns).as("only its ticks").isLessThanOrEqualTo(330 / 15 + 1);
+        assertThat(idle.reportPosition(0)).isEqualTo(trader.reportPosition(0)).isGreaterThan(620);
+    }
+
+    @Test
+    void aStalledWorkerHoldsNobodyUpAndThenMissesNothing() {
+        var slow = new Worker();
+        Onlooker feed = slow.watch();
+        var client = new Onlooker();
+        Session trader = new Worker().logOn(1, client);
+
+        slow.isStalled = true;
+        trade(trader, 8000);
+
+        assertThat(client.heard).hasSize(8000).allMatch(line -> line.startsWith("ack"));
+        assertThat(log).filteredOn(line -> line.contains("far behind")).hasSize(1);
+
+        slow.isStalled = false;
+        trade(trader, 1000);
+
+        assertThat(feed.heard).isEqualTo(updates(1, 9000));
+    }
+
+    @Test
+    void eachWorkerLearnsFromItsOwnStreamThatItsAttemptDiedWithTheEpoch() {
+        List<Onlooker> clients = List.of(new Onlooker(), new Onlooker(), new Onlooker());
+        List<Session> sessions = IntStream.range(0, 3)
+                .mapToObj(i -> new Worker().logOn(i + 1, clients.get(i)))
+                .toList();
+        sessions.forEach(session -> trade(session, 1));
+        clients.forEach(client -> client.heard.clear());
+
+        venue.losePower(Site.NORTH);
+        sessions.forEach(this::submit);
+        world.runFor(SECOND);
+
+        assertThat(clients).allSatisfy(client -> assertThat(client.heard).containsExactly("reject EPOCH_ENDED"));
+    }
+
+    @Test
+    void aWorkerThatUsesAllTheCreditDoesNotShutAnotherOut() {
+        var loudClient = new Onlooker();
+        var quietClient = new Onlooker();
+        Session loud = new Worker().logOn(1, loudClient);
+        Session quiet = new Worker().logOn(2, quietClient);
+
+        for (int ms = 0; ms < 300; ms++) {
+            IntStream.range(0, 100).forEach(i -> submit(loud));
+            submit(quiet);
+            world.runFor(MS);
+        }
+        world.runFor(200 * MS);
+
+        assertThat(loudClient.heard).contains("reject OVERLOAD");
+        assertThat(quietClient.heard).hasSize(300).allMatch(line -> line.startsWith("ack"));
+    }
+
+    private static List<String> updates(int first, int last) {
+        return IntStream.rangeClosed(first, last).mapToObj(i -> "update 1:" + i).toList();
+    }
+
+    private long framesOf(Runnable step) {
+        long before = framesFromReplicas;
+        step.run();
+        return framesFromReplicas - before;
+    }
+
+    private void trade(Session session, int count) {
+        for (int i = 1; i <= count; i++) {
+            submit(session);
+            world.runFor(i % 20 == 0 ? 5 * MS : 0);
+        }
+        world.runFor(100 * MS);
+    }
+
+    private void submit(Session session) {
+        var order = new Action();
+        order.account = 1;
+        order.instrument = 1;
+        order.clientId.setText("o" + ++ids);
+        order.side = Side.SELL;
+        order.timeInForce = TimeInForce.IOC;
+        order.quantity = 1;
+        order.price = 100;
+        session.submit(ids, order, false, Long.MAX_VALUE);
+    }
+
+    private final class Worker implements Duty {
+        boolean isStalled;
+        int turns;
+        private @Nullable GatewayCore core;
+
+        Worker() {
+            process.spawn("worker", loop -> {
+                core = new GatewayCore(uplink, new Logins(), loop, new Meters());
+                return this;
+            });
+            world.runFor(20 * MS);
+        }
+
+        Session logOn(int number, Onlooker client) {
+            var login = Objects.requireNonNull(core().authenticate(SimulatedVenue.KEY));
+            Session session = core().open(login, number, List.of(), client);
+            world.runFor(20 * MS);
+            return session;
+        }
+
+        Onlooker watch() {
+            var feed = new Onlooker();
+            logOn(0, feed).subscribe(1, new int[] {1}, List.of(), false);
+            world.runFor(20 * MS);
+            return feed;
+        }
+
+        @Override
+        public long work(long nowNs) {
+            turns++;
+            return isStalled ? nowNs + MS : core().work(nowNs);
+        }
+
+        private GatewayCore core() {
+            return Objects.requireNonNull(core);
+        }
+    }
+
+    /** Counts the connections that open, and their frames. */
+    private final class Counting implements ForwardingLoop {
+        private final Loop loop;
+
+        Counting(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public Loop loop() {
+            return loop;
+        }
+
+        @Override
+        public Loop spawn(String name, Function<Loop, Duty> factory) {
+            return loop.spawn(name, spawned -> factory.apply(new Counting(spawned)));
+        }
+
+        @Override
+        public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+            return loop.connect(address, maxFrameLength, new LinkHandler() {
+                @Override
+                public void onOpen(Link link) {
+                    connections++;
+                    handler.onOpen(link);
+                }
+
+                @Override
+                public void onFrame(Link link, DirectBuffer frame, int length) {
+                    framesFromReplicas++;
+                    handler.onFrame(link, frame, length);
+                }
+
+                @Override
+                public void onClosed(Link link) {
+                    handler.onClosed(link);
+                }
+            });
+        }
+    }
+}
