@@ -1,14 +1,17 @@
 package halyard.adapter;
 
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
+import halyard.runtime.Loop;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 import halyard.venue.VenueWatch;
@@ -34,6 +37,7 @@ public record Host(
         VenueWatch venue,
         GatewaySettings settings,
         int workers,
+        Uplink uplink,
         Logins logins,
         Map<String, Meters> meters,
         Map<String, Path> folders,
@@ -45,6 +49,7 @@ public record Host(
                 venue,
                 GatewaySettings.DEFAULT,
                 0,
+                new Uplink(venue.forDialling(), site, GatewaySettings.DEFAULT, 0),
                 new Logins(),
                 new ConcurrentSkipListMap<>(),
                 Map.of(),
@@ -52,15 +57,25 @@ public record Host(
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, settings, workers, logins, meters, filled, onFailure);
+        return new Host(name, site, venue, settings, workers, uplink, logins, meters, filled, onFailure);
     }
 
     public Host withSettings(GatewaySettings limits) {
-        return new Host(name, site, venue, limits, workers, logins, meters, folders, onFailure);
+        return with(limits, workers);
     }
 
     public Host withWorkers(int count) {
-        return new Host(name, site, venue, settings, count, logins, meters, folders, onFailure);
+        return with(settings, count);
+    }
+
+    private Host with(GatewaySettings limits, int workerCount) {
+        var sized = new Uplink(venue.forDialling(), site, limits, Uplink.threadsFor(workerCount));
+        return new Host(name, site, venue, limits, workerCount, sized, logins, meters, folders, onFailure);
+    }
+
+    /** Call it on the loop's thread, and run the core in each turn for good. With few workers, the first also runs the uplink. */
+    public GatewayCore newCore(Loop loop, Meters own) {
+        return new GatewayCore(venue.forDialling(), uplink, logins, loop, own);
     }
 
     /**

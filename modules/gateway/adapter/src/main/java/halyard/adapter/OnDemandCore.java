@@ -6,7 +6,6 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
-import halyard.runtime.Trunks;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -15,8 +14,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An adapter's own gateway core, on its own loop, so that parsing text never delays a binary client. Each core costs the
- * replicas a stream of events, so it exists only while it is used. Use it only on the loop's thread.
+ * An adapter's own gateway core, on its own loop, so that parsing text never delays a binary client.
+ * It is made at its first use. Use it only on the loop's thread.
  */
 public final class OnDemandCore implements Duty {
     /** With the core's own 1.5 s for an answer, it must stay under the promised 2. */
@@ -25,24 +24,17 @@ public final class OnDemandCore implements Duty {
     /** The handshakes with all replicas can take longer than that on busy cores. */
     private static final long PATIENT_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
 
-    private static final long IDLE_LIMIT_NS = TimeUnit.MINUTES.toNanos(1);
-
     private final Host host;
     private final ChannelLoop loop;
-    private final Trunks trunks;
-    private final Duty turn;
     private final Meters meters;
     private final Lobby hurried = new Lobby(CONNECT_LIMIT_NS);
     private final Lobby patient = new Lobby(PATIENT_LIMIT_NS);
     private final Logins logins;
     private @Nullable GatewayCore core;
-    private long usedNs;
 
     public OnDemandCore(Host host, Meters meters, ChannelLoop loop) {
         this.host = host;
         this.loop = loop;
-        trunks = host.venue().forDialling().waysOfGateway(host.site()).on(loop);
-        turn = trunks.around(this::workCore);
         this.meters = meters;
         logins = host.logins();
         host.venue().listen(changed -> loop.execute(() -> update(changed)));
@@ -107,36 +99,23 @@ public final class OnDemandCore implements Duty {
 
     /** The core, which may be so new that it knows nothing yet. */
     GatewayCore demand() {
-        usedNs = loop.nanoTime();
         if (core == null) {
-            core = new GatewayCore(host.venue().forDialling(), logins, host.site(), trunks, host.settings(), meters);
-            hurried.open = false;
-            patient.open = false;
+            core = host.newCore(loop, meters);
         }
         return core;
     }
 
     @Override
     public long work(long nowNs) {
-        return turn.work(nowNs);
-    }
-
-    private long workCore(long nowNs) {
         GatewayCore live = core;
         if (live == null) {
-            return nowNs + IDLE_LIMIT_NS;
+            return Long.MAX_VALUE;
         }
         long dueNs = live.work(nowNs);
         boolean letIn = hurried.letIn(live);
         letIn |= patient.letIn(live);
         if (letIn) {
             dueNs = nowNs;
-        }
-        if (!live.isIdle() || !hurried.waiting.isEmpty() || !patient.waiting.isEmpty()) {
-            usedNs = nowNs;
-        } else if (nowNs - usedNs > IDLE_LIMIT_NS) {
-            live.close();
-            core = null;
         }
         return dueNs;
     }

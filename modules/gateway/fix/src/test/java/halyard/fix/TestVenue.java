@@ -14,6 +14,7 @@ import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
@@ -142,7 +143,11 @@ public final class TestVenue implements AutoCloseable {
         loop.mute();
         loop.secureWith(security);
         loop.start(started -> new GatewayCore(
-                venue, host.logins(), host.site(), started, GatewaySettings.TINY, host.metersOf("binary")));
+                venue,
+                Uplink.ofOneCore(venue, host.site(), GatewaySettings.TINY),
+                host.logins(),
+                started,
+                host.metersOf("binary")));
         binaryCores.put(host.site(), loop);
     }
 

@@ -104,7 +104,7 @@ class WaitedCancelTest implements LinkHandler {
         }
         var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {});
         gateway.start(loop -> {
-            var core = new GatewayCore(venue, host.logins(), Site.NORTH, loop, host.settings(), new Meters());
+            GatewayCore core = host.newCore(loop, new Meters());
             return new BinaryServer(PoolThread.alone(loop, new Meters()), core, core, FeedDesk.NONE);
         });
         FakeChannelLoop.spawn(gateway, loop -> WebServer.listen(host, loop, PORT, Peers.Limits.DEFAULT));

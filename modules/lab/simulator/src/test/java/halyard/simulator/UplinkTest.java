@@ -38,8 +38,7 @@ final class UplinkTest {
     private final FakeWorld world = new FakeWorld(7);
     private final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> log.add(line.text()));
     private final FakeLoop process = world.newLoop("workers", Site.SOUTH.ordinal());
-    private final Uplink uplink =
-            Uplink.start(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), new Counting(process), 1);
+    private final Uplink uplink = new Uplink(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), 1);
     private int connections;
     private long framesFromReplicas;
     private int ids;
@@ -47,6 +46,7 @@ final class UplinkTest {
     @BeforeEach
     void open() {
         venue.awaitAllServing();
+        new Worker().logOn(0, new Onlooker());
         world.runFor(500 * MS);
     }
 
@@ -172,7 +172,7 @@ final class UplinkTest {
 
         Worker() {
             process.spawn("worker", loop -> {
-                core = new GatewayCore(uplink, new Logins(), loop, new Meters());
+                core = new GatewayCore(venue.venue, uplink, new Logins(), new Counting(loop), new Meters());
                 return this;
             });
             world.runFor(20 * MS);

@@ -89,8 +89,7 @@ public class NodeCommand implements Runnable {
                         securityOf(watch),
                         gateway.services().keySet());
                 var host = new Host(name, gateway.site(), watch, this::halt);
-                startServices(host, gateway.services());
-                GatewayProcess.run(host, gateway.address());
+                GatewayProcess.run(host, gateway.address(), () -> startServices(host, gateway.services()));
             }));
         }
         return runners;

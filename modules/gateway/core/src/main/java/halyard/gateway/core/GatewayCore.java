@@ -67,16 +67,11 @@ public final class GatewayCore implements Duty {
 
     /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(Uplink.ofOneCore(venue, site, settings), new Logins(), loop, new Meters());
-    }
-
-    public GatewayCore(Venue venue, Logins logins, Site site, Loop loop, GatewaySettings settings, Meters meters) {
-        this(Uplink.ofOneCore(venue, site, settings), logins, loop, meters);
+        this(venue, Uplink.ofOneCore(venue, site, settings), new Logins(), loop, new Meters());
     }
 
     /** The cores of one node share its uplink and logins. */
-    public GatewayCore(Uplink uplink, Logins logins, Loop loop, Meters meters) {
-        Venue venue = uplink.venue;
+    public GatewayCore(Venue venue, Uplink uplink, Logins logins, Loop loop, Meters meters) {
         GatewaySettings settings = uplink.settings;
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
@@ -148,19 +143,6 @@ public final class GatewayCore implements Duty {
     /** What a shard's journal defines, as far as this core has heard. For reading only. */
     public Definitions definitionsOf(int shard) {
         return shards[shard].rules.definitions;
-    }
-
-    /** Whether no session is open. */
-    public boolean isIdle() {
-        return sessions.taken() == 0;
-    }
-
-    /** Drops the links to the replicas. The core must be idle, and is not used again. */
-    public void close() {
-        directory.close();
-        for (Shard shard : shards) {
-            shard.replicas.close();
-        }
     }
 
     public boolean isFullFor(Login login) {

@@ -112,10 +112,6 @@ public final class DirectoryCopies {
         }
     }
 
-    public void close() {
-        setInTouch(false);
-    }
-
     private void setInTouch(boolean now) {
         if (now != isInTouch) {
             isInTouch = now;

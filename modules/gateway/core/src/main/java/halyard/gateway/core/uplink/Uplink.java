@@ -21,27 +21,65 @@ public final class Uplink {
     /** Far credit spends nearly all its time on the way. */
     private static final int FAR_CREDIT_TIMES = 8;
 
-    public final Venue venue;
+    private static final int WORKERS_FOR_ANOTHER_THREAD = 8;
+
+    final Venue venue;
     public final Site site;
     public final GatewaySettings settings;
 
+    private final int threadCount;
     private final boolean hasTrunks;
     private final List<UplinkThread> threads = new ArrayList<>();
-    private boolean hasWorkers;
 
-    private Uplink(Venue venue, Site site, GatewaySettings settings, boolean hasTrunks) {
+    /**
+     * It starts with its first worker, whose loop spawns up to so many threads. They divide the crews. With 0, that worker does
+     * their work in its own turns.
+     */
+    public Uplink(Venue venue, Site site, GatewaySettings settings, int threadCount) {
+        this(venue, site, settings, threadCount, true);
+    }
+
+    private Uplink(Venue venue, Site site, GatewaySettings settings, int threadCount, boolean hasTrunks) {
         this.venue = venue;
         this.site = site;
         this.settings = settings;
+        this.threadCount = threadCount;
         this.hasTrunks = hasTrunks;
     }
 
-    /**
-     * Spawns up to so many threads from a loop, which divide the crews. With 0, the first worker does their work in its
-     * own turns. Every worker's loop must have the same clock.
-     */
-    public static Uplink start(Venue venue, Site site, GatewaySettings settings, Loop loop, int threadCount) {
-        var uplink = new Uplink(venue, site, settings, true);
+    /** For a core by itself. Each replica gets a plain connection. */
+    public static Uplink ofOneCore(Venue venue, Site site, GatewaySettings settings) {
+        return new Uplink(venue, site, settings, 0, false);
+    }
+
+    /** For a gateway with so many workers in each pool. */
+    public static int threadsFor(int workers) {
+        return workers <= 1 ? 0 : 1 + workers / WORKERS_FOR_ANOTHER_THREAD;
+    }
+
+    /** Adds a worker for good. Call it on that worker's loop. All their loops must have the same clock. */
+    public synchronized WorkerPort attach(Loop worker) {
+        boolean isFirst = threads.isEmpty();
+        Duty hosted = null;
+        if (isFirst && threadCount == 0) {
+            hosted = addThread(
+                    worker, IntStream.range(0, venue.shardCount()).boxed().toList());
+        } else if (isFirst) {
+            spawnThreads(worker);
+        }
+        return new WorkerPort(worker, threads, hosted, isFirst);
+    }
+
+    /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */
+    int creditWith(Site replica) {
+        long near = venue.gateways().stream()
+                .filter(node -> node.site() != Site.WEST)
+                .count();
+        int parts = near < MANY_GATEWAYS ? 1 : 2;
+        return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
+    }
+
+    private void spawnThreads(Loop parent) {
         List<List<Integer>> crews = venue.engines().stream()
                 .filter(engine -> engine.site() == site)
                 .flatMap(engine -> venue.crewsOf(engine).stream())
@@ -52,34 +90,8 @@ public final class Uplink {
                     .mapToObj(crews::get)
                     .flatMap(List::stream)
                     .toList();
-            loop.spawn("uplink-" + thread, own -> uplink.addThread(own, shards));
+            parent.spawn("uplink-" + (thread + 1), own -> addThread(own, shards));
         }
-        return uplink;
-    }
-
-    /** For a core by itself, which runs it. Each replica gets a plain connection. */
-    public static Uplink ofOneCore(Venue venue, Site site, GatewaySettings settings) {
-        return new Uplink(venue, site, settings, false);
-    }
-
-    /** Adds a worker for good. Call it on that worker's loop. */
-    public synchronized WorkerPort attach(Loop worker) {
-        Duty hosted = threads.isEmpty()
-                ? addThread(
-                        worker, IntStream.range(0, venue.shardCount()).boxed().toList())
-                : null;
-        var port = new WorkerPort(worker, threads, hosted, !hasWorkers);
-        hasWorkers = true;
-        return port;
-    }
-
-    /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */
-    int creditWith(Site replica) {
-        long near = venue.gateways().stream()
-                .filter(node -> node.site() != Site.WEST)
-                .count();
-        int parts = near < MANY_GATEWAYS ? 1 : 2;
-        return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
     }
 
     private Duty addThread(Loop loop, List<Integer> shards) {

@@ -49,7 +49,7 @@ final class UplinkThread implements Duty {
         for (int i = 0; i < workerCount; i++) {
             workers.get(i).takeRequests();
         }
-        long dueNs = nowNs + clock.timeoutNs() / 8;
+        long dueNs = nowNs + clock.tickNs();
         for (int i = 0; i < links.size(); i++) {
             dueNs = Math.min(dueNs, links.get(i).work(nowNs));
         }
