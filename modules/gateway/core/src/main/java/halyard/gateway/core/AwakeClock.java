@@ -27,6 +27,14 @@ public final class AwakeClock {
         return busyNs;
     }
 
+    /**
+     * What {@link #busyNs} showed when something came that has waited so long by {@code loopNs}. The next turn will count the
+     * end of that wait, so it is left out here.
+     */
+    public long busyNsBefore(long waitedNs, long loopNs) {
+        return busyNs - Math.max(0, waitedNs - busyNsSinceTurn(loopNs));
+    }
+
     /** When this turn began, on the loop's own clock. */
     public long turnNs() {
         return lastTurnNs;
@@ -47,8 +55,12 @@ public final class AwakeClock {
     }
 
     public void onTurn(long loopNs) {
-        busyNs += Math.min(loopNs - lastTurnNs, Math.max(timeoutNs, LONGEST_COUNTED_PAUSE_NS));
+        busyNs += busyNsSinceTurn(loopNs);
         nowNs += Math.min(loopNs - lastTurnNs, 2 * tickNs());
         lastTurnNs = loopNs;
+    }
+
+    private long busyNsSinceTurn(long loopNs) {
+        return Math.min(Math.max(0, loopNs - lastTurnNs), Math.max(timeoutNs, LONGEST_COUNTED_PAUSE_NS));
     }
 }

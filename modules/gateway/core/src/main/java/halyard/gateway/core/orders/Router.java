@@ -93,7 +93,7 @@ public final class Router {
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
-        attempt.arrivedNs = context.clock().busyNs() - (note != null && urgent ? note.waitedNs : 0);
+        attempt.arrivedNs = context.clock().busyNsBefore(note != null && urgent ? note.waitedNs : 0, nowNs);
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
         attempt.isShared = !session.livenessProof.hasBegun();

@@ -208,7 +208,9 @@ public final class Session {
                     request,
                     cancel.marked(mark),
                     shards.size(),
-                    core.context.clock().busyNs() - waitedNs);
+                    core.context
+                            .clock()
+                            .busyNsBefore(waitedNs, core.context.loop().nanoTime()));
             shards.forEach(shard -> shard.massCancels.submit(call));
         } else {
             reject(request, RejectCause.OVERLOAD, null);

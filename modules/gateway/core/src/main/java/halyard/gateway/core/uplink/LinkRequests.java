@@ -58,7 +58,8 @@ sealed class LinkRequests permits ReplicaRequests {
     void ping(long sentNs, long aheadNs, long clockId) {
         commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header)
                 .sentNs(sentNs)
-                .aheadNs(aheadNs).clockId(clockId)
+                .aheadNs(aheadNs)
+                .clockId(clockId)
                 .limit());
     }
 
