@@ -5,13 +5,14 @@ import halyard.node.ScratchVenue;
 import halyard.runtime.Security;
 import halyard.venue.Venue;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** What the dialects share. One object serves one run, on all of its threads. */
 public abstract class TextDialect implements Dialect {
-    private @Nullable Listing listing;
+    private final Map<Long, Listing> listingsByVenue = new ConcurrentHashMap<>();
 
     @Override
     public void rehearse(BiConsumer<Venue, String> run) throws IOException {
@@ -20,10 +21,7 @@ public abstract class TextDialect implements Dialect {
         }
     }
 
-    protected synchronized Listing listingOf(Venue venue) {
-        if (listing == null) {
-            listing = new Listing(venue);
-        }
-        return listing;
+    protected Listing listingOf(Venue venue) {
+        return listingsByVenue.computeIfAbsent(venue.id(), absent -> new Listing(venue));
     }
 }

@@ -1,5 +1,6 @@
 package halyard.load;
 
+import halyard.flow.FilteredFlow;
 import halyard.flow.FlowScope;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
@@ -27,7 +28,7 @@ final class Rehearsal {
     private static final int RUNS = 2;
 
     private static final Phase BRIEF = Phase.of(40_000, 0.05);
-    private static final Phase OF_A_DIALECT = Phase.of(12_000, 3);
+    private static final Phase OF_A_DIALECT = Phase.of(30_000, 3);
     private static final double SECONDS = 0.8;
     private static final int RATE_PER_THREAD = 60_000;
     private static final int MAX_RATE = 300_000;
@@ -85,9 +86,10 @@ final class Rehearsal {
 
     /** The stand-in speaks only the binary protocol. */
     private static void playDialect(LoadSettings real, Venue scratch, String key) {
-        var settings = settingsLike(real, scratch, key).via(real.dialect);
+        Site site = scratch.gateways().get(0).site();
+        var settings = settingsLike(real, scratch, key).via(real.dialect).part(new Part(site, 1, 1));
         Profile profile = Profile.of(Profile.freshSeed(), OF_A_DIALECT).withScope(FlowScope.of(scratch));
-        new LoadRun(settings, profile.source()).run(progress -> {});
+        new LoadRun(settings, FilteredFlow.ofSite(profile.source(), site)).run(progress -> {});
     }
 
     private static LoadSettings settingsLike(LoadSettings real, Venue venue, String key) {

@@ -71,11 +71,9 @@ public final class ScratchVenue implements AutoCloseable {
         }
         this.security = security;
         List<EngineNode> engines = new ArrayList<>();
-        List<GatewayNode> gateways = new ArrayList<>();
-        Address gateway = freeAddress();
+        List<GatewayNode> gateways = List.of(new GatewayNode("gateway", Site.NORTH, freeAddress(), ports));
         for (Site site : Site.values()) {
             engines.add(new EngineNode(site.toString(), site, freeAddress(), List.of(0)));
-            gateways.add(new GatewayNode("gateway", site, gateway, ports));
         }
         List<Instrument> instruments = IntStream.rangeClosed(1, WarmUpFlow.INSTRUMENTS)
                 .mapToObj(id -> new Instrument(id, "I" + id, id % 2 == 0 ? CENT : Step.ONE, Step.ONE))
