@@ -56,7 +56,7 @@
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
     <field name="sentNs" id="2" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
-    <field name="fencesSeen" id="4" type="int64" description="The highest number of a Fence or FencesTold that the gateway had read on this link."/>
+    <field name="fencesSeen" id="4" type="int64" description="The highest number of a Fence that the gateway had read on this link."/>
     <data name="attempts" id="3" type="Bytes" description="SubmitEntry.write and Action.write, repeated"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
@@ -121,10 +121,10 @@
     <field name="followsMassCancel" id="8" type="Bool" description="As in SubmitEntry."/>
     <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
   </sbe:message>
-  <sbe:message name="Presence" id="16" description="To the primary, every 100 ms: the connected sessions that asked for cancel-on-disconnect.">
+  <sbe:message name="Presence" id="16" description="To the primary: the sessions that have come, changed or gone, ahead of their attempts. It renews the lease of all the others, for which it is sent every 40 ms.">
     <field name="fencesSeen" id="2" type="int64" description="As in Submits."/>
-    <field name="arms" id="3" type="Bool" description="If not, these sessions may have gone on elsewhere, so their guards are only prolonged."/>
-    <data name="guards" id="1" type="Bytes" description="Setting.encode, of guards"/>
+    <field name="startsAnew" id="3" type="Bool" description="Voids the earlier ones. It is set on the first for each link and epoch."/>
+    <data name="changes" id="1" type="Bytes" description="PresenceEntry.write, up to 1,024 times"/>
   </sbe:message>
   <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings. Answered by CommandResult, once they are final.">
     <data name="settings" id="1" type="Bytes" description="Setting.encode"/>
@@ -274,17 +274,20 @@
     <field name="request" id="1" type="int64"/>
     <data name="stamps" id="2" type="Bytes" description="For each moment, an epoch and a time. No batch up to those was sequenced after it."/>
   </sbe:message>
-  <sbe:message name="Fence" id="81" description="From the primary to every gateway: a connection has begun to act for a session. Other links' attempts for it are refused until they have seen this.">
+  <sbe:message name="Fence" id="81" description="From the primary to each gateway that has a session, about the time since its logon there: a connection has begun to act for it. Other gateways' attempts for it are refused until they have seen this.">
     <field name="epoch" id="1" type="int32"/>
     <field name="session" id="2" type="int32"/>
-    <field name="number" id="3" type="int64"/>
+    <field name="number" id="3" type="int64" description="Counts this link's."/>
     <field name="connection" id="4" type="int64"/>
-    <field name="ageNs" id="5" type="int64"/>
+    <field name="raisedNs" id="5" type="int64" description="On the gateway's clock, at the latest."/>
   </sbe:message>
-  <sbe:message name="FencesTold" id="82" description="Comes before a gateway's first PRIMARY status of an epoch. The link has had each session's last Fence since ageNs ago, and gets all later ones.">
-    <field name="number" id="1" type="int64"/>
-    <field name="ageNs" id="2" type="int64"/>
-    <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced before then."/>
+  <sbe:message name="FencesTold" id="82" description="Comes before a gateway's first PRIMARY status of an epoch.">
+    <field name="ageNs" id="2" type="int64" description="Whatever was sequenced since so long ago has raised its Fence here."/>
+    <field name="openForNs" id="1" type="int64" description="How long the epoch has taken attempts."/>
+    <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced earlier."/>
+  </sbe:message>
+  <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period that a Presence gave the session. The gateway may ask again.">
+    <field name="session" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">
     <field name="attempt" id="1" type="int64"/>

@@ -22,6 +22,7 @@ import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.shardprotocol.sbe.UnguardedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
 import halyard.shardprotocol.sbe.ViewStatusesDecoder;
@@ -60,6 +61,7 @@ public final class ReplicaFrames {
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
+            case UnguardedDecoder.TEMPLATE_ID -> holds(frame, header, UnguardedDecoder.BLOCK_LENGTH, NO_DATA);
             case FencedDecoder.TEMPLATE_ID -> holds(frame, header, FencedDecoder.BLOCK_LENGTH, NO_DATA);
             case FencesToldDecoder.TEMPLATE_ID -> holds(frame, header, FencesToldDecoder.BLOCK_LENGTH, NO_DATA);
             case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);

@@ -1,7 +1,6 @@
 package halyard.engine;
 
 import halyard.engine.matcher.MatchedState;
-import halyard.engine.sequencer.Fences;
 import halyard.events.EventReader;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
@@ -42,6 +41,7 @@ import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
+import halyard.shardprotocol.sbe.UnguardedEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
 import halyard.shardprotocol.sbe.ViewStatusesEncoder;
@@ -81,14 +81,21 @@ public final class Replies {
         link.commit(reject.limit());
     }
 
-    public void fence(Fences.Fence fence, long ageNs) {
+    public void fence(int epoch, int session, long number, long connection, long raisedNs) {
         link.commit(new FenceEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
-                .epoch(fence.epoch())
-                .session(fence.session())
-                .number(fence.number())
-                .connection(fence.connection())
-                .ageNs(ageNs)
+                .epoch(epoch)
+                .session(session)
+                .number(number)
+                .connection(connection)
+                .raisedNs(raisedNs)
+                .limit());
+    }
+
+    public void unguarded(int session) {
+        link.commit(new UnguardedEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .session(session)
                 .limit());
     }
 
@@ -106,11 +113,11 @@ public final class Replies {
                 .limit());
     }
 
-    public void fencesTold(long number, long ageNs, long position) {
+    public void fencesTold(long ageNs, long openForNs, long position) {
         link.commit(new FencesToldEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
-                .number(number)
                 .ageNs(ageNs)
+                .openForNs(openForNs)
                 .position(position)
                 .limit());
     }

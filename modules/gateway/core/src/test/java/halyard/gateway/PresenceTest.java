@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Site;
+import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -20,15 +21,29 @@ class PresenceTest {
         ScriptedReplica primary = venue.shard.in(Site.NORTH);
         session.cancelOnDisconnect(1000);
         venue.run(500);
-        assertThat(primary.presences).isPositive();
+        assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(1000);
 
         primary.swallowing = true;
         session.submit(1, TestVenue.cancel("c", TestVenue.sell("a", 1, 100)), false, Long.MAX_VALUE);
         session.close();
         venue.run(50);
-        primary.presences = 0;
-        venue.run(500);
 
-        assertThat(primary.presences).isZero();
+        assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(0);
+    }
+
+    @Test
+    void aSessionIsNamedWhenItComesAndGoesAndNotBetween() {
+        ScriptedReplica primary = venue.shard.in(Site.NORTH);
+        session.cancelOnDisconnect(1000);
+        venue.run(500);
+        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.ARMS);
+        primary.presence.clear();
+
+        venue.run(5000);
+        assertThat(primary.presence).isEmpty();
+
+        session.close();
+        venue.run(2100);
+        assertThat(primary.presence.values()).containsExactly(PresenceEntry.gone(session.key));
     }
 }

@@ -22,6 +22,7 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
@@ -120,8 +121,9 @@ final class ScriptedReplica implements Duty {
 
     int pagesRead;
     int pings;
-    int presences;
-    int armingPresences;
+    /** By session. */
+    final Map<Integer, PresenceEntry> presence = new HashMap<>();
+
     int sessionQueries;
     final TreeMap<Long, Long> sequenced = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     final StampTimeline timeline = new StampTimeline();
@@ -284,10 +286,12 @@ final class ScriptedReplica implements Duty {
                 case PingDecoder.TEMPLATE_ID ->
                     onPing(new PingDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case PresenceDecoder.TEMPLATE_ID -> {
-                    presences++;
-                    armingPresences += new PresenceDecoder()
-                            .wrapAndApplyHeader(frame, 0, in)
-                            .armsRaw();
+                    var message = new PresenceDecoder().wrapAndApplyHeader(frame, 0, in);
+                    EncodedLists.readAll(
+                                    bytesAt(frame, message.limit()),
+                                    PresenceEntry.MAX_IN_A_MESSAGE,
+                                    PresenceEntry::read)
+                            .forEach(change -> presence.put(change.session(), change));
                 }
                 case QuerySessionsDecoder.TEMPLATE_ID -> {
                     sessionQueries++;

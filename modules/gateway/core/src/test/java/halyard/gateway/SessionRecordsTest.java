@@ -8,6 +8,7 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
 import java.util.Objects;
@@ -72,8 +73,10 @@ class SessionRecordsTest {
         open(core, HIGH_NUMBER).cancelOnDisconnect(1000);
         venue.run(500);
 
-        assertThat(venue.secondShard.in(Site.NORTH).presences).isPositive();
-        assertThat(venue.secondShard.in(Site.NORTH).armingPresences).isZero();
+        assertThat(venue.secondShard.in(Site.NORTH).presence.values())
+                .singleElement()
+                .returns(1000, PresenceEntry::graceMs)
+                .returns(PresenceEntry.Kind.HERE, PresenceEntry::kind);
     }
 
     @Test

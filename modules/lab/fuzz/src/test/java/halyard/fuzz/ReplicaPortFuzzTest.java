@@ -6,9 +6,11 @@ import com.code_intelligence.jazzer.junit.FuzzTest;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
@@ -225,11 +227,15 @@ class ReplicaPortFuzzTest {
         byte[] query = Frames.encode(frame ->
                 new QueryRulesEncoder().wrapAndApplyHeader(frame, 0, header).limit());
         Stream<byte[]> changes = Actions.settings().stream().map(setting -> {
-            byte[] bytes = Setting.encode(List.of(setting));
+            byte[] bytes = setting instanceof Setting.Guard guard
+                    ? EncodedLists.encode(
+                            List.of(new PresenceEntry(guard.session(), PresenceEntry.Kind.ARMS, guard.graceMs(), 0)),
+                            PresenceEntry::write)
+                    : Setting.encode(List.of(setting));
             return Frames.encode(frame -> setting instanceof Setting.Guard
                     ? new PresenceEncoder()
                             .wrapAndApplyHeader(frame, 0, header)
-                            .putGuards(bytes, 0, bytes.length)
+                            .putChanges(bytes, 0, bytes.length)
                             .limit()
                     : new ChangeRulesEncoder()
                             .wrapAndApplyHeader(frame, 0, header)

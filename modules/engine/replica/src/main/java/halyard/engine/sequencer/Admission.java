@@ -29,7 +29,7 @@ public final class Admission implements MatcherView.Answers {
     private final MatcherView matcher;
     private final Room room;
     private final HeldAttempts held;
-    private final Fences fences = new Fences();
+    private final Fences fences;
     private final HeldAttempts.Judge settleHeld = this::settleHeld;
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
@@ -44,6 +44,7 @@ public final class Admission implements MatcherView.Answers {
         this.matcher = matcher;
         this.room = room;
         ids = sequencer.ids();
+        fences = new Fences(sequencer.members());
         firstIds = new FirstIds(ids);
         held = new HeldAttempts(maxHeld);
     }
@@ -121,7 +122,7 @@ public final class Admission implements MatcherView.Answers {
         int epoch = opens ? replication.epoch() : 0;
         boolean due = epoch != openEpoch || nowNs >= nextReviewNs;
         openEpoch = epoch;
-        fences.open(epoch, nowNs);
+        fences.open(epoch, sequencer.inheritedNs(), nowNs);
         if (held.isEmpty()) {
             return Long.MAX_VALUE;
         }

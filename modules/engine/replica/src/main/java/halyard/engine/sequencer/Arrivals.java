@@ -29,6 +29,7 @@ public final class Arrivals {
     // Of the frame being read.
     private @Nullable RelayedLink from;
     private Credits.@Nullable Account account;
+    private @Nullable Lease lease;
     private ByteReader in = new ByteReader();
     private int epoch;
     private long arrivedNs;
@@ -41,10 +42,18 @@ public final class Arrivals {
     }
 
     /** {@code arrivedNs} is when the frame would have arrived if no buffer had held it up. */
-    void begin(RelayedLink from, Credits.Account account, int epoch, long arrivedNs, long fencesSeen, ByteReader in) {
+    void begin(
+            RelayedLink from,
+            Credits.Account account,
+            Lease lease,
+            int epoch,
+            long arrivedNs,
+            long fencesSeen,
+            ByteReader in) {
         this.fencesSeen = fencesSeen;
         this.from = from;
         this.account = account;
+        this.lease = lease;
         this.epoch = epoch;
         this.arrivedNs = arrivedNs;
         this.in = in;
@@ -114,6 +123,7 @@ public final class Arrivals {
         attempt.from = link;
         attempt.number = number;
         attempt.epoch = epoch;
+        attempt.lease = lease;
         attempt.fencesSeen = fencesSeen;
         attempt.resubmission = resubmission;
         attempt.graceMs = graceMs;

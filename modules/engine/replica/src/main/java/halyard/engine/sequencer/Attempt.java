@@ -7,6 +7,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An action that a gateway has sent, with whom to answer. Mutable and reused. */
@@ -36,6 +37,9 @@ public final class Attempt {
     private @Nullable OrderNames spareNames;
 
     // For Fences, which judge it as it comes.
+    @Nullable
+    Lease lease;
+
     long fencesSeen;
     long connection;
 
@@ -80,6 +84,10 @@ public final class Attempt {
         ownInHistory = other.ownInHistory;
         refInHistory = other.refInHistory;
         historyReaches = other.historyReaches;
+    }
+
+    Lease lease() {
+        return Objects.requireNonNull(lease);
     }
 
     void setNames(@Nullable NameList list) {

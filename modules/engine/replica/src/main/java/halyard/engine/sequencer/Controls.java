@@ -13,10 +13,8 @@ import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals all that is not an action. That is operators' settings and market controls, guards, disconnects and sweeps. */
@@ -68,6 +66,7 @@ public final class Controls {
     private final Sequencer sequencer;
     private final Admission admission;
     private final Guards guards;
+    private final Leases leases;
 
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
     /** The epoch that the commands belong to, or 0. */
@@ -88,6 +87,7 @@ public final class Controls {
         this.sequencer = sequencer;
         this.admission = admission;
         guards = sequencer.guards();
+        leases = new Leases(sequencer, admission);
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
@@ -135,19 +135,8 @@ public final class Controls {
         return admission.fences();
     }
 
-    /** Only sessions that {@code mayArm} get a new guard. One that finds no room is journaled when its session is next named. */
-    void onPresence(List<Setting> connected, IntPredicate mayArm) {
-        for (Setting setting : connected) {
-            if (!(setting instanceof Setting.Guard guard)) {
-                throw new MalformedDataException("a presence holds only guards");
-            }
-            if (isOpen()
-                    && !guards.hear(guard.session(), guard.graceMs())
-                    && mayArm.test(guard.session())
-                    && sequencer.hasRoom(true)) {
-                sequencer.append(guard);
-            }
-        }
+    Leases leases() {
+        return leases;
     }
 
     /** Returns the next deadline. */
@@ -191,20 +180,19 @@ public final class Controls {
         return admission.isOpen() && sequencer.isReadyIn(epoch);
     }
 
-    private void disconnect(int[] absent) {
+    private void disconnect(List<Integer> absent) {
         int count = 0;
-        while (count < absent.length
+        while (count < absent.size()
                 && sequencer.hasRoom(true)
                 && sequencer.sweepRoom().admitsDisconnect()) {
-            int end = Math.min(absent.length, count + Control.Disconnect.MAX_SESSIONS);
-            sequencer.append(new Control.Disconnect(
-                    Arrays.stream(absent, count, end).boxed().toList()));
+            int end = Math.min(absent.size(), count + Control.Disconnect.MAX_SESSIONS);
+            sequencer.append(new Control.Disconnect(absent.subList(count, end)));
             count = end;
         }
         if (count > 0) {
             String others = count == 1 ? "" : ", and of " + (count - 1) + " more sessions";
             loop.log("cancels on disconnect the orders of firm %d's session %d%s"
-                    .formatted(SessionKey.firm(absent[0]), SessionKey.number(absent[0]), others));
+                    .formatted(SessionKey.firm(absent.get(0)), SessionKey.number(absent.get(0)), others));
         }
     }
 

@@ -1,32 +1,26 @@
 package halyard.engine.sequencer;
 
-import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * On the primary: keeps what a session sent on an earlier connection from being sequenced behind a later one's actions. A
- * connection's first attempt in an epoch raises its session's fence, and all gateways are told. What they sent for that
- * session before they heard is refused. Whether to send more is their decision, since only they see the connection.
+ * connection's first attempt in an epoch raises its session's fence, and the gateways that have the session are told. What
+ * they sent for it before they heard is refused. Whether to send more is their decision, since only they see the connection.
  */
-public final class Fences {
-    /** A new link is told of the fences this young. Its stream shows what came of older ones. */
-    private static final long TOLD_FOR_NS = 10_000_000_000L;
+final class Fences {
+    record Fence(int epoch, long connection, long dialer, long raisedNs) {}
 
-    /** Numbers rise through all epochs. */
-    public record Fence(int epoch, long number, int session, long connection, int link, long raisedNs) {}
-
+    private final Members members;
     private final Int2ObjectHashMap<Fence> bySession = new Int2ObjectHashMap<>();
-    private Consumer<Fence> onRaised = fence -> {};
     private int epoch;
     private long openedNs;
-    private long lastNumber;
+    private long inheritedNs;
 
-    void onRaised(Consumer<Fence> listener) {
-        onRaised = listener;
+    Fences(Members members) {
+        this.members = members;
     }
 
     /** The last that took attempts here, or 0. */
@@ -34,10 +28,12 @@ public final class Fences {
         return epoch;
     }
 
-    void open(int openEpoch, long nowNs) {
+    /** All that earlier epochs sequenced was in this journal by {@code inheritedByNs}. */
+    void open(int openEpoch, long inheritedByNs, long nowNs) {
         if (openEpoch > epoch) {
             epoch = openEpoch;
             openedNs = nowNs;
+            inheritedNs = inheritedByNs;
             bySession.clear();
         }
     }
@@ -48,32 +44,52 @@ public final class Fences {
         if (attempt.action.kind == ActionKind.CANCEL || attempt.isShared || SessionKey.number(session) == 0) {
             return true;
         }
-        if (hasMissed(attempt.from, attempt.fencesSeen, session)) {
+        if (hasMissed(attempt)) {
             return false;
         }
         Fence last = attempt.connection == 0 ? null : bySession.get(session);
         if (attempt.connection != 0 && (last == null || last.connection != attempt.connection)) {
-            var fence = new Fence(epoch, ++lastNumber, session, attempt.connection, attempt.from.id, nowNs);
+            var fence = new Fence(epoch, attempt.connection, attempt.lease().dialer, nowNs);
             bySession.put(session, fence);
-            onRaised.accept(fence);
+            for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+                tell(member, fence);
+            }
         }
         return true;
     }
 
-    /** Whether a gateway spoke for a session without knowing that it has gone on elsewhere. */
-    boolean hasMissed(RelayedLink from, long fencesSeen, int session) {
-        Fence fence = fencesSeen >= lastNumber ? null : bySession.get(session);
-        return fence != null && fence.link != from.id && fencesSeen < fence.number;
+    /** Tells of a fence that may have been raised since the logon, while the news of that was on its way. */
+    void onArrival(Lease.Member member, long logonNs) {
+        Fence fence = bySession.get(member.session);
+        if (fence != null
+                && (logonNs != member.logonNs || !fence.equals(member.lastFence))
+                && member.lease.clock.sendersMostAt(fence.raisedNs) >= logonNs) {
+            tell(member, fence);
+        }
+        member.logonNs = logonNs;
     }
 
-    /** Brings a link up to date. {@code position} is the last that has been matched. */
-    void tell(Replies replies, long position, long nowNs) {
-        long sinceNs = Math.max(openedNs, nowNs - TOLD_FOR_NS);
-        for (Fence fence : bySession.values()) {
-            if (fence.raisedNs >= sinceNs) {
-                replies.fence(fence, nowNs - fence.raisedNs);
-            }
+    /** {@code position} is the last that has been matched. */
+    void tellEpoch(Replies replies, long position, long nowNs) {
+        replies.fencesTold(nowNs - inheritedNs, nowNs - openedNs, position);
+    }
+
+    /** Whether a gateway spoke for a session without knowing that it has gone on elsewhere. */
+    private static boolean hasMissed(Attempt attempt) {
+        Lease lease = attempt.lease();
+        Lease.Member member = attempt.fencesSeen >= lease.rivalFence ? null : lease.members.get(attempt.action.session);
+        return member != null && attempt.fencesSeen < member.rivalFence;
+    }
+
+    private static void tell(Lease.Member member, Fence fence) {
+        Lease lease = member.lease;
+        long number = ++lease.fencesTold;
+        member.lastFence = fence;
+        if (fence.dialer != lease.dialer) {
+            member.rivalFence = number;
+            lease.rivalFence = number;
         }
-        replies.fencesTold(lastNumber, nowNs - sinceNs, position);
+        lease.replies.fence(
+                fence.epoch, member.session, number, fence.connection, lease.clock.sendersMostAt(fence.raisedNs));
     }
 }

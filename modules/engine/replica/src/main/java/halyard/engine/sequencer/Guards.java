@@ -2,65 +2,111 @@ package halyard.engine.sequencer;
 
 import halyard.orders.Control;
 import halyard.orders.Setting;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.TreeSet;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
 
 /**
- * On the primary: the sessions that have cancel-on-disconnect as of the journal's end, and when each was last known to
- * be connected. Time counts only while this replica runs and takes actions, since no gateway can reach it otherwise.
+ * On the primary: the sessions that have cancel-on-disconnect as of the journal's end. Only those that no live {@link Lease}
+ * has are timed. Time counts only while this replica runs and takes actions, since no gateway can reach it otherwise.
  */
 final class Guards {
-    /** How often a gateway names its sessions. One may have left that long after it was last named. */
-    private static final long PRESENCE_NS = 100_000_000;
+    /** A gateway renews its lease this often at least, so it may have lived that long after it was last heard. */
+    private static final long RENEWAL_NS = 60_000_000;
+    /** Under the shortest grace period. */
+    private static final long LAPSE_NS = 300_000_000;
+    /** For the news of a session that is back at the last moment. */
+    private static final long ALLOWANCE_NS = 150_000_000;
 
     private static final long LOOK_NS = 25_000_000;
 
     private static final class Watch {
+        final int session;
         int graceMs;
-        long heardNs;
+        long leftNs;
+        long dueNs;
+
+        Watch(int session) {
+            this.session = session;
+        }
     }
 
+    private final Members members;
     private final Int2ObjectHashMap<Watch> watches = new Int2ObjectHashMap<>();
+    /** It may also have sessions that have come back. */
+    private final TreeSet<Watch> timed = new TreeSet<>(
+            Comparator.<Watch>comparingLong(watch -> watch.dueNs).thenComparingInt(watch -> watch.session));
+
+    private final List<Lease> liveLeases = new ArrayList<>();
+
     private long awakeNs;
     private long openedNs;
     private long lookedNs;
+    /** After an opening nothing is timed until the gateways have named their sessions, which leaves few. */
+    private boolean awaitsGateways;
+
+    Guards(Members members) {
+        this.members = members;
+    }
 
     boolean isEmpty() {
         return watches.isEmpty();
     }
 
+    /** 0 if the session has no guard. */
+    int graceOf(int session) {
+        Watch watch = watches.get(session);
+        return watch == null ? 0 : watch.graceMs;
+    }
+
     void reset(List<Setting.Guard> matched) {
         watches.clear();
+        onClosed();
         matched.forEach(this::note);
     }
 
     /** Hears each control that follows the matched ones. */
     void note(Control control) {
         if (control instanceof Control.Disconnect gone) {
-            gone.sessions().forEach(watches::remove);
-        } else if (control instanceof Setting.Guard guard && guard.isDefault()) {
-            watches.remove(guard.session());
+            gone.sessions().forEach(session -> note(session, 0));
         } else if (control instanceof Setting.Guard guard) {
-            Watch watch = watches.computeIfAbsent(guard.session(), (int session) -> new Watch());
-            watch.graceMs = guard.graceMs();
-            watch.heardNs = awakeNs;
+            note(guard.session(), guard.graceMs());
         }
     }
 
-    /** Notes that a session is connected. Returns whether the journal has this grace period for it. */
-    boolean hear(int session, int graceMs) {
-        Watch watch = watches.get(session);
-        if (watch == null) {
-            return graceMs == 0;
+    void setGrace(Lease.Member member, int graceMs, long nowNs) {
+        boolean leaves = member.isPresent() && graceMs == 0;
+        member.graceMs = graceMs;
+        if (leaves) {
+            onLeft(member.session, awakeAt(nowNs));
         }
-        watch.heardNs = awakeNs;
-        return watch.graceMs == graceMs;
+    }
+
+    void renew(Lease lease, long nowNs) {
+        lease.renewedNs = awakeAt(nowNs);
+        if (!lease.isLive) {
+            lease.isLive = true;
+            liveLeases.add(lease);
+        }
+    }
+
+    void end(Lease lease) {
+        lease.isLive = false;
+        liveLeases.remove(lease);
+        for (Lease.Member member : lease.members.values()) {
+            if (member.graceMs != 0) {
+                onLeft(member.session, lease.renewedNs + RENEWAL_NS);
+            }
+        }
     }
 
     /** Every grace period starts again once the primary takes actions. */
     void onClosed() {
-        openedNs = awakeNs;
+        openedNs = awakeNs + 2 * LOOK_NS; // The first look adds that much.
+        awaitsGateways = true;
+        timed.clear();
     }
 
     long nextLookNs() {
@@ -68,16 +114,74 @@ final class Guards {
     }
 
     /** The sessions whose grace periods have run out. */
-    int[] look(long nowNs) {
-        awakeNs += Math.min(nowNs - lookedNs, 2 * LOOK_NS);
+    List<Integer> look(long nowNs) {
+        awakeNs = awakeAt(nowNs);
         lookedNs = nowNs;
-        var absent = new IntArrayList();
-        watches.forEachInt((session, watch) -> {
-            // The clock moves only here, so a session may have been heard up to two looks later than it shows.
-            if (awakeNs - Math.max(watch.heardNs, openedNs) > watch.graceMs * 1_000_000L + PRESENCE_NS + 2 * LOOK_NS) {
-                absent.addInt(session);
+        for (int i = liveLeases.size() - 1; i >= 0; i--) {
+            if (awakeNs - liveLeases.get(i).renewedNs > LAPSE_NS) {
+                end(liveLeases.get(i));
             }
-        });
-        return absent.toIntArray();
+        }
+        if (awaitsGateways && awakeNs - openedNs > LAPSE_NS) {
+            awaitsGateways = false;
+            watches.values().forEach(this::time);
+        }
+        var absent = new ArrayList<Integer>();
+        for (var each = timed.iterator(); each.hasNext(); ) {
+            Watch watch = each.next();
+            if (watch.dueNs > awakeNs) {
+                break;
+            } else if (isPresent(watch.session)) {
+                each.remove();
+            } else {
+                absent.add(watch.session);
+            }
+        }
+        return absent;
+    }
+
+    private long awakeAt(long nowNs) {
+        return awakeNs + Math.min(nowNs - lookedNs, 2 * LOOK_NS);
+    }
+
+    private void note(int session, int graceMs) {
+        Watch watch = watches.computeIfAbsent(session, (int absent) -> new Watch(absent));
+        watch.graceMs = graceMs;
+        if (graceMs == 0) {
+            watches.remove(session);
+            timed.remove(watch);
+        } else {
+            onLeft(session, awakeNs + 2 * LOOK_NS);
+        }
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            if (member.graceMs != 0 && member.graceMs != graceMs) {
+                member.lease.replies.unguarded(session);
+            }
+        }
+    }
+
+    private void onLeft(int session, long leftNs) {
+        Watch watch = watches.get(session);
+        if (watch != null) {
+            watch.leftNs = Math.max(watch.leftNs, leftNs);
+            time(watch);
+        }
+    }
+
+    private void time(Watch watch) {
+        timed.remove(watch);
+        if (!awaitsGateways && !isPresent(watch.session)) {
+            watch.dueNs = Math.max(watch.leftNs, openedNs) + watch.graceMs * 1_000_000L + ALLOWANCE_NS;
+            timed.add(watch);
+        }
+    }
+
+    private boolean isPresent(int session) {
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            if (member.isPresent()) {
+                return true;
+            }
+        }
+        return false;
     }
 }

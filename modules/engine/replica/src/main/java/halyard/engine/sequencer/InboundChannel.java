@@ -9,6 +9,7 @@ import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
@@ -38,26 +39,22 @@ final class InboundChannel {
     private final Credits.Account account;
     private final RelayedLink relayed;
     private final Replies replies;
+    private final Lease lease;
     private final FreshPositions fresh;
     private final SubmitsDecoder submits = new SubmitsDecoder();
     private boolean isGreeted;
     /** The last epoch whose fences it has been told. */
     private int fencedEpoch;
 
-    InboundChannel(InboundLink.Desk desk, Link link, TransitClock transit, Credits.Account account) {
+    InboundChannel(InboundLink.Desk desk, Link link, long dialer, TransitClock transit, Credits.Account account) {
         this.desk = desk;
         this.link = link;
         this.transit = transit;
         this.account = account;
         relayed = desk.matcher().open(link);
         replies = relayed.direct;
+        lease = new Lease(dialer, replies, transit);
         fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
-    }
-
-    void onFence(Fences.Fence fence) {
-        if (fencedEpoch == fence.epoch()) {
-            replies.fence(fence, 0);
-        }
     }
 
     /** Call it before each status. */
@@ -65,7 +62,7 @@ final class InboundChannel {
         Fences fences = desk.controls().fences();
         if (fencedEpoch != fences.epoch()) {
             fencedEpoch = fences.epoch();
-            fences.tell(replies, desk.matcher().progress.position, nowNs);
+            fences.tellEpoch(replies, desk.matcher().progress.position, nowNs);
         }
     }
 
@@ -88,6 +85,7 @@ final class InboundChannel {
 
     void close() {
         desk.files().forget(link);
+        desk.controls().leases().end(lease, desk.loop().nanoTime());
         desk.matcher().close(relayed);
     }
 
@@ -117,7 +115,7 @@ final class InboundChannel {
     private void beginAttempts(int epoch, long sentNs, long fencesSeen, Request request, long nowNs) {
         InboundLink.requireGateway(link);
         long arrivedNs = transit.unhinderedArrival(sentNs, nowNs);
-        desk.arrivals().begin(relayed, account, epoch, arrivedNs, fencesSeen, request.rest());
+        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, request.rest());
     }
 
     /** Returns false for a request that is the matcher's to answer, and that this link may make. */
@@ -138,7 +136,7 @@ final class InboundChannel {
             }
             case PresenceDecoder.TEMPLATE_ID -> {
                 InboundLink.requireGateway(link);
-                onPresence(request.as(new PresenceDecoder()), request);
+                onPresence(request.as(new PresenceDecoder()), request, nowNs);
             }
             case HasVenueFileDecoder.TEMPLATE_ID ->
                 desk.files().hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
@@ -161,11 +159,12 @@ final class InboundChannel {
         return true;
     }
 
-    private void onPresence(PresenceDecoder presence, Request request) {
-        desk.controls()
-                .onPresence(
-                        request.settings(),
-                        session -> presence.arms() == Bool.YES
-                                && !desk.controls().fences().hasMissed(relayed, presence.fencesSeen(), session));
+    private void onPresence(PresenceDecoder presence, Request request, long nowNs) {
+        List<PresenceEntry> changes =
+                EncodedLists.readAll(request.rest(), PresenceEntry.MAX_IN_A_MESSAGE, PresenceEntry::read);
+        if (presence.startsAnew() == Bool.YES) {
+            desk.controls().leases().end(lease, nowNs);
+        }
+        desk.controls().leases().renew(lease, changes, presence.fencesSeen(), nowNs);
     }
 }

@@ -121,10 +121,6 @@ public final class InboundLink implements LinkHandler {
         }
     }
 
-    void onFence(Fences.Fence fence) {
-        forEachChannel(channel -> channel.onFence(fence));
-    }
-
     void sendStatus(Phase phase, boolean diskIsStuck, long openOrders, String note, long nowNs) {
         if (own == null) {
             return;
@@ -209,7 +205,11 @@ public final class InboundLink implements LinkHandler {
             if (templateId != GatewayLinkDecoder.TEMPLATE_ID || !identified || channels.size() == MAX_CHANNELS) {
                 throw new MalformedDataException("channel " + number + " is not open");
             }
-            channels.put(number, newChannel(new ChannelLink(link, number)));
+            channels.put(
+                    number,
+                    newChannel(
+                            new ChannelLink(link, number),
+                            request.as(new GatewayLinkDecoder()).dialer()));
             statusDue = true;
         } else if (templateId == CloseChannelDecoder.TEMPLATE_ID) {
             channels.remove(number).close();
@@ -229,8 +229,8 @@ public final class InboundLink implements LinkHandler {
         return more && desk.arrivals.readGroup(positionAtSendersTime);
     }
 
-    private InboundChannel newChannel(Link carrier) {
-        return new InboundChannel(desk, carrier, transit, Objects.requireNonNull(account));
+    private InboundChannel newChannel(Link carrier, long itsDialer) {
+        return new InboundChannel(desk, carrier, itsDialer, transit, Objects.requireNonNull(account));
     }
 
     private void forEachChannel(Consumer<InboundChannel> action) {
@@ -273,7 +273,7 @@ public final class InboundLink implements LinkHandler {
         // Finality needs several turns, so a burst should wait once, in the socket, and not in each of them.
         link.setReadPerTurn(0);
         account = desk.credits.open(replies);
-        own = newChannel(link);
+        own = newChannel(link, 0);
         statusDue = true;
     }
 

@@ -34,7 +34,6 @@ public final class InboundLinks {
         var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
         statusIntervalNs = timeouts.statusNs();
         noteLastsNs = timeouts.deadLinkNs();
-        desk.controls().fences().onRaised(fence -> all.forEach(inboundLink -> inboundLink.onFence(fence)));
     }
 
     public long statusIntervalNs() {

@@ -26,7 +26,8 @@ public final class Sequencer {
     private final KnownIds ids;
     private final Room room;
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
-    private final Guards guards = new Guards();
+    private final Members members = new Members();
+    private final Guards guards = new Guards(members);
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
@@ -43,6 +44,12 @@ public final class Sequencer {
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
     private int attemptsInBatch;
+
+    // The journal's tip as last seen while it wasn't ready, and when that last changed by more than its own start
+    // record.
+    private long seenEnd;
+    private int seenEpoch;
+    private long inheritedNs;
 
     private enum State {
         NOT_LEADING,
@@ -72,6 +79,7 @@ public final class Sequencer {
         this.room = room;
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
+        inheritedNs = loop.nanoTime();
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
@@ -79,6 +87,15 @@ public final class Sequencer {
 
     KnownIds ids() {
         return ids;
+    }
+
+    Members members() {
+        return members;
+    }
+
+    /** Once it is ready: a time by which its journal had all that earlier epochs sequenced. */
+    long inheritedNs() {
+        return inheritedNs;
     }
 
     Guards guards() {
@@ -125,6 +142,9 @@ public final class Sequencer {
             timeline.forget();
             startBatch();
             matcher.lead(0);
+        }
+        if (state != State.READY) {
+            watchJournal();
         }
         if (state == State.NOT_LEADING && replication.isPrimary()) {
             state = State.AWAITING_MATCHER;
@@ -179,7 +199,7 @@ public final class Sequencer {
             return;
         }
         // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
-        if (decidesGuard(attempt) && !guards.hear(action.session, attempt.graceMs)) {
+        if (decidesGuard(attempt) && guards.graceOf(action.session) != attempt.graceMs) {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
@@ -241,6 +261,17 @@ public final class Sequencer {
             start.request().toStandIn(start.session(), standIn);
             ids.add(standIn);
         }
+    }
+
+    private void watchJournal() {
+        long grownBy = journal.end() - seenEnd;
+        boolean isOwnStart =
+                state == State.NOT_LEADING && replication.isPrimary() && grownBy == Batch.MAX_START_RECORD_LENGTH;
+        if (!isOwnStart && (grownBy != 0 || journal.lastEpoch() != seenEpoch)) {
+            inheritedNs = loop.nanoTime();
+        }
+        seenEnd = journal.end();
+        seenEpoch = journal.lastEpoch();
     }
 
     private boolean leadsStill() {

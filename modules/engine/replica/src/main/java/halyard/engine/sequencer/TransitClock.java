@@ -42,6 +42,11 @@ final class TransitClock {
         return ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
     }
 
+    /** The most that the sender's clock showed at a time on this one, or {@link Long#MAX_VALUE}. */
+    long sendersMostAt(long ownNs) {
+        return leastAtNs < 0 ? Long.MAX_VALUE : ownNs - least + (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
+    }
+
     long unhinderedArrival(long sentNs, long nowNs) {
         long arrivalNs = arrivalByQuickest(sentNs, nowNs);
         return leastAtNs < 0 ? arrivalNs : Math.min(arrivalNs, sentNs + least + LONGEST_TRIP_NS);

@@ -277,8 +277,8 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public boolean isResponsive() {
-        return silenceNs() <= LogonOrder.RESPONSIVE_NS;
+    public long responsiveForNs() {
+        return LogonOrder.RESPONSIVE_NS - silenceNs();
     }
 
     @Override

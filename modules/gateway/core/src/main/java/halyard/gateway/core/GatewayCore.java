@@ -87,10 +87,10 @@ public final class GatewayCore implements Duty {
                 new RateLimits(clock));
         sessions = new FairPlaces(settings.sessions());
         repeats = new Repeats(clock);
-        presence = new Presence(context);
         heldLogons = new HeldLogons(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
+        presence = new Presence(clock, shards);
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules));
         directory = new DirectoryCopies(context, logins, shards);
     }
@@ -275,6 +275,7 @@ public final class GatewayCore implements Duty {
     private long takeTurn(long nowNs) {
         context.clock().onTurn(nowNs);
         reviewSessions();
+        presence.work();
         long waitNs = context.clock().tickNs();
         heldLogons.work();
         for (int left = claims.size(); left > 0; left--) {
@@ -291,7 +292,7 @@ public final class GatewayCore implements Duty {
         }
         waitNs = Math.min(waitNs, repeats.work());
         directory.work();
-        presence.work(shards);
+
         return nowNs + (tickSessions() ? 0 : waitNs);
     }
 
@@ -336,7 +337,7 @@ public final class GatewayCore implements Duty {
 
     public void onClosed(Session session) {
         named.remove(session.key);
-        presence.remove(session);
+        presence.onClosed(session);
         sessions.release(session.firmId());
         context.meters().addSessions(-1);
     }
@@ -377,7 +378,7 @@ public final class GatewayCore implements Duty {
         context.loop().survive("ends its sessions and starts anew", failure);
         List<Session> ended = byNextTick.stream().filter(Session::isOpen).toList();
         ended.forEach(Session::forsake);
-        ended.forEach(presence::remove);
+        ended.forEach(presence::onClosed);
         byNextTick.clear();
         named.clear();
         claims.clear();

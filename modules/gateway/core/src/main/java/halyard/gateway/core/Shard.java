@@ -16,6 +16,7 @@ import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.ShardLease;
 import halyard.gateway.core.streams.CursorCheck;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.LatestSequences;
@@ -45,6 +46,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final SessionRecords records;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
+    public final ShardLease lease;
     public final Router router;
     public final Lookups lookups;
     public final MassCancels massCancels;
@@ -84,6 +86,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
+        lease = new ShardLease(context.clock(), connectionFence);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -129,6 +132,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         sequences.work(streams.position());
         long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
         records.work();
+        lease.work(replicas.primary());
         replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
     }
@@ -199,6 +203,11 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         } else {
             router.onReject(from, number, cause);
         }
+    }
+
+    @Override
+    public void onUnguarded(int session) {
+        lease.onUnguarded(session);
     }
 
     @Override

@@ -29,7 +29,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A session's business. It turns requests into calls on the core, and the core's answers into messages. */
@@ -45,7 +45,7 @@ public final class OrderEntry extends QuietClient {
 
     private final SessionContext context;
     private final Runnable onTick;
-    private final BooleanSupplier responsive;
+    private final LongSupplier responsiveForNs;
     private final Session session;
     private final Orders orders;
     private final OpenRequests openRequests;
@@ -63,8 +63,8 @@ public final class OrderEntry extends QuietClient {
 
     private boolean pausesStreams;
 
-    public OrderEntry(SessionContext context, Runnable onTick, BooleanSupplier responsive) {
-        this.responsive = responsive;
+    public OrderEntry(SessionContext context, Runnable onTick, LongSupplier responsiveForNs) {
+        this.responsiveForNs = responsiveForNs;
         this.context = context;
         this.onTick = onTick;
         int number = context.logon().dropCopy() ? 0 : context.logon().session();
@@ -165,8 +165,8 @@ public final class OrderEntry extends QuietClient {
     }
 
     @Override
-    public boolean isResponsive() {
-        return responsive.getAsBoolean();
+    public long responsiveForNs() {
+        return responsiveForNs.getAsLong();
     }
 
     @Override

@@ -81,7 +81,9 @@ public final class FixSession implements Sequencing.Listener {
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
         orderEntry = new OrderEntry(
-                new SessionContext(server, connection, core, login, logon, this::stir), this::tick, () -> !testing);
+                new SessionContext(server, connection, core, login, logon, this::stir),
+                this::tick,
+                this::responsiveForNs);
         stir();
     }
 
@@ -335,8 +337,7 @@ public final class FixSession implements Sequencing.Listener {
         if (state != State.LOGGED_ON) {
             return;
         }
-        // The allowance on top of the interval is for the way, and for a client whose timer ticks once a second.
-        long patienceNs = heartbeatNs + Math.max(heartbeatNs / 5, TimeUnit.MILLISECONDS.toNanos(1200));
+        long patienceNs = patienceNs();
         if (nowNs - heardNs > 2 * patienceNs) {
             connection.logOut("nothing came in answer to a TestRequest");
             return;
@@ -360,6 +361,15 @@ public final class FixSession implements Sequencing.Listener {
             numberAtTick = sender.nextNumber();
             spokeNs = nowNs;
         }
+    }
+
+    private long responsiveForNs() {
+        return state == State.LOGGING_ON ? patienceNs() : heardNs + patienceNs() - core.awakeNs();
+    }
+
+    /** The allowance on top of the interval is for the way, and for a client whose timer ticks once a second. */
+    private long patienceNs() {
+        return heartbeatNs + Math.max(heartbeatNs / 5, TimeUnit.MILLISECONDS.toNanos(1200));
     }
 
     private void enter(State next) {

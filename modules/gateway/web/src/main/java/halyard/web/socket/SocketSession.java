@@ -219,8 +219,8 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public boolean isResponsive() {
-        return connection.peer.silenceNs() <= LogonOrder.RESPONSIVE_NS;
+    public long responsiveForNs() {
+        return LogonOrder.RESPONSIVE_NS - connection.peer.silenceNs();
     }
 
     @Override

@@ -7,7 +7,6 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.SessionKey;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Decides whether a connection may still act on one shard, where its session may have gone on through another, its rival.
@@ -15,7 +14,7 @@ import org.agrona.collections.Long2LongHashMap;
  * connection goes on once its {@link LivenessProof} proves that its client was still using it after that.
  */
 public final class ConnectionFence {
-    /** For a logon that lay unread while its rival was told of. */
+    /** How long a return to a connection counts towards its being in constant use. */
     private static final long REMEMBERED_NS = 10_000_000_000L;
 
     /** Less than the silence after which a client leaves a connection. */
@@ -38,12 +37,12 @@ public final class ConnectionFence {
     /** What one connection has heard. Times are on the loop's clock. */
     public static final class News {
         private long serial;
-        private long toldNs;
+        private long toldNs = NEVER;
         /** When the last rival's fence came. Unlike the above, the connection's own use doesn't move it. */
-        private long fencedNs;
+        private long fencedNs = NEVER;
 
         private long actedNs = NEVER;
-        /** The last epoch whose primary has told all gateways of this connection. */
+        /** The last epoch whose primary has raised the fence of this connection. */
         private int announcedIn;
 
         private long usedNs = NEVER;
@@ -60,16 +59,13 @@ public final class ConnectionFence {
     private final Context context;
     private final Shard shard;
     private final Int2ObjectHashMap<Session> sessions;
-    private Long2LongHashMap recent = new Long2LongHashMap(NEVER);
-    private Long2LongHashMap older = new Long2LongHashMap(NEVER);
-    private long recentSinceNs;
+
     private long lastSerial;
 
     public ConnectionFence(Context context, Shard shard, Int2ObjectHashMap<Session> sessions) {
         this.context = context;
         this.shard = shard;
         this.sessions = sessions;
-        recentSinceNs = context.loop().nanoTime();
     }
 
     public void onFence(ReplicaLink from, int key, long connection, int epoch, long raisedNs) {
@@ -84,12 +80,6 @@ public final class ConnectionFence {
             context.loop().wake(); // Another poll shows that input which comes next came after this.
         }
         shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, raisedNs));
-        if (raisedNs - recentSinceNs > REMEMBERED_NS) {
-            recentSinceNs = raisedNs;
-            older = recent;
-            recent = new Long2LongHashMap(NEVER);
-        }
-        recent.put(key, Math.max(raisedNs, recent.get(key)));
     }
 
     /** The live stream has an action of the session that this gateway is not waiting for. */
@@ -134,6 +124,7 @@ public final class ConnectionFence {
         if (!isFenced(session)) {
             return 0;
         }
+        shard.lease.sendChanges(primary); // The primary must know whom to tell, and whom to refuse.
         News news = newsOf(session);
         // Not while a fence is on its way, which would then be taken for a rival's.
         if (news.needsNewName && news.announcedIn == primary.epoch) {
@@ -158,7 +149,7 @@ public final class ConnectionFence {
         }
         // Fresh input doesn't wait for a new epoch's start to be final, or every takeover would take longer.
         // After a silence it must: the network may have held it, and a rival's action may lie just before that start.
-        boolean isFresh = livenessProof.latestNs() > primary.fencesSinceNs
+        boolean isFresh = livenessProof.latestNs() > primary.openedNs
                 && livenessProof.latestNs() - livenessProof.provenNs() < SILENCE_NS;
         if (shard.streams.position() < primary.fencesPosition
                 || !(isFresh || shard.replicas.hasStreamed(primary.epoch))) {
@@ -211,9 +202,7 @@ public final class ConnectionFence {
         if (news == null) {
             news = new News();
             news.serial = ++lastSerial;
-            long toldNs = Math.max(recent.get(session.key), older.get(session.key));
-            news.toldNs = Math.max(toldNs, session.livenessProof.openedNs - REMEMBERED_NS);
-            news.fencedNs = toldNs;
+
             session.rivals[shard.index] = news;
         }
         return news;

@@ -111,7 +111,7 @@ public final class SessionOrderQueue {
                 && line.massCancels.stream().anyMatch(other -> other.turn() > cancel.turn() && other.isOnItsWay());
     }
 
-    boolean hasMassCancel(int session) {
+    public boolean hasMassCancel(int session) {
         return followsMassCancel(session, Long.MAX_VALUE);
     }
 

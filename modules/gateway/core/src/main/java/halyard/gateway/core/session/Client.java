@@ -76,9 +76,9 @@ public interface Client {
     /** An operator has listed an instrument. */
     default void onListed(List<Instrument> instruments) {}
 
-    /** Whether the client has shown signs of life lately. For cancel-on-disconnect, one that hasn't is away. */
-    default boolean isResponsive() {
-        return true;
+    /** How much longer the client may stay silent. For cancel-on-disconnect, it is away while this is not positive. */
+    default long responsiveForNs() {
+        return Long.MAX_VALUE;
     }
 
     void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite);

@@ -46,12 +46,12 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public boolean isResponsive() {
+    public long responsiveForNs() {
         try {
-            return client.isResponsive();
+            return client.responsiveForNs();
         } catch (RuntimeException failure) {
             fail(failure);
-            return false;
+            return 0;
         }
     }
 

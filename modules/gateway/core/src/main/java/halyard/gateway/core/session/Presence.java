@@ -1,69 +1,134 @@
 package halyard.gateway.core.session;
 
-import halyard.gateway.core.Context;
+import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Shard;
-import halyard.gateway.core.orders.ConnectionFence;
-import halyard.gateway.core.uplink.ReplicaLink;
-import halyard.orders.Setting;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps telling each primary which sessions with cancel-on-disconnect are here. Its silence is the disconnect. */
+/** Which sessions are connected to this core. Each {@link ShardLease} hears of the changes. */
 public final class Presence {
-    /** A sleeping loop may be late, and the primaries expect to hear every 100 ms. */
-    private static final long INTERVAL_NS = 80_000_000;
+    /** A closed connection's attempts and mass cancels go on for less than this, and must still meet its session's fences. */
+    private static final long LINGER_NS = 2_000_000_000L;
+    /** Between looks at a client that has fallen silent. */
+    private static final long SILENT_LOOK_NS = 80_000_000;
 
-    private final Context context;
-    private final Set<Session> guarded = new LinkedHashSet<>();
-    private long dueNs;
+    /** A session's latest connection here. */
+    static final class Entry {
+        final Session session;
+        /** Its own, or that of an earlier connection whose mass cancel is still under way. */
+        long logonNs;
 
-    public Presence(Context context) {
-        this.context = context;
-    }
+        /** 0 unless it is open, responsive, and has asked for cancel-on-disconnect. */
+        int graceMs;
 
-    void add(Session session) {
-        guarded.add(session);
-    }
+        private boolean isWatched;
 
-    public void remove(Session session) {
-        guarded.remove(session);
-    }
-
-    public void work(Shard[] shards) {
-        if (guarded.isEmpty() || context.clock().busyNs() < dueNs) {
-            return;
+        private Entry(Session session, long logonNs) {
+            this.session = session;
+            this.logonNs = logonNs;
         }
-        dueNs = context.clock().busyNs() + INTERVAL_NS;
-        List<Session> present = guarded.stream()
-                .filter(session -> !session.livenessProof.hasEnded() && session.client.isResponsive())
-                .toList();
-        for (Shard shard : shards) {
-            ReplicaLink primary = shard.replicas.primary();
-            // Beyond the room of every attempt, so that a flood of orders can't pass for a disconnect.
-            if (primary != null
-                    && primary.requests.backlog() < 3L * context.settings().replicaBacklogBytes()) {
-                tell(primary, shard.connectionFence, present);
+    }
+
+    private record Timer(long dueNs, Entry entry) {}
+
+    private final AwakeClock clock;
+    private final Shard[] shards;
+    private final Int2ObjectHashMap<Entry> entries = new Int2ObjectHashMap<>();
+    /** When each client may first have been silent for too long. */
+    private final Queue<Timer> looks = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
+
+    private final Queue<Timer> lingering = new ArrayDeque<>();
+
+    public Presence(AwakeClock clock, Shard[] shards) {
+        this.clock = clock;
+        this.shards = shards;
+    }
+
+    void onLogon(Session session) {
+        Entry entry = findOrAdd(session);
+        entry.logonNs = Math.min(entry.logonNs, session.livenessProof.logonNs());
+        announce(entry);
+    }
+
+    void onGrace(Session session) {
+        Entry entry = findOrAdd(session);
+        setGrace(entry, session.graceMs);
+        if (!entry.isWatched) {
+            entry.isWatched = true;
+            looks.add(new Timer(clock.busyNs(), entry));
+        }
+    }
+
+    public void onClosed(Session session) {
+        Entry entry = entryOf(session);
+        if (entry != null) {
+            setGrace(entry, 0);
+            lingering.add(new Timer(clock.busyNs() + LINGER_NS, entry));
+        }
+    }
+
+    public void work() {
+        while (isDue(looks)) {
+            look(looks.remove().entry);
+        }
+        while (isDue(lingering)) {
+            Entry entry = lingering.remove().entry;
+            if (entries.remove(entry.session.key, entry)) {
+                for (Shard shard : shards) {
+                    shard.lease.remove(entry.session.key);
+                }
             }
         }
     }
 
-    /**
-     * A connection that its session may have left must not bring back an option that the next one has dropped, and one that
-     * may have a name's number must not give it one. Both still keep an option from running out.
-     */
-    private static void tell(ReplicaLink primary, ConnectionFence connectionFence, List<Session> present) {
-        present.stream()
-                .collect(Collectors.partitioningBy(
-                        session -> session.hasItsNumber()
-                                && connectionFence.judge(session, primary) == ConnectionFence.Verdict.GO,
-                        Collectors.mapping(
-                                session -> new Setting.Guard(session.key, session.graceMs), Collectors.toList())))
-                .forEach((arms, guards) -> {
-                    if (!guards.isEmpty()) {
-                        primary.requests.presence(Setting.encode(guards), arms);
-                    }
-                });
+    private boolean isDue(Queue<Timer> timers) {
+        return !timers.isEmpty() && timers.element().dueNs <= clock.busyNs();
+    }
+
+    private void look(Entry entry) {
+        if (entry.session.isOpen()) {
+            long leftNs = entry.session.client.responsiveForNs();
+            setGrace(entry, leftNs > 0 ? entry.session.graceMs : 0);
+            // A longer wait would keep a closed session in memory.
+            looks.add(new Timer(clock.busyNs() + (leftNs > 0 ? Math.min(leftNs, LINGER_NS) : SILENT_LOOK_NS), entry));
+        }
+    }
+
+    private void setGrace(Entry entry, int graceMs) {
+        if (entry.graceMs != graceMs) {
+            entry.graceMs = graceMs;
+            announce(entry);
+        }
+    }
+
+    private void announce(Entry entry) {
+        for (Shard shard : shards) {
+            shard.lease.put(entry);
+        }
+    }
+
+    private Entry findOrAdd(Session session) {
+        Entry entry = entries.get(session.key);
+        if (entry == null || !entry.session.equals(session)) {
+            entry = new Entry(
+                    session,
+                    entry != null && hasMassCancel(session.key) ? entry.logonNs : session.livenessProof.logonNs());
+            entries.put(session.key, entry);
+        }
+        return entry;
+    }
+
+    private boolean hasMassCancel(int session) {
+        return Arrays.stream(shards).anyMatch(shard -> shard.sessionOrderQueue.hasMassCancel(session));
+    }
+
+    private @Nullable Entry entryOf(Session session) {
+        Entry entry = entries.get(session.key);
+        return entry != null && entry.session.equals(session) ? entry : null;
     }
 }

@@ -137,7 +137,11 @@ public final class Session {
      * @param sinceNs on the loop's clock; the message reached this host no earlier
      */
     public void onInput(long sinceNs) {
+        boolean isLogon = !livenessProof.hasBegun();
         livenessProof.onRead(sinceNs);
+        if (isLogon && isNamed() && open) {
+            core.presence.onLogon(this);
+        }
     }
 
     /**
@@ -225,7 +229,7 @@ public final class Session {
         String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && open) {
             this.graceMs = (int) graceMs;
-            core.presence.add(this);
+            core.presence.onGrace(this);
         }
         return problem;
     }

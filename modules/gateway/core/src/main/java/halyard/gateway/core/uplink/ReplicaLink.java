@@ -21,6 +21,7 @@ import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.shardprotocol.sbe.UnguardedDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +58,8 @@ public final class ReplicaLink {
     public long fencesSinceNs = Long.MIN_VALUE;
     /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
     public long fencesPosition;
+    /** When its epoch began to take attempts, on the loop's clock. */
+    public long openedNs = Long.MIN_VALUE;
 
     private final Context context;
     private final AwakeClock clock;
@@ -190,6 +193,10 @@ public final class ReplicaLink {
                 listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
             case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
+            case UnguardedDecoder.TEMPLATE_ID ->
+                listener.onUnguarded(new UnguardedDecoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .session());
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(
                         new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
@@ -211,11 +218,12 @@ public final class ReplicaLink {
 
     private void onFence(FenceDecoder fence) {
         requests.onFence(fence.number());
-        listener.onFence(this, fence.session(), fence.connection(), fence.epoch(), timeAgo(fence.ageNs()));
+        listener.onFence(
+                this, fence.session(), fence.connection(), fence.epoch(), Math.min(fence.raisedNs(), timeAgo(0)));
     }
 
     private void onFencesTold(FencesToldDecoder told) {
-        requests.onFence(told.number());
+        openedNs = timeAgo(told.openForNs());
         fencesSinceNs = timeAgo(told.ageNs());
         fencesPosition = told.position();
     }

@@ -41,6 +41,9 @@ public interface ReplicaListener {
     /** An attempt was sent before this gateway had heard of a fence. */
     void onFenced(long attempt);
 
+    /** The journal lacks the grace period that the session asked for. */
+    void onUnguarded(int session);
+
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);
 

@@ -9,6 +9,7 @@ import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
@@ -148,12 +149,14 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
-    public void presence(byte[] guards, boolean arms) {
+    public void presence(List<PresenceEntry> changes, boolean startsAnew) {
+        byte[] bytes = EncodedLists.encode(changes, PresenceEntry::write);
+
         commit(new PresenceEncoder()
-                .wrapAndApplyHeader(claim(ROOM + guards.length), 0, header)
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .fencesSeen(fencesSeen)
-                .arms(arms ? Bool.YES : Bool.NO)
-                .putGuards(guards, 0, guards.length)
+                .startsAnew(startsAnew ? Bool.YES : Bool.NO)
+                .putChanges(bytes, 0, bytes.length)
                 .limit());
     }
 
