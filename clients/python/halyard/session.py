@@ -14,6 +14,7 @@ from dataclasses import dataclass, field, replace
 
 from .errors import Cut, HistoryChanged, Invalid, Refused
 from .finder import Finder, Moving, log
+from .generations import Generations
 from .messages import Ack, Fill, Json
 from .overtaking import Overtaking
 from .scout import Scout
@@ -87,6 +88,7 @@ class Session:
         self.logon_count = 0
         self.overtaking = Overtaking(logon["session"])
         self._finder = Finder(gateways, tls)
+        self._generations = Generations(logon["started_micros"])
         self._scout = Scout(gateways, tls, logon)
         self._dialled_at = self._lost_at = time.monotonic()
         # What the report stream brings before the program has its client, which on_report needs for the cursors.
@@ -215,7 +217,8 @@ class Session:
         pinging = asyncio.create_task(self._ping())
         answered = False
         try:
-            socket.send(json.dumps({**self.logon, **self.reports.for_logon()}))
+            generation = {"generation": str(self._generations.next())} if self.logon["session"] else {}
+            socket.send(json.dumps({**self.logon, **generation, **self.reports.for_logon()}))
             while True:
                 message = _parse(await socket.receive())
                 answered = True
@@ -290,6 +293,7 @@ class Session:
         feed = self._feed if self._feed_started else None
         match message["type"]:
             case "ack" | "fill":
+                self._generations.on_report(message)
                 self._take_report(message)
             case "heartbeat":
                 self._take_report(message)
@@ -307,6 +311,10 @@ class Session:
             case "close" if "cuts" in message:
                 cuts = [Cut(cut["shard"], int(cut["position"]), int(cut["time_micros"])) for cut in message["cuts"]]
                 raise HistoryChanged(message["reason"], cuts, self.save(self.reports.rewound(message["cuts"])))
+            case "later_generation":
+                if not self._generations.may_pass(message["shard"], int(message["generation"])):
+                    raise Refused("another client has taken the session over")
+                raise ConnectionError("an earlier client of the session had a higher generation")
             case "close":
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:

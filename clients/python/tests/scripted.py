@@ -47,6 +47,7 @@ class ScriptedGateway:
         self.silence_ms = 0
         self.cursors: list[Json] = []
         self.defers_start = False
+        self.generations: list[int] = []
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
         self._reports = 0
@@ -122,6 +123,8 @@ class ScriptedGateway:
             peer.is_probe = not request["session"]
             self.cursors = request.get("cursors", [])
             self.defers_start = request.get("defers_start", False)
+            if "generation" in request:
+                self.generations.append(int(request["generation"]))
             self.on_logon(peer)
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})

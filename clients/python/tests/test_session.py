@@ -47,6 +47,28 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         await until(lambda: self.south.sessions)
 
+    async def test_each_logon_has_a_higher_generation(self) -> None:
+        await self.connect([self.north.url])
+        self.north.drop()
+        await until(lambda: len(self.north.sessions) == 2)
+
+        self.assertLess(*self.north.generations)
+
+    async def test_it_goes_above_an_ended_programs_generation_and_stops_for_a_rivals(self) -> None:
+        client = await self.connect([self.north.url])
+        order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
+        await until(lambda: self.north.requests)
+        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**61)})
+        await until(lambda: len(self.north.requests) == 2)
+        self.assertGreater(self.north.generations[-1], 2**61)
+        self.north.report("ack", client_id="a", fill_count=0, request=self.north.requests[-1]["request"])
+        await order
+
+        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62)})
+
+        with self.assertRaisesRegex(Refused, "taken the session over"):
+            await client.new(1, "X", "buy", 1, 1)
+
     async def test_but_not_for_a_silence_of_its_own(self) -> None:
         await self.connect([self.north.url, self.south.url], silence_s=3)
         self.north.silence_ms = 3300

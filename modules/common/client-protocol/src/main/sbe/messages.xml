@@ -135,6 +135,9 @@
     </group>
     <data name="key" id="6" type="Text"/>
   </sbe:message>
+  <sbe:message name="Generation" id="15" sinceVersion="4" description="Follows Logon, before any order. It has no answer.">
+    <field name="generation" id="1" type="int64" description="1 to 2^62, and above that of each connection that the session has left."/>
+  </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least once a second.">
   </sbe:message>
   <sbe:message name="Submit" id="3" description="One attempt at an action. Fields that its kind doesn't use are ignored.">
@@ -230,6 +233,10 @@
     <field name="resumeReportNumber" id="4" type="int64"/>
     <field name="resumeEra" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
+  </sbe:message>
+  <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard. Close follows.">
+    <field name="generation" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint16"/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>

@@ -118,6 +118,7 @@
     <field name="session" id="4" type="int32"/>
     <field name="fencesSeen" id="6" type="int64" description="As in Submits."/>
     <field name="connection" id="7" type="int64" description="As in SubmitEntry."/>
+    <field name="generation" id="9" type="int64" description="As in SubmitEntry."/>
     <field name="followsMassCancel" id="8" type="Bool" description="As in SubmitEntry."/>
     <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
   </sbe:message>
@@ -279,12 +280,17 @@
     <field name="session" id="2" type="int32"/>
     <field name="number" id="3" type="int64" description="Counts this link's."/>
     <field name="connection" id="4" type="int64"/>
+    <field name="hasGeneration" id="6" type="Bool" description="It then doesn't concern connections that have one too."/>
     <field name="raisedNs" id="5" type="int64" description="On the gateway's clock, at the latest."/>
   </sbe:message>
   <sbe:message name="FencesTold" id="82" description="Comes before a gateway's first PRIMARY status of an epoch.">
     <field name="ageNs" id="2" type="int64" description="Whatever was sequenced since so long ago has raised its Fence here."/>
     <field name="openForNs" id="1" type="int64" description="How long the epoch has taken attempts."/>
     <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced earlier."/>
+  </sbe:message>
+  <sbe:message name="LaterGeneration" id="176" description="The session's connections of lower generations are over. It comes before the Reject of such an attempt, and when one is present with a grace period.">
+    <field name="session" id="1" type="int32"/>
+    <field name="generation" id="2" type="int64"/>
   </sbe:message>
   <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period that a Presence gave the session. The gateway may ask again.">
     <field name="session" id="1" type="int32"/>

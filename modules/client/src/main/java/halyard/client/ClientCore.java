@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
@@ -48,6 +49,7 @@ public final class ClientCore implements Duty {
     private final ReportStream reports;
     private final Queries queries;
     private final GatewayFinder finder;
+    private final Generations generations;
     /** Instruments that only earlier gateways have named. A resume may have lost them, and freed their IDs. */
     private final IntHashSet unconfirmed = new IntHashSet();
 
@@ -59,6 +61,7 @@ public final class ClientCore implements Duty {
     private long lastRequest;
 
     private int graceMs;
+    private boolean sharesSession;
     private boolean closed;
 
     public ClientCore(Loop loop, ClientSettings settings, ClientListener listener) {
@@ -69,7 +72,8 @@ public final class ClientCore implements Duty {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
-        submissions = new Submissions(loop, settings, listener, observer, this::maySendFor);
+        generations = new Generations(loop.wallMicros());
+        submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
         finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
@@ -123,6 +127,11 @@ public final class ClientCore implements Duty {
         this.graceMs = (int) graceMs;
         finder.hurry();
         requestGuard();
+    }
+
+    /** Sends no generations, so that other connections of the session may be in use too. Call it before the first turn. */
+    public void shareSession() {
+        sharesSession = true;
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
@@ -249,6 +258,11 @@ public final class ClientCore implements Duty {
         }
     }
 
+    private void onActed(int instrument) {
+        generations.onActed(
+                Sharding.shardOf(instrument, Objects.requireNonNull(listing).shardCount()));
+    }
+
     private void requestGuard() {
         if (graceMs != 0 && connection != null) {
             var out = new CancelOnDisconnectEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
@@ -320,6 +334,9 @@ public final class ClientCore implements Duty {
             if (isDeferred) {
                 reports.startUnheardShards(accepted);
             }
+            if (settings.session() != 0 && !sharesSession) {
+                accepted.sendGeneration(generations.next());
+            }
             requestGuard();
             submissions.onConnected(accepted);
             queries.onConnected(accepted);
@@ -337,6 +354,7 @@ public final class ClientCore implements Duty {
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case RejectDecoder.TEMPLATE_ID -> onReject(frame);
                 case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
+                case LaterGenerationDecoder.TEMPLATE_ID -> onLaterGeneration(from, frame);
                 case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
                 case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
@@ -400,6 +418,16 @@ public final class ClientCore implements Duty {
                 if (feed != null) {
                     feed.onHeartbeat(shard.shard(), shard.feedPosition(), era);
                 }
+            }
+        }
+
+        private void onLaterGeneration(Connection from, DirectBuffer frame) {
+            var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
+            if (generations.pass(later.shard(), later.generation())) {
+                // Before the rejects are read, so that those attempts are sent again.
+                from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
+            } else {
+                from.end(Disconnect.Cause.REFUSED, "another client has taken the session over");
             }
         }
 

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingDecoder;
@@ -67,6 +68,7 @@ final class Connection implements LinkHandler {
         }
     }
 
+    private static final int GENERATIONS_SINCE = 4;
     private static final int MAX_FRAME_LENGTH = 1 << 20;
     /** Enough for any request's fixed fields and two IDs. */
     private static final int FIXED_ROOM = 192;
@@ -102,6 +104,7 @@ final class Connection implements LinkHandler {
     private Owner owner;
     private @Nullable Listing listing;
     private String firstLogon = "";
+    private int gatewayVersion;
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
@@ -161,6 +164,15 @@ final class Connection implements LinkHandler {
                 .clockNs(clockNs)
                 .firstLogon(earlierLogon)
                 .limit());
+    }
+
+    void sendGeneration(long generation) {
+        if (gatewayVersion >= GENERATIONS_SINCE) {
+            commit(new GenerationEncoder()
+                    .wrapAndApplyHeader(claim(0), 0, header)
+                    .generation(generation)
+                    .limit());
+        }
     }
 
     /** When the last heartbeat came. */
@@ -400,6 +412,7 @@ final class Connection implements LinkHandler {
     }
 
     private void onAccepted(LogonAcceptedDecoder in) {
+        gatewayVersion = headerIn.version();
         logonUnanswered = false;
         readClock(in.clockNs());
         firstLogon = in.firstLogon();

@@ -12,6 +12,7 @@ import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
+import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
@@ -55,6 +56,7 @@ final class GatewayFrames {
             new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
+    private static final Layout LATER_GENERATION = fixed("LaterGeneration", LaterGenerationDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
     private static final Layout SUBSCRIBED = fixed("Subscribed", SubscribedDecoder.BLOCK_LENGTH);
@@ -107,6 +109,7 @@ final class GatewayFrames {
             case LogonAcceptedDecoder.TEMPLATE_ID -> ACCEPTED;
             case RejectDecoder.TEMPLATE_ID -> REJECT;
             case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
+            case LaterGenerationDecoder.TEMPLATE_ID -> LATER_GENERATION;
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
             case SubscribedDecoder.TEMPLATE_ID -> SUBSCRIBED;
             case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;

@@ -8,6 +8,7 @@ import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.PriorityQueue;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ final class Submissions {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Loop loop;
+    /** Hears the instrument of each action that this client's own attempt made, cancels aside. */
+    private final IntConsumer onActed;
+
     private final ClientSettings settings;
     private final ClientListener listener;
     private final AttemptObserver observer;
@@ -55,7 +59,9 @@ final class Submissions {
             ClientSettings settings,
             ClientListener listener,
             AttemptObserver observer,
-            IntPredicate maySendFor) {
+            IntPredicate maySendFor,
+            IntConsumer onActed) {
+        this.onActed = onActed;
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
@@ -144,6 +150,9 @@ final class Submissions {
                 ack.repeat =
                         ack.attemptTag == Action.NO_ATTEMPT ? wasUsed : ack.attemptTag != answered.action.attemptTag;
                 wasUsed = true;
+                if (!ack.repeat && ack.kind != ActionKind.CANCEL) {
+                    onActed.accept(ack.instrument);
+                }
                 if (close(answered)) {
                     table.recycle(answered);
                 }

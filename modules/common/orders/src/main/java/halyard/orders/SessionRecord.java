@@ -47,6 +47,12 @@ public record SessionRecord(
         EncodedLists.writeCounted(values, Stored::write, out);
     }
 
+    /** 0 if the slot is empty. */
+    public long versionOf(SessionValue.Slot slot) {
+        Stored stored = in(slot);
+        return stored == null ? 0 : stored.value.version();
+    }
+
     public @Nullable Stored in(SessionValue.Slot slot) {
         return values.stream()
                 .filter(stored -> stored.value.slot() == slot)

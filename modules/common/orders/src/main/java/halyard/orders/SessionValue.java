@@ -1,7 +1,7 @@
 package halyard.orders;
 
 /**
- * A short text that gateways keep in a {@link SessionRecord}. No engine reads it.
+ * A short text that gateways keep in a {@link SessionRecord}. No engine reads the text.
  *
  * @param version counts the slot's values from 1. Only the next is taken, so a writer can't replace what it hasn't read.
  */
@@ -10,7 +10,9 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         /** Whose the session's number is: a FIX name's, or its own. */
         OWNER,
         FIX_MARK,
-        DROP_COPY_MARK
+        DROP_COPY_MARK,
+        /** Its version is the greatest {@link Generation} that has acted, and it has no text. */
+        GENERATION
     }
 
     private static final int MAX_TEXT_LENGTH = 96;
@@ -24,6 +26,15 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         if (text.length() > MAX_TEXT_LENGTH || !text.chars().allMatch(each -> each >= ' ' && each <= '~')) {
             throw new MalformedDataException("a session's value is up to 96 printable ASCII characters");
         }
+    }
+
+    public static SessionValue generation(int session, long generation) {
+        return new SessionValue(session, Slot.GENERATION, generation, "");
+    }
+
+    /** Whether it replaces that version of its slot. Generations may skip numbers. */
+    public boolean follows(long lastVersion) {
+        return slot == Slot.GENERATION ? version > lastVersion : version == lastVersion + 1;
     }
 
     public static SessionValue read(ByteReader in) {

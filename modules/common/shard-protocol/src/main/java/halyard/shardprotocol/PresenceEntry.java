@@ -12,7 +12,7 @@ import halyard.orders.Setting;
  * @param graceMs for cancel-on-disconnect; 0 unless the session is connected, responsive and has asked for it
  * @param logonNs on the gateway's clock; earlier fences don't concern it
  */
-public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs) {
+public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, long generation) {
     public static final int MAX_IN_A_MESSAGE = 1024;
 
     public enum Kind {
@@ -34,12 +34,16 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs) {
     }
 
     public static PresenceEntry gone(int session) {
-        return new PresenceEntry(session, Kind.GONE, 0, 0);
+        return new PresenceEntry(session, Kind.GONE, 0, 0, 0);
     }
 
     public static PresenceEntry read(ByteReader in) {
         return new PresenceEntry(
-                in.readVarInt(), ByteReader.constant(KINDS, in.readByte()), in.readVarInt(), in.readWord(Long.BYTES));
+                in.readVarInt(),
+                ByteReader.constant(KINDS, in.readByte()),
+                in.readVarInt(),
+                in.readWord(Long.BYTES),
+                in.readVarLong());
     }
 
     public void write(ByteWriter out) {
@@ -47,5 +51,6 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs) {
         out.writeByte(kind.ordinal());
         out.writeVarLong(graceMs);
         out.writeWord(logonNs, Long.BYTES);
+        out.writeVarLong(generation);
     }
 }

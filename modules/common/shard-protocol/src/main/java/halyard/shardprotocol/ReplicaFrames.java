@@ -10,6 +10,7 @@ import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
+import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -62,6 +63,8 @@ public final class ReplicaFrames {
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
             case UnguardedDecoder.TEMPLATE_ID -> holds(frame, header, UnguardedDecoder.BLOCK_LENGTH, NO_DATA);
+            case LaterGenerationDecoder.TEMPLATE_ID ->
+                holds(frame, header, LaterGenerationDecoder.BLOCK_LENGTH, NO_DATA);
             case FencedDecoder.TEMPLATE_ID -> holds(frame, header, FencedDecoder.BLOCK_LENGTH, NO_DATA);
             case FencesToldDecoder.TEMPLATE_ID -> holds(frame, header, FencesToldDecoder.BLOCK_LENGTH, NO_DATA);
             case FilteredDecoder.TEMPLATE_ID -> holds(frame, header, FilteredDecoder.BLOCK_LENGTH, NO_DATA);

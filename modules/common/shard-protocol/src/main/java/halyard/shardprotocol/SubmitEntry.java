@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 /** What goes before each action in a Submits message. Mutable and reused. */
 public final class SubmitEntry {
     /** Room that {@link #write} and the action need. */
-    public static final int MAX_ENCODED_LENGTH = 40 + NameList.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 48 + NameList.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
 
     private static final int RESUBMISSION = 1;
     private static final int HAS_GRACE = 2;
     private static final int HAS_NAMES = 4;
+    private static final int HAS_GENERATION = 8;
     private static final int HAS_CONNECTION = 16;
     private static final int SHARED = 32;
     private static final int FOLLOWS_MASS_CANCEL = 64;
@@ -28,6 +29,8 @@ public final class SubmitEntry {
     public int graceMs;
     /** Names the client's connection, until the gateway has heard a Fence for it in this epoch. Then it is 0. */
     public long connection;
+    /** That connection's, or 0. */
+    public long generation;
     /** Many clients share the session, so it is not fenced, and its cancel-on-disconnect stays as it is. */
     public boolean isShared;
     /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */
@@ -45,12 +48,16 @@ public final class SubmitEntry {
         int flags = (resubmission ? RESUBMISSION : 0)
                 | (graceMs == 0 ? 0 : HAS_GRACE)
                 | (names == null ? 0 : HAS_NAMES)
+                | (generation == 0 ? 0 : HAS_GENERATION)
                 | (connection == 0 ? 0 : HAS_CONNECTION)
                 | (isShared ? SHARED : 0)
                 | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
         out.writeWord(life << Byte.SIZE | flags, 1 + LIFE_BYTES);
         if (connection != 0) {
             out.writeWord(connection, Long.BYTES);
+        }
+        if (generation != 0) {
+            out.writeWord(generation, Long.BYTES);
         }
         if (graceMs != 0) {
             out.writeVarLong(graceMs);
@@ -68,6 +75,7 @@ public final class SubmitEntry {
         isShared = (word & SHARED) != 0;
         followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
         connection = (word & HAS_CONNECTION) == 0 ? 0 : in.readWord(Long.BYTES);
+        generation = (word & HAS_GENERATION) == 0 ? 0 : in.readWord(Long.BYTES);
         graceMs = (word & HAS_GRACE) == 0 ? 0 : in.readVarInt();
         names = (word & HAS_NAMES) == 0 ? null : namesRead;
         if (names != null) {

@@ -29,6 +29,7 @@ import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
+import halyard.shardprotocol.sbe.LaterGenerationEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
@@ -81,14 +82,23 @@ public final class Replies {
         link.commit(reject.limit());
     }
 
-    public void fence(int epoch, int session, long number, long connection, long raisedNs) {
+    public void fence(int epoch, int session, long number, long connection, boolean hasGeneration, long raisedNs) {
         link.commit(new FenceEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .epoch(epoch)
                 .session(session)
                 .number(number)
                 .connection(connection)
+                .hasGeneration(hasGeneration ? Bool.YES : Bool.NO)
                 .raisedNs(raisedNs)
+                .limit());
+    }
+
+    public void laterGeneration(int session, long generation) {
+        link.commit(new LaterGenerationEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .session(session)
+                .generation(generation)
                 .limit());
     }
 

@@ -331,6 +331,7 @@ public final class ShardLink implements LinkHandler {
                 .session(session)
                 .fencesSeen(0)
                 .connection(0)
+                .generation(0)
                 .followsMassCancel(Bool.NO)
                 .putRequest(bytes, 0, writer.offset())
                 .limit());

@@ -24,6 +24,8 @@ class MoveTest extends SharedVenue {
 
             Received report = old.next();
             (report.get(35).equals("j") ? report : old.next()).has("35=j|379=first|20020=OVERLOAD");
+            Received last = old.next();
+            (last.get(35).equals("5") ? last : old.next()).has("35=5|58=a later connection of the session has acted");
         }
     }
 }

@@ -229,7 +229,7 @@ class ReplicaPortFuzzTest {
         Stream<byte[]> changes = Actions.settings().stream().map(setting -> {
             byte[] bytes = setting instanceof Setting.Guard guard
                     ? EncodedLists.encode(
-                            List.of(new PresenceEntry(guard.session(), PresenceEntry.Kind.ARMS, guard.graceMs(), 0)),
+                            List.of(new PresenceEntry(guard.session(), PresenceEntry.Kind.ARMS, guard.graceMs(), 0, 1)),
                             PresenceEntry::write)
                     : Setting.encode(List.of(setting));
             return Frames.encode(frame -> setting instanceof Setting.Guard

@@ -92,6 +92,9 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         notes = CallerNotes.of(recorded);
         sendOrder = new SendOrderAudit(venue.venue.shardCount(), venue.tally);
         core = new ClientCore(recorded, retries == Retries.NONE ? settings.withRetries(retries) : settings, this, this);
+        if (settings.session() % 3 == 2) {
+            core.shareSession(); // Like the released clients, these rest on the fence alone.
+        }
         loop.start(self -> core);
     }
 

@@ -3,8 +3,10 @@ package halyard.simulator;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
+import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MassCancelEncoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
@@ -108,6 +110,18 @@ final class PlainClient implements LinkHandler {
                 .limit());
     }
 
+    PlainClient inGeneration(long generation) {
+        send(frame -> new GenerationEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .generation(generation)
+                .limit());
+        return this;
+    }
+
+    boolean isOpen() {
+        return link.isOpen();
+    }
+
     void close() {
         link.close();
     }
@@ -144,6 +158,11 @@ final class PlainClient implements LinkHandler {
                 var reject = new RejectDecoder().wrapAndApplyHeader(frame, 0, in);
                 note(reject.request(), reject.cause().name());
             }
+            case LaterGenerationDecoder.TEMPLATE_ID ->
+                heard.add("generation "
+                        + new LaterGenerationDecoder()
+                                .wrapAndApplyHeader(frame, 0, in)
+                                .generation());
             case UnknownDecoder.TEMPLATE_ID ->
                 note(new UnknownDecoder().wrapAndApplyHeader(frame, 0, in).request(), "UNKNOWN");
             case MassCancelledDecoder.TEMPLATE_ID -> {

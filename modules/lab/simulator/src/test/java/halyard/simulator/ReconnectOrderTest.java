@@ -3,7 +3,6 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
-import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,32 +130,6 @@ final class ReconnectOrderTest extends PlainScenario {
         run(2000);
 
         theNewConnectionIsNotShedForTheOldOnesFence();
-    }
-
-    /** The old connection's last action is final only once the new primary's start is. */
-    @Test
-    void aSessionThatMovesDuringATakeoverIsNotHeldUpByItsOwnLastAction() {
-        PlainClient old = logOnWithOrder(Site.NORTH);
-        run(200);
-        network.block(NORTH, WEST);
-        old.replace("first", "order");
-        run(2);
-        old.close();
-        venue.replica(Site.NORTH, 0).loop().pause();
-        network.block(Site.SOUTH.ordinal(), WEST);
-        run(50);
-        PlainClient next = logOnAtOnce(Site.WEST);
-        network.heal();
-        venue.await(
-                "a takeover",
-                SimulatedVenue.SECOND,
-                () -> venue.replica(Site.SOUTH, 0).replica().phase() == Phase.PRIMARY);
-        run(150);
-
-        next.replace("second", "order");
-        run(80);
-
-        assertThat(next.heard).endsWith("second RESTED");
     }
 
     @Test

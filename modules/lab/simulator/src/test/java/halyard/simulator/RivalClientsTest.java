@@ -4,6 +4,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
+import halyard.orders.Action;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 
@@ -22,5 +23,49 @@ final class RivalClientsTest extends PlainScenario {
         world.runFor(20 * SECOND);
 
         assertThat(newer.refusals).isEmpty();
+    }
+
+    @Test
+    void theOlderStopsOnceTheNewerHasActedAtAnotherGateway() {
+        venue.acceptLoss();
+        SimulatedClient older = trading(Site.NORTH, "a");
+        SimulatedClient newer = trading(Site.SOUTH, "b");
+
+        buy(older, "c");
+        buy(newer, "d");
+
+        assertThat(older.refusals).containsExactly("another client has taken the session over");
+        assertThat(newer.refusals).isEmpty();
+    }
+
+    @Test
+    void anEndedProgramWhoseClockWasAheadCostsOnlyALogon() {
+        PlainClient ended = logOn(Site.SOUTH).inGeneration(1L << 62);
+        ended.buy("a");
+        ended.awaitAnswer("a");
+        ended.close();
+        PlainClient watcher = logOn(Site.WEST);
+
+        trading(Site.NORTH, "b");
+
+        assertThat(watcher.heard).endsWith("b RESTED");
+    }
+
+    private SimulatedClient trading(Site site, String id) {
+        SimulatedClient client = venue.newClient(site, 1, Cursors.NONE);
+        run(500);
+        buy(client, id);
+        return client;
+    }
+
+    private void buy(SimulatedClient client, String id) {
+        var order = new Action();
+        order.account = 1;
+        order.instrument = 1;
+        order.clientId.setText(id);
+        order.price = 100;
+        order.quantity = 1;
+        client.submit(order, false);
+        run(500);
     }
 }

@@ -59,6 +59,7 @@ final class WarmUpRound implements Duty {
         this.flow = flow;
         this.done = done;
         traders = List.of(connect(loop, 1, PATIENCE_NS, observer), connect(loop, 2, PATIENCE_NS, observer));
+        traders.get(1).shareSession(); // Attempts with and without a generation take different branches.
         hurried = connect(loop, 3, MS, observer);
         textClients = scratch.dialTextPorts(loop, flow.nextTextSession());
         clients = List.of(traders.get(0), traders.get(1), hurried);

@@ -107,6 +107,7 @@ public final class MatchingStage implements Duty {
                 state.journalOffset,
                 state.historyOffset,
                 state.books.rules().guards(),
+                state.sessions.generations(),
                 state.books.rules().oldBands());
     }
 

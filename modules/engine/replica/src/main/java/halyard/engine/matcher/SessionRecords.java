@@ -7,6 +7,7 @@ import halyard.orders.SessionValue;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntObjConsumer;
@@ -53,9 +54,17 @@ public final class SessionRecords {
         SessionValue value = stored.value();
         SessionRecord.Stored last =
                 values.getOrDefault(value.session(), Map.of()).get(value.slot());
-        if (value.version() == (last == null ? 1 : last.value().version() + 1)) {
+        if (value.follows(last == null ? 0 : last.value().version())) {
             restore(stored);
         }
+    }
+
+    public List<SessionValue> generations() {
+        return values.values().stream()
+                .map(slots -> slots.get(SessionValue.Slot.GENERATION))
+                .filter(Objects::nonNull)
+                .map(SessionRecord.Stored::value)
+                .toList();
     }
 
     /** Covers the values. It is 0 when there are none, as before format 6. */

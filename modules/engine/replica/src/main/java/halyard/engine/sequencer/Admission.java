@@ -30,6 +30,7 @@ public final class Admission implements MatcherView.Answers {
     private final Room room;
     private final HeldAttempts held;
     private final Fences fences;
+    private final Generations generations;
     private final HeldAttempts.Judge settleHeld = this::settleHeld;
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
@@ -44,6 +45,7 @@ public final class Admission implements MatcherView.Answers {
         this.matcher = matcher;
         this.room = room;
         ids = sequencer.ids();
+        generations = sequencer.generations();
         fences = new Fences(sequencer.members());
         firstIds = new FirstIds(ids);
         held = new HeldAttempts(maxHeld);
@@ -155,11 +157,16 @@ public final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
+        if (generations.hasPassed(action.session, attempt.generation)) {
+            attempt.from.direct.laterGeneration(action.session, generations.of(action.session));
+            attempt.reject(RejectCause.OVERLOAD);
+            return true;
+        }
         if (attempt.names != null && !attempt.names.resolution.hasFirstId()) {
             refuseForNames(attempt, attempt.names.resolution);
             return true;
         }
-        if (!sequencer.hasRoom(action.kind.isUrgent())) {
+        if (!sequencer.hasRoomFor(action)) {
             awaitsRoom = true;
             return false;
         }

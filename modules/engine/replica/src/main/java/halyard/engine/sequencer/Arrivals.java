@@ -4,6 +4,7 @@ import halyard.engine.RelayedLink;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
+import halyard.orders.Generation;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
@@ -70,6 +71,7 @@ public final class Arrivals {
             attempt.expiresNs =
                     action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
             attempt.connection = entry.connection;
+            attempt.generation = generationOf(action, entry.generation);
             attempt.isShared = entry.isShared;
             if (entry.names != null) {
                 entry.names.turnDatesIntoPositions(positionAtSendersTime);
@@ -84,7 +86,7 @@ public final class Arrivals {
     }
 
     /** Throws {@link MalformedDataException}. */
-    void readMassCancel(long number, int session, long connection, boolean followsAnother) {
+    void readMassCancel(long number, int session, long connection, long generation, boolean followsAnother) {
         MassCancel request = MassCancel.read(in);
         int instrument = request.instrument();
         if (session < 0 || (instrument != 0 && Sharding.shardOf(instrument, shardCount) != shard)) {
@@ -93,6 +95,7 @@ public final class Arrivals {
         Attempt attempt = next(number, true, 0);
         request.toStandIn(session, attempt.action);
         attempt.connection = connection;
+        attempt.generation = generationOf(attempt.action, generation);
         attempt.isShared = false;
         attempt.setNames(null);
         if (!followsAnother) {
@@ -128,6 +131,13 @@ public final class Arrivals {
         attempt.resubmission = resubmission;
         attempt.graceMs = graceMs;
         return attempt;
+    }
+
+    private static long generationOf(Action action, long given) {
+        if (given < 0 || (given != Generation.NONE && SessionKey.number(action.session) == 0)) {
+            throw new MalformedDataException("a generation is negative, or has no session");
+        }
+        return action.kind == ActionKind.CANCEL ? Generation.NONE : given;
     }
 
     /** What is journaled is matched on all three replicas, so one bad action could stop them all. */

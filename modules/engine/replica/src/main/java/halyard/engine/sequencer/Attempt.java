@@ -21,6 +21,8 @@ public final class Attempt {
     public boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
+    /** Its connection's, or 0. A cancel has none. */
+    long generation;
     /** After this it may not be sequenced. */
     public long expiresNs;
 
@@ -75,6 +77,7 @@ public final class Attempt {
         epoch = other.epoch;
         resubmission = other.resubmission;
         graceMs = other.graceMs;
+        generation = other.generation;
         expiresNs = other.expiresNs;
         isShared = other.isShared;
         convoy = other.convoy;

@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.orders.ActionKind;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -11,7 +12,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  * they sent for it before they heard is refused. Whether to send more is their decision, since only they see the connection.
  */
 final class Fences {
-    record Fence(int epoch, long connection, long dialer, long raisedNs) {}
+    record Fence(int epoch, long connection, boolean hasGeneration, long dialer, long raisedNs) {}
 
     private final Members members;
     private final Int2ObjectHashMap<Fence> bySession = new Int2ObjectHashMap<>();
@@ -49,7 +50,8 @@ final class Fences {
         }
         Fence last = attempt.connection == 0 ? null : bySession.get(session);
         if (attempt.connection != 0 && (last == null || last.connection != attempt.connection)) {
-            var fence = new Fence(epoch, attempt.connection, attempt.lease().dialer, nowNs);
+            var fence = new Fence(
+                    epoch, attempt.connection, attempt.generation != Generation.NONE, attempt.lease().dialer, nowNs);
             bySession.put(session, fence);
             for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
                 tell(member, fence);
@@ -78,7 +80,7 @@ final class Fences {
     private static boolean hasMissed(Attempt attempt) {
         Lease lease = attempt.lease();
         Lease.Member member = attempt.fencesSeen >= lease.rivalFence ? null : lease.members.get(attempt.action.session);
-        return member != null && attempt.fencesSeen < member.rivalFence;
+        return member != null && member.hasMissedFence(attempt.fencesSeen, attempt.generation);
     }
 
     private static void tell(Lease.Member member, Fence fence) {
@@ -87,9 +89,15 @@ final class Fences {
         member.lastFence = fence;
         if (fence.dialer != lease.dialer) {
             member.rivalFence = number;
+            member.rivalFenceWithoutGeneration = fence.hasGeneration ? member.rivalFenceWithoutGeneration : number;
             lease.rivalFence = number;
         }
         lease.replies.fence(
-                fence.epoch, member.session, number, fence.connection, lease.clock.sendersMostAt(fence.raisedNs));
+                fence.epoch,
+                member.session,
+                number,
+                fence.connection,
+                fence.hasGeneration,
+                lease.clock.sendersMostAt(fence.raisedNs));
     }
 }

@@ -104,6 +104,7 @@ final class InboundChannel {
                             message.attempt(),
                             message.session(),
                             message.connection(),
+                            message.generation(),
                             message.followsMassCancel() == Bool.YES);
         } else if (!obey(request, templateId, nowNs)
                 && desk.matcher().forward(relayed, frame, frame.capacity()) > MAX_UNREAD_REQUEST_BYTES) {

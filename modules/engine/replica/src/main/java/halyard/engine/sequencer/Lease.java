@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
+import halyard.orders.Generation;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,12 @@ final class Lease {
         /** On the gateway's clock. */
         long logonNs;
 
-        // For Fences: the last that it was told, and the number of the last that another core raised.
+        long generation;
+
+        // For Fences: the last that it was told, and the numbers of the last that another core raised.
         Fences.@Nullable Fence lastFence;
         long rivalFence;
+        long rivalFenceWithoutGeneration;
 
         /** The same session at another core. */
         @Nullable
@@ -27,6 +31,11 @@ final class Lease {
         Member(Lease lease, int session) {
             this.lease = lease;
             this.session = session;
+        }
+
+        /** Two connections that both have a generation need no fence. */
+        boolean hasMissedFence(long fencesSeen, long ofGeneration) {
+            return fencesSeen < (ofGeneration == Generation.NONE ? rivalFence : rivalFenceWithoutGeneration);
         }
 
         boolean isPresent() {

@@ -27,8 +27,14 @@ final class Leases {
                 continue;
             }
             admission.fences().onArrival(member, change.logonNs());
-            if (member.graceMs != 0 && member.graceMs != guards.graceOf(member.session)) {
-                arm(member, change.kind() == PresenceEntry.Kind.ARMS && fencesSeen >= member.rivalFence);
+            member.generation = change.generation();
+            if (!sequencer.generations().dismisses(member)
+                    && member.graceMs != 0
+                    && member.graceMs != guards.graceOf(member.session)) {
+                arm(
+                        member,
+                        change.kind() == PresenceEntry.Kind.ARMS
+                                && !member.hasMissedFence(fencesSeen, member.generation));
             }
         }
         guards.renew(lease, nowNs);

@@ -8,15 +8,20 @@ import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
+import halyard.orders.Generation;
 import halyard.orders.MassCancel;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** On the primary: appends actions and controls to the journal in batches, and keeps note of all that it has appended. */
 public final class Sequencer {
     private static final int SHORTEST_ENTRY = 6;
+    /** For the generation and the guard that may go ahead of an action. */
+    private static final int PREAMBLE_ROOM = 32;
 
     private final Loop loop;
     private final Journal journal;
@@ -28,6 +33,7 @@ public final class Sequencer {
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Members members = new Members();
     private final Guards guards = new Guards(members);
+    private final Generations generations = new Generations(members);
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
@@ -98,6 +104,10 @@ public final class Sequencer {
         return inheritedNs;
     }
 
+    Generations generations() {
+        return generations;
+    }
+
     Guards guards() {
         return guards;
     }
@@ -164,6 +174,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
+            generations.reset(start.generations());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
             room.restart();
@@ -191,14 +202,21 @@ public final class Sequencer {
                 && ids.hasRoom(urgent);
     }
 
-    /** Needs {@link #hasRoom}, and an ID that is known to be new. */
+    boolean hasRoomFor(Action action) {
+        return hasRoom(action.kind.isUrgent(), PREAMBLE_ROOM + Action.MAX_ENCODED_LENGTH);
+    }
+
+    /** Needs {@link #hasRoomFor}, and an ID that is known to be new. */
     void append(Attempt attempt) {
         Action action = attempt.action;
+        if (attempt.generation != Generation.NONE && attempt.generation > generations.of(action.session)) {
+            append(new Control.SetSessionValues(List.of(SessionValue.generation(action.session, attempt.generation))));
+        }
         if (MassCancel.isStandIn(action)) {
             append(new Control.StartMassCancel(action.session, MassCancel.fromStandIn(action)));
             return;
         }
-        // The guard goes first, so that no order is ever final without it. Both fit in the room of the longest action.
+        // The guard goes first, so that no order is ever final without it.
         if (decidesGuard(attempt) && guards.graceOf(action.session) != attempt.graceMs) {
             append(new Setting.Guard(action.session, attempt.graceMs));
         }
@@ -253,6 +271,7 @@ public final class Sequencer {
 
     private void note(Control control, long batchOffset) {
         position++;
+        generations.note(control);
         guards.note(control);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);

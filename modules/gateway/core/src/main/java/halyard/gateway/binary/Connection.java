@@ -346,6 +346,11 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public void onLaterGeneration(int shard, long generation) {
+        server.sessions.laterGeneration(link, shard, generation);
+    }
+
+    @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR && version.knowsCuts()) {
             Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));

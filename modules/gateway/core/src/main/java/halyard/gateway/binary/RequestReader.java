@@ -4,6 +4,7 @@ import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.GenerationDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
@@ -73,8 +74,12 @@ final class RequestReader {
             new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CANCEL_ON_DISCONNECT =
             new Layout("CancelOnDisconnect", CancelOnDisconnectDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+
     private static final Layout START_FROM =
             new Layout("StartFrom", StartFromDecoder.BLOCK_LENGTH, List.of(), 1, Short.BYTES);
+
+    private static final Layout GENERATION = new Layout("Generation", GenerationDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -108,6 +113,7 @@ final class RequestReader {
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
             case MassCancelDecoder.TEMPLATE_ID -> MASS_CANCEL;
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
+            case GenerationDecoder.TEMPLATE_ID -> GENERATION;
             case StartFromDecoder.TEMPLATE_ID -> START_FROM;
             default -> null;
         };
@@ -155,16 +161,26 @@ final class RequestReader {
                 session.start.endDeferral(start.firstLogon(), start.clockNs());
             }
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
-            case CancelOnDisconnectDecoder.TEMPLATE_ID -> {
-                String problem = session.cancelOnDisconnect(new CancelOnDisconnectDecoder()
-                        .wrapAndApplyHeader(frame, 0, header)
-                        .graceMs());
-                if (problem != null) {
-                    connection.close(
-                            CloseCode.MALFORMED, problem); // It must not trade on in the belief that it is safe.
-                }
-            }
+            case CancelOnDisconnectDecoder.TEMPLATE_ID ->
+                closeFor(
+                        session.cancelOnDisconnect(new CancelOnDisconnectDecoder()
+                                .wrapAndApplyHeader(frame, 0, header)
+                                .graceMs()),
+                        connection);
+            case GenerationDecoder.TEMPLATE_ID ->
+                closeFor(
+                        session.generations.take(new GenerationDecoder()
+                                .wrapAndApplyHeader(frame, 0, header)
+                                .generation()),
+                        connection);
             default -> {} // A Ping has done its work by arriving.
+        }
+    }
+
+    /** A client must not trade on in the belief that it has an option. */
+    private static void closeFor(@Nullable String problem, Connection connection) {
+        if (problem != null) {
+            connection.close(CloseCode.MALFORMED, problem);
         }
     }
 

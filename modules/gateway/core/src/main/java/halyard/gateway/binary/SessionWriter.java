@@ -5,6 +5,7 @@ import halyard.clientprotocol.sbe.CloseEncoder;
 import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.EntitlementsEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
+import halyard.clientprotocol.sbe.LaterGenerationEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
@@ -129,6 +130,14 @@ final class SessionWriter {
                 .resumePosition(resume.position())
                 .resumeReportNumber(resume.reportNumber())
                 .resumeEra(resume.era())
+                .limit());
+    }
+
+    void laterGeneration(Link link, int shard, long generation) {
+        link.commit(new LaterGenerationEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .generation(generation)
+                .shard(shard)
                 .limit());
     }
 

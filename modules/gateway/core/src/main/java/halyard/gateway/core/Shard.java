@@ -86,7 +86,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
-        lease = new ShardLease(context.clock(), connectionFence);
+        lease = new ShardLease(context.clock(), index, connectionFence);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -211,6 +211,11 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
+    public void onLaterGeneration(int session, long generation) {
+        connectionFence.onLaterGeneration(session, generation);
+    }
+
+    @Override
     public void onFenced(long number) {
         router.onFenced(number);
     }
@@ -232,8 +237,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void onFence(ReplicaLink from, int session, long connection, int epoch, long raisedNs) {
-        connectionFence.onFence(from, session, connection, epoch, raisedNs);
+    public void onFence(
+            ReplicaLink from, int session, long connection, boolean hasGeneration, int epoch, long raisedNs) {
+        connectionFence.onFence(from, session, connection, hasGeneration, epoch, raisedNs);
     }
 
     @Override

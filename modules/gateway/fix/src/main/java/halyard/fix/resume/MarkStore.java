@@ -6,6 +6,7 @@ import halyard.gateway.core.session.RecordSlot;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Definitions;
 import halyard.orders.Era;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
@@ -66,6 +67,13 @@ final class MarkStore {
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
     long writtenAt() {
         return slot.writtenAt();
+    }
+
+    /** Above that of every logon whose mark came before this one's, since neither term ever falls. */
+    long generation() {
+        return writtenAt() == Session.NO_POSITION
+                ? Generation.NONE
+                : record().versionOf(SessionValue.Slot.GENERATION) + slot.version();
     }
 
     boolean hasMetFullDisk() {

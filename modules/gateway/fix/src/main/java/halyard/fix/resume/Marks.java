@@ -124,6 +124,13 @@ public final class Marks {
         return firstUnanswered;
     }
 
+    /** Call it before the Logon is answered. A shard that answers later gets none, since the client may have moved on by then. */
+    public void takeGenerations() {
+        if (!context.logon().dropCopy()) {
+            session.generations.assign(shard -> shards.get(shard).generation());
+        }
+    }
+
     /** Chooses the MsgSeqNum of the Logon's answer. */
     public long startNumbers() {
         firstNumber = shards.stream()

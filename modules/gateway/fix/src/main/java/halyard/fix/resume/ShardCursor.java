@@ -70,6 +70,10 @@ public final class ShardCursor {
         return store.writtenAt() == Session.NO_POSITION ? null : atLogon;
     }
 
+    long generation() {
+        return store.generation();
+    }
+
     boolean hasMetFullDisk() {
         return store.hasMetFullDisk();
     }

@@ -284,6 +284,7 @@ public final class FixSession implements Sequencing.Listener {
             return;
         }
         enter(State.LOGGED_ON);
+        orderEntry.marks.takeGenerations();
         heardNs = stateNs;
         sequencing.start(orderEntry.marks.firstUnanswered(), logon.number(), firstNumber, stateNs);
         Draft answer = sender.begin(MsgType.LOGON)

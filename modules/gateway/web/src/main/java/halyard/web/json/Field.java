@@ -21,6 +21,7 @@ public enum Field {
     SCOPE,
     CANCEL_ON_DISCONNECT_MS,
     STARTED_MICROS,
+    GENERATION,
     DEFERS_START,
     CLOCK_NS,
     FIRST_LOGON,

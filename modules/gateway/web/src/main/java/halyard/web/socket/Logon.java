@@ -1,6 +1,7 @@
 package halyard.web.socket;
 
 import halyard.gateway.core.streams.Cursor;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.web.json.BadRequest;
@@ -22,7 +23,8 @@ record Logon(
         boolean defersStart,
         boolean sameVenue,
         long graceMs,
-        long startedMicros) {
+        long startedMicros,
+        long generation) {
     /** Throws {@link BadRequest}. */
     static Logon read(Fields fields, long venueId) {
         if (!fields.text(Field.TYPE).equals("logon")) {
@@ -35,7 +37,8 @@ record Logon(
                 fields.flag(Field.DEFERS_START, false),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
-                fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0));
+                fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0),
+                fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE));
         fields.requireAllRead();
         if (logon.session == 0 && logon.graceMs != 0) {
             throw new BadRequest("session 0 has no orders to cancel on disconnect");

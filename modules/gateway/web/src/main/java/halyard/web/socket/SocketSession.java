@@ -19,6 +19,7 @@ import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Generation;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
@@ -81,6 +82,12 @@ final class SocketSession implements Client {
         defersStart = logon.defersStart();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
+        String problem = logon.generation() == Generation.NONE ? null : session.generations.take(logon.generation());
+        if (problem != null) {
+            session.close();
+            connection.close(Closing.MALFORMED, problem);
+            return;
+        }
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
@@ -301,6 +308,11 @@ final class SocketSession implements Client {
     @Override
     public void onFeedHeartbeat(Sequences idle) {
         connection.send(FeedMessages.idle(idle, this::listed));
+    }
+
+    @Override
+    public void onLaterGeneration(int shard, long generation) {
+        connection.send(JsonOut.of("later_generation").integer("shard", shard).wide("generation", generation));
     }
 
     @Override

@@ -31,6 +31,7 @@ final class WebSocketClient extends TextClient {
     private final List<Cursor> cursors = new ArrayList<>();
     private final List<Cursor> abandoned = new ArrayList<>();
     private final List<JsonNode> reports = new ArrayList<>();
+    private long generation;
 
     WebSocketClient(TextVenue venue, int session) {
         super(venue, "websocket-" + session);
@@ -46,6 +47,9 @@ final class WebSocketClient extends TextClient {
         Start start = forgets && venue.oneIn(3) ? Start.FIRST_REPORT : Start.NOW;
         ObjectNode logon =
                 Json.object().put("type", "logon").put("key", venue.key).put("session", session);
+        if (session % 2 == 1) {
+            logon.put("generation", ++generation);
+        }
         ArrayNode given = logon.putArray("cursors");
         for (int shard = 0; shard < venue.shardCount; shard++) {
             if (forgets || cursors.get(shard).position == NO_POSITION) {
@@ -70,6 +74,10 @@ final class WebSocketClient extends TextClient {
 
     void onLogonAccepted() {
         cursors.forEach(cursor -> cursor.heard.onLogonAccepted());
+    }
+
+    void onLaterGeneration(long later) {
+        generation = Math.max(generation, later);
     }
 
     void onHeartbeat(JsonNode ofShard) {

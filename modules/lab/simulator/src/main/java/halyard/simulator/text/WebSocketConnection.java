@@ -88,6 +88,8 @@ final class WebSocketConnection extends Connection {
             case "heartbeat" -> message.path("shards").forEach(client::onHeartbeat);
             case "fill" -> client.onReport(message);
             case "ack" -> onAck(message);
+            case "later_generation" ->
+                client.onLaterGeneration(message.path("generation").asLong());
             case "close" -> onClose(message);
             default -> onAnswer(requestOf(message), Json.answerIn(message));
         }

@@ -5,13 +5,15 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.LivenessProof;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Decides whether a connection may still act on one shard, where its session may have gone on through another, its rival.
  * The primary tells of each rival's first attempt, and of its first after the client has come back to it. For the time before it could, the live stream shows what rivals did. A
- * connection goes on once its {@link LivenessProof} proves that its client was still using it after that.
+ * connection goes on once its {@link LivenessProof} proves that its client was still using it after that. Between two connections that both have a
+ * {@link Generation}, the primary decides instead.
  */
 public final class ConnectionFence {
     /** How long a return to a connection counts towards its being in constant use. */
@@ -68,7 +70,7 @@ public final class ConnectionFence {
         this.sessions = sessions;
     }
 
-    public void onFence(ReplicaLink from, int key, long connection, int epoch, long raisedNs) {
+    public void onFence(ReplicaLink from, int key, long connection, boolean hasGeneration, int epoch, long raisedNs) {
         Session session = sessions.get(key);
         if (session != null && nameOf(session, from) == connection) {
             News news = newsOf(session);
@@ -76,10 +78,18 @@ public final class ConnectionFence {
             return;
         }
         if (session != null) {
-            tell(session, raisedNs);
+            tell(session, hasGeneration, raisedNs);
             context.loop().wake(); // Another poll shows that input which comes next came after this.
         }
-        shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, raisedNs));
+        shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, hasGeneration, raisedNs));
+    }
+
+    public void onLaterGeneration(int key, long generation) {
+        shard.sessionOrderQueue.forEachMassCanceller(key, each -> each.generations.onLater(shard.index, generation));
+        Session session = sessions.get(key);
+        if (session != null) {
+            session.generations.onLater(shard.index, generation);
+        }
     }
 
     /** The live stream has an action of the session that this gateway is not waiting for. */
@@ -139,6 +149,9 @@ public final class ConnectionFence {
         if (!isFenced(session)) {
             return Verdict.GO;
         }
+        if (session.generations.isPassedOn(shard.index)) {
+            return Verdict.REFUSE;
+        }
         News news = newsOf(session);
         LivenessProof livenessProof = session.livenessProof;
         if (livenessProof.provenNs() <= news.toldNs) {
@@ -187,7 +200,10 @@ public final class ConnectionFence {
         return (link.dialer + newsOf(session).serial) << 1 | 1;
     }
 
-    private void tell(Session session, long raisedNs) {
+    private void tell(Session session, boolean rivalHasGeneration, long raisedNs) {
+        if (rivalHasGeneration && session.generations.on(shard.index) != Generation.NONE) {
+            return;
+        }
         News news = newsOf(session);
         if (raisedNs > Math.max(news.toldNs, session.livenessProof.openedNs)) {
             news.hasRival = true;

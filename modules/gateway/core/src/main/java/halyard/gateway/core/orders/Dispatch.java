@@ -5,6 +5,7 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.ActionKind;
+import halyard.orders.Generation;
 import halyard.shardprotocol.NameList;
 
 /** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
@@ -43,6 +44,7 @@ public final class Dispatch {
         attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
+        attempt.generation = isOrdered ? attempt.owner().generations.on(shard) : Generation.NONE;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
         attempt.names = null;
         if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {

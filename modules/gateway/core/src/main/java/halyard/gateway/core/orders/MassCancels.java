@@ -10,6 +10,7 @@ import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Action;
 import halyard.orders.Control;
+import halyard.orders.Generation;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
@@ -239,7 +240,9 @@ public final class MassCancels {
         sent.put(part.number, part);
         long connection = takesPlace ? connectionFence.announcementOf(part.session(), to) : 0;
         boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.session().key, part.turn);
-        to.requests.massCancel(part.number, epoch, part.call.session.key, part.call.cancel, connection, follows);
+        long generation = takesPlace ? part.session().generations.on(shard) : Generation.NONE;
+        to.requests.massCancel(
+                part.number, epoch, part.call.session.key, part.call.cancel, connection, generation, follows);
     }
 
     /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */

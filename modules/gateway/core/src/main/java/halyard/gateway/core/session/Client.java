@@ -76,6 +76,9 @@ public interface Client {
     /** An operator has listed an instrument. */
     default void onListed(List<Instrument> instruments) {}
 
+    /** A connection of that generation has acted on the shard, so this one is about to end. */
+    default void onLaterGeneration(int shard, long generation) {}
+
     /** How much longer the client may stay silent. For cancel-on-disconnect, it is away while this is not positive. */
     default long responsiveForNs() {
         return Long.MAX_VALUE;

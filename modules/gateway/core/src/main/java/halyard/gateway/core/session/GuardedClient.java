@@ -158,6 +158,11 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public void onLaterGeneration(int shard, long generation) {
+        tell(() -> client.onLaterGeneration(shard, generation));
+    }
+
+    @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         try {
             if (!failed) {

@@ -43,6 +43,7 @@ public final class Presence {
     private final Queue<Timer> looks = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
 
     private final Queue<Timer> lingering = new ArrayDeque<>();
+    private final Queue<Session> dismissed = new ArrayDeque<>();
 
     public Presence(AwakeClock clock, Shard[] shards) {
         this.clock = clock;
@@ -72,7 +73,18 @@ public final class Presence {
         }
     }
 
+    /** It ends later in the turn, behind the rejects that have come with the news. */
+    void dismiss(Session passed) {
+        dismissed.add(passed);
+    }
+
     public void work() {
+        while (!dismissed.isEmpty()) {
+            Session passed = dismissed.remove();
+            if (passed.isOpen()) {
+                passed.end(EndCause.UNAVAILABLE, "a later connection of the session has acted");
+            }
+        }
         while (isDue(looks)) {
             look(looks.remove().entry);
         }

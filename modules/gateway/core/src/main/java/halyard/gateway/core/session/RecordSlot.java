@@ -133,9 +133,8 @@ public final class RecordSlot {
         }
     }
 
-    private long version() {
-        SessionRecord.Stored stored = stored();
-        return stored == null ? 0 : stored.value().version();
+    public long version() {
+        return record().versionOf(slot);
     }
 
     private void pause() {

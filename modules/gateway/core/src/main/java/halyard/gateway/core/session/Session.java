@@ -57,6 +57,7 @@ public final class Session {
     public final long[] passingTurns;
 
     public final LivenessProof livenessProof;
+    public final SessionGenerations generations;
     public final Outflow outflow;
     public final SessionStart start;
     public final Set<StatusWatch> watches = new LinkedHashSet<>();
@@ -88,6 +89,7 @@ public final class Session {
         this.key = key;
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         outflow = new Outflow(core, this.client, firm.id());
+        generations = new SessionGenerations(core, this);
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];

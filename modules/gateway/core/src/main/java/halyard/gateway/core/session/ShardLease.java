@@ -19,6 +19,7 @@ public final class ShardLease {
     private static final long RENEWAL_NS = 40_000_000;
 
     private final AwakeClock clock;
+    private final int shard;
     private final ConnectionFence connectionFence;
     private final Int2ObjectHashMap<Presence.Entry> entries = new Int2ObjectHashMap<>();
     // The sessions with untold changes. A set that has once been large is slow to walk.
@@ -32,8 +33,9 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(AwakeClock clock, ConnectionFence connectionFence) {
+    public ShardLease(AwakeClock clock, int shard, ConnectionFence connectionFence) {
         this.clock = clock;
+        this.shard = shard;
         this.connectionFence = connectionFence;
     }
 
@@ -117,6 +119,10 @@ public final class ShardLease {
                 && entry.session.hasItsNumber()
                 && connectionFence.judge(entry.session, primary) == ConnectionFence.Verdict.GO;
         return new PresenceEntry(
-                session, arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE, entry.graceMs, entry.logonNs);
+                session,
+                arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
+                entry.graceMs,
+                entry.logonNs,
+                entry.session.generations.on(shard));
     }
 }

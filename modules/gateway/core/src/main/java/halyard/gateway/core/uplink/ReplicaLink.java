@@ -15,6 +15,7 @@ import halyard.shardprotocol.sbe.FenceDecoder;
 import halyard.shardprotocol.sbe.FencedDecoder;
 import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.RejectDecoder;
@@ -197,6 +198,10 @@ public final class ReplicaLink {
                 listener.onUnguarded(new UnguardedDecoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .session());
+            case LaterGenerationDecoder.TEMPLATE_ID -> {
+                var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
+                listener.onLaterGeneration(later.session(), later.generation());
+            }
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(
                         new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
@@ -219,7 +224,12 @@ public final class ReplicaLink {
     private void onFence(FenceDecoder fence) {
         requests.onFence(fence.number());
         listener.onFence(
-                this, fence.session(), fence.connection(), fence.epoch(), Math.min(fence.raisedNs(), timeAgo(0)));
+                this,
+                fence.session(),
+                fence.connection(),
+                fence.hasGenerationRaw() != 0,
+                fence.epoch(),
+                Math.min(fence.raisedNs(), timeAgo(0)));
     }
 
     private void onFencesTold(FencesToldDecoder told) {

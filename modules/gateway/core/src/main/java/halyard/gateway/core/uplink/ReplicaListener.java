@@ -36,13 +36,15 @@ public interface ReplicaListener {
     void onRepeat(long attempt, RepeatedGroup group);
 
     /** Another connection has acted for a session, at {@code raisedNs} on the loop's clock. */
-    void onFence(ReplicaLink from, int session, long connection, int epoch, long raisedNs);
+    void onFence(ReplicaLink from, int session, long connection, boolean hasGeneration, int epoch, long raisedNs);
 
     /** An attempt was sent before this gateway had heard of a fence. */
     void onFenced(long attempt);
 
     /** The journal lacks the grace period that the session asked for. */
     void onUnguarded(int session);
+
+    void onLaterGeneration(int session, long generation);
 
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);

@@ -126,7 +126,8 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
-    public void massCancel(long number, int epoch, int session, MassCancel cancel, long connection, boolean follows) {
+    public void massCancel(
+            long number, int epoch, int session, MassCancel cancel, long connection, long generation, boolean follows) {
         flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
         var message = new SubmitMassCancelEncoder()
@@ -137,6 +138,7 @@ public final class ReplicaRequests extends LinkRequests {
                 .session(session)
                 .fencesSeen(fencesSeen)
                 .connection(connection)
+                .generation(generation)
                 .followsMassCancel(follows ? Bool.YES : Bool.NO);
         cancel.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
         commitAttempt(frame, message.limit(), session);

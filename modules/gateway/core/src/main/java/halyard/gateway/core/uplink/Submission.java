@@ -22,6 +22,7 @@ public class Submission {
     public boolean resubmission;
     public int graceMs;
     public long connection;
+    public long generation;
     public boolean isShared;
     public boolean followsMassCancel;
     public @Nullable NameList names;

@@ -44,6 +44,7 @@ final class SubmitBatch {
         entry.resubmission = attempt.resubmission;
         entry.graceMs = attempt.graceMs;
         entry.connection = attempt.connection;
+        entry.generation = attempt.generation;
         entry.isShared = attempt.isShared;
         entry.followsMassCancel = attempt.followsMassCancel;
         entry.names = attempt.names;
