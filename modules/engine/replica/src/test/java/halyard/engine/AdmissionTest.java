@@ -10,6 +10,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Tuning;
 import java.util.List;
@@ -110,6 +111,23 @@ class AdmissionTest {
 
         assertThat(link.rejected).isNotEmpty();
         assertThat(link.matched).contains("own-reduce", "quiet-cancel");
+    }
+
+    @Test
+    void aFirmWithThousandsOfSessionsLeavesRoomForAnother() {
+        for (int i = 0; i < 150_000; i++) {
+            Action flood = change(ActionKind.REDUCE, 1, "flood-" + i);
+            flood.session = SessionKey.of(1, 1 + i % 3000);
+            link.submit(flood);
+        }
+        List<String> quiet =
+                IntStream.range(0, 1000).mapToObj(i -> "quiet-" + i).toList();
+        quiet.forEach(id -> link.submit(change(ActionKind.CANCEL, 2, id)));
+
+        shard.await(() -> link.matched.size() + link.rejected.size() == 151_000);
+
+        assertThat(link.matched.stream().filter(id -> id.startsWith("quiet")).count())
+                .isEqualTo(quiet.size());
     }
 
     @Test

@@ -1,9 +1,11 @@
 package halyard.engine.sequencer;
 
 import halyard.orders.Action;
+import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +24,16 @@ final class HeldAttempts {
 
     private static final int SLOT_BITS = 24;
 
+    /** A firm alone may take three quarters, and so one of its sessions leaves room for the others. */
+    private static final int FIRM_MULTIPLE = 3;
+
     private final int capacity;
     private final Int2ObjectHashMap<ArrayDeque<Attempt>> bySession = new Int2ObjectHashMap<>();
     private final ArrayDeque<ArrayDeque<Attempt>> spareQueues = new ArrayDeque<>();
     private final List<Attempt> slots = new ArrayList<>();
     private final ArrayDeque<Attempt> free = new ArrayDeque<>();
     private final IntArrayList sessions = new IntArrayList();
+    private final Int2IntCounterMap countsByFirm = new Int2IntCounterMap(0);
     private int rounds;
 
     HeldAttempts(int capacity) {
@@ -45,11 +51,15 @@ final class HeldAttempts {
         return queue == null ? null : queue.getFirst();
     }
 
-    /** New orders leave a quarter to cancels and reduces, and a session may have only as many as are still free. */
+    /**
+     * New orders leave a quarter to cancels and reduces. A session may have only as many as are still free, and a firm a
+     * multiple of that, however many sessions it has.
+     */
     boolean hasRoomFor(Action action) {
         ArrayDeque<Attempt> queue = bySession.get(action.session);
         int room = (action.kind.isUrgent() ? capacity : capacity - capacity / 4) - (slots.size() - free.size());
-        return (queue == null ? 0 : queue.size()) < room;
+        return (queue == null ? 0 : queue.size()) < room
+                && countsByFirm.get(SessionKey.firm(action.session)) < FIRM_MULTIPLE * room;
     }
 
     /** Returns its copy, which has a ticket. */
@@ -61,6 +71,7 @@ final class HeldAttempts {
             slots.add(attempt);
         }
         attempt.set(original);
+        countsByFirm.incrementAndGet(SessionKey.firm(attempt.action.session));
         attempt.heldNs = nowNs;
         attempt.isHeld = true;
         attempt.isAsked = false;
@@ -105,6 +116,7 @@ final class HeldAttempts {
             if (!first.isHeld) {
                 first.ticket += 1L << SLOT_BITS;
                 free.addLast(first);
+                countsByFirm.decrementAndGet(SessionKey.firm(session));
             }
         }
         if (queue.isEmpty()) {
