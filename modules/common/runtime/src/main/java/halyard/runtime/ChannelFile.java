@@ -92,7 +92,7 @@ final class ChannelFile implements DiskFile {
         }
     }
 
-    private static boolean isAligned(long position, ByteBuffer bytes) {
+    static boolean isAligned(long position, ByteBuffer bytes) {
         return position % Disk.BLOCK_SIZE == 0
                 && bytes.remaining() % Disk.BLOCK_SIZE == 0
                 && (!bytes.isDirect() || bytes.alignmentOffset(bytes.position(), Disk.BLOCK_SIZE) == 0);

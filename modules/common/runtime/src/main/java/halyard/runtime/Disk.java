@@ -31,6 +31,11 @@ public interface Disk {
         return open(name);
     }
 
+    /** Opens a file that no longer changes, for reads that pass the page cache by where the file system allows it. */
+    default DiskFile openUncached(String name) {
+        return open(name);
+    }
+
     /** Opens a file for aligned writes that pass the page cache by and are durable when they return. */
     DiskFile openWriteThrough(String name);
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} on a real folder. Never interrupt a thread that uses it: the JDK would close the file. */
 public final class FileDisk implements Disk {
@@ -74,6 +75,12 @@ public final class FileDisk implements Disk {
         return open(name, READ);
     }
 
+    @Override
+    public DiskFile openUncached(String name) {
+        FileChannel direct = openDirect(resolve(name), READ, ExtendedOpenOption.DIRECT);
+        return direct == null ? openToRead(name) : new UncachedFile(resolve(name), direct);
+    }
+
     private DiskFile open(String name, OpenOption... options) {
         Path path = resolve(name);
         try {
@@ -101,14 +108,18 @@ public final class FileDisk implements Disk {
 
     /** O_DSYNC alone makes a write durable; O_DIRECT only makes it quicker, so a refusal is no error. */
     private FileChannel openSynchronous(Path path) throws IOException {
+        FileChannel direct = openDirect(path, READ, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
+        return direct == null ? FileChannel.open(path, READ, WRITE, DSYNC) : direct;
+    }
+
+    private @Nullable FileChannel openDirect(Path path, OpenOption... options) {
         try {
-            if (triesDirectIo && BLOCK_SIZE % Files.getFileStore(path).getBlockSize() == 0) {
-                return FileChannel.open(path, READ, WRITE, DSYNC, ExtendedOpenOption.DIRECT);
-            }
+            return triesDirectIo && BLOCK_SIZE % Files.getFileStore(path).getBlockSize() == 0
+                    ? FileChannel.open(path, options)
+                    : null;
         } catch (IOException | UnsupportedOperationException refused) {
-            // Any cause other than O_DIRECT will show again below.
+            return null; // Any cause other than O_DIRECT will show again without it.
         }
-        return FileChannel.open(path, READ, WRITE, DSYNC);
     }
 
     @Override

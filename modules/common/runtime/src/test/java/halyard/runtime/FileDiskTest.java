@@ -30,6 +30,23 @@ class FileDiskTest {
         assertThat(target.resolve("a")).exists();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void uncachedReadsNeedNoAlignment(boolean direct, @TempDir Path folder) {
+        Disk disk = new FileDisk(folder, direct);
+        try (DiskFile file = disk.open("a")) {
+            file.write(BLOCK - 2, text("hello"));
+        }
+
+        try (DiskFile file = disk.openUncached("a")) {
+            assertThat(read(file, BLOCK - 1, 3)).isEqualTo("ell");
+            assertThat(read(file, BLOCK + 1, 100)).isEqualTo("lo");
+            assertThat(read(file, BLOCK + 50, 100)).isEmpty();
+            assertThat(file.read(0, disk.allocateAligned(2 * BLOCK))).isEqualTo(BLOCK + 3);
+            assertThat(file.read(2 * BLOCK, disk.allocateAligned(BLOCK))).isZero();
+        }
+    }
+
     @Test
     void readsStopAtTheEndOfTheFile(@TempDir Path folder) {
         try (DiskFile file = new FileDisk(folder.resolve("new/nested")).open("a")) {

@@ -35,6 +35,13 @@ class Folder {
         return file;
     }
 
+    /** Slices are far larger than memory and are read at random, so caching their pages would only push others out. */
+    DiskFile openRun(String name) {
+        DiskFile file = name.contains(Run.SLICE_INFIX) ? disk.openUncached(name) : disk.open(name);
+        openFiles.add(file);
+        return file;
+    }
+
     void writeHeader(DiskFile file, long... fields) {
         long[] owned = Arrays.copyOf(fields, FileHeader.OWNER + 1);
         owned[FileHeader.OWNER] = owner;

@@ -30,6 +30,7 @@ final class Run {
     record Plan(Kind kind, IdHasher hasher, Span span, HashRange hashes, long plannedEntries, int stretchBits) {}
 
     static final String PREFIX = "ids-";
+    static final String SLICE_INFIX = "-slice-";
 
     /** The most log that an entry's relative place can span. */
     static final long MAX_SPAN = 1L << 32;
@@ -101,6 +102,14 @@ final class Run {
         run.pages = header[7];
         run.entries = plan.kind == Kind.FORMER ? plan.plannedEntries : header[13];
         return file.size() == run.positionOf(run.allPages()) ? run : null;
+    }
+
+    /** The same run, in its file opened anew. */
+    Run reopenedAs(DiskFile other) {
+        var run = new Run(name, other, plan, pageBytes);
+        run.pages = pages;
+        run.entries = entries;
+        return run;
     }
 
     void writeHeader(Folder folder) {

@@ -82,7 +82,8 @@ final class RunWriter {
         writeChunk();
         storage.disk.rename(run.name + UNFINISHED, run.name);
         storage.disk.syncFolder();
-        return run;
+        storage.close(run.file);
+        return run.reopenedAs(storage.openRun(run.name));
     }
 
     void abandon() {
@@ -95,7 +96,10 @@ final class RunWriter {
                 + FileHeader.inName(plan.span().end());
         return switch (plan.kind()) {
             case SLICE ->
-                Run.PREFIX + span + "-slice-" + FileHeader.inName(plan.hashes().first());
+                Run.PREFIX
+                        + span
+                        + Run.SLICE_INFIX
+                        + FileHeader.inName(plan.hashes().first());
             case TABLE -> Run.PREFIX + span + "-table";
             case YOUNG, FORMER -> Run.PREFIX + span;
         };

@@ -182,7 +182,7 @@ final class Runs {
     private List<Run> open(List<String> names, Predicate<Run> isUsable) {
         List<Run> found = new ArrayList<>();
         for (String name : names) {
-            DiskFile file = storage.open(name);
+            DiskFile file = storage.openRun(name);
             Run run = name.endsWith(RunWriter.UNFINISHED) ? null : Run.in(file, name);
             if (run != null && run.pageBytes == storage.settings.pageBytes() && isUsable.test(run)) {
                 found.add(run);

@@ -19,7 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.agrona.BufferUtil;
 
-/** Takes the page cache out of a measurement: each read of the index also pays for a direct one at a random place. */
+/** Takes the page cache out of a measurement: each cached read of the index also pays for a direct one at a random place. */
 final class ColdDisk extends CountingDisk implements AutoCloseable {
     private static final long BYTES = 1L << 30;
     private static final ThreadLocal<ByteBuffer> PAGE =
@@ -51,7 +51,9 @@ final class ColdDisk extends CountingDisk implements AutoCloseable {
 
     @Override
     int read(DiskFile file, String name, long position, ByteBuffer into) {
-        readAnywhere();
+        if (!name.contains(Run.SLICE_INFIX)) {
+            readAnywhere();
+        }
         return super.read(file, name, position, into);
     }
 

@@ -4,7 +4,9 @@ import halyard.events.EventBlock;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
@@ -36,7 +38,7 @@ final class ComputedPast extends CountingDisk {
         indexRealLog(storage, hasher, rangesFile.ranges, realEnd);
         saveAt(end, rangesFile, realEnd);
 
-        new Stubs(storage).replaceFile(new Stub(realEnd, end, 0));
+        archive(storage, realEnd, end);
         create(storage, plan(storage, Run.Kind.TABLE, hasher, new Span(realEnd, end, 0, 0), HashRange.ALL, 0));
         long inMiddle = (long) Math.sqrt(2.0 * ids * storage.settings.generationEntries()) / 2;
         var bottom = new Span(0, end - inMiddle * LOG_BYTES_AN_ID, 0, 0);
@@ -83,6 +85,19 @@ final class ComputedPast extends CountingDisk {
         }
         ranges.flush();
         table.finish();
+    }
+
+    private static void archive(Storage storage, long from, long end) {
+        List<Stub> stubs = new ArrayList<>();
+        int lists = 0;
+        for (long start = from, next; start < end; start = next) {
+            next = Math.min(end, start + storage.settings.segmentBytes());
+            stubs.add(new Stub(start, next, 0));
+            if (stubs.size() == storage.settings.stubsInAList() || next == end) {
+                new StubList(++lists, stubs).save(storage);
+                stubs.clear();
+            }
+        }
     }
 
     private static void saveAt(long end, RangesFile file, long realEnd) {

@@ -32,6 +32,11 @@ class CountingDisk implements Disk {
     }
 
     @Override
+    public DiskFile openUncached(String name) {
+        return new Counted(disk.openUncached(name), name);
+    }
+
+    @Override
     public DiskFile openWriteThrough(String name) {
         return disk.openWriteThrough(name);
     }
