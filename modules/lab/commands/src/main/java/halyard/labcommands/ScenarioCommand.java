@@ -62,13 +62,13 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--actions",
             paramLabel = "N",
-            description = "long-memory, archive: its length. Default: ${DEFAULT-VALUE}")
+            description = "long-memory, aged, archive: its length. Default: ${DEFAULT-VALUE}")
     long actions = 200_000_000;
 
     @Option(
             names = "--id-memory-mb",
             paramLabel = "MB",
-            description = "long-memory, lagging-standby: each replica's cap for IDs.")
+            description = "long-memory, aged, lagging-standby: each replica's cap for IDs.")
     @Nullable
     Integer idMemoryMb;
 

@@ -59,17 +59,22 @@ final class FirstIds {
         trial.cluster.kill(Site.NORTH.toString());
         requireRemembered(trial, "after a takeover", Site.SOUTH);
 
-        trial.say("Rebuilding North from an empty disk...");
-        Folders.delete(trial.dataOf(Site.NORTH));
-        trial.card.show("rebuild from an empty disk, s", trial.restore());
-        trial.placePrimaries(shard -> Site.NORTH);
-        requireRemembered(trial, "after the rebuild", Site.NORTH);
+        resubmitAfterARebuild(trial);
 
         trial.say("Trading on with the rebuilt replicas as primaries, with a record...");
         trial.load(trial.traffic(trial.wholeVenue(), Phase.of(size.rate(), size.seconds())), load -> {});
     }
 
-    private void requireRemembered(Trial trial, String when, Site site) {
+    /** North must be down. */
+    void resubmitAfterARebuild(Trial trial) {
+        trial.say("Rebuilding North from an empty disk...");
+        Folders.delete(trial.dataOf(Site.NORTH));
+        trial.card.show("rebuild from an empty disk, s", trial.restoreWithIndexes());
+        trial.placePrimaries(shard -> Site.NORTH);
+        requireRemembered(trial, "after the rebuild", Site.NORTH);
+    }
+
+    void requireRemembered(Trial trial, String when, Site site) {
         int remembered = countRemembered(site);
         trial.card.atLeast("first outcomes " + when, remembered, COUNT);
         if (remembered < COUNT) {
@@ -91,16 +96,7 @@ final class FirstIds {
         List<Receipt> receipts = new ArrayList<>();
         session++;
         for (Firm firm : folder.venue().firms()) {
-            ClientBuilder builder = HalyardClient.builder()
-                    .home(site)
-                    .key(folder.keyOf(firm))
-                    .session(session)
-                    .retries(Retries.ALL)
-                    .patience(Duration.ofSeconds(30));
-            folder.venue().gateways().stream()
-                    .filter(gateway -> gateway.site() == site)
-                    .forEach(gateway -> builder.gateway(site, gateway.address().toString()));
-            try (HalyardClient client = builder.connect()) {
+            try (HalyardClient client = connect(folder, firm, site, session)) {
                 requests.stream()
                         .filter(request -> firm.owns(request.account()))
                         .map(request -> how.apply(client, request))
@@ -111,6 +107,19 @@ final class FirstIds {
             }
         }
         return receipts;
+    }
+
+    static HalyardClient connect(ClusterFolder folder, Firm firm, Site site, int session) {
+        ClientBuilder builder = HalyardClient.builder()
+                .home(site)
+                .key(folder.keyOf(firm))
+                .session(session)
+                .retries(Retries.ALL)
+                .patience(Duration.ofSeconds(30));
+        folder.venue().gateways().stream()
+                .filter(gateway -> gateway.site() == site)
+                .forEach(gateway -> builder.gateway(site, gateway.address().toString()));
+        return builder.connect();
     }
 
     private static Receipt asRepeat(Receipt first) {

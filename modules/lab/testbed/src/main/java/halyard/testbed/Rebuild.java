@@ -10,6 +10,7 @@ import halyard.orders.Site;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** With deep books and a whole spike's IDs, one engine loses its disk at the peak. Then everything restarts. */
 final class Rebuild implements Scenario.Script {
@@ -21,7 +22,7 @@ final class Rebuild implements Scenario.Script {
     private final Profile fill;
     private final List<Rebuilt> rebuilds = new ArrayList<>();
 
-    private record Rebuilt(long startedNs, long servingNs, double seconds) {}
+    private record Rebuilt(long startedNs, long servingNs, double secondsToCount, double seconds) {}
 
     Rebuild(Trial trial, ScenarioSize size) {
         this.trial = trial;
@@ -57,6 +58,11 @@ final class Rebuild implements Scenario.Script {
         card.show(
                 "p99 in the spike before, ms", Scorecard.p99(report.window(spikeNs, spikeEndNs - Trial.SECOND_NS / 2)));
         card.atMost(
+                "emptied " + size.site() + " counts as a copy, s",
+                Scorecard.worst(
+                        rebuilds.stream().mapToDouble(Rebuilt::secondsToCount).toArray()),
+                2 * TARGET_SECONDS);
+        card.atMost(
                 "emptied " + size.site() + " a full member again, s",
                 Scorecard.worst(rebuilds.stream().mapToDouble(Rebuilt::seconds).toArray()),
                 TARGET_SECONDS);
@@ -81,9 +87,20 @@ final class Rebuild implements Scenario.Script {
         // The takeover's own rejects and delays are not the rebuild's.
         load.awaitElapsed(killedNs + Outages.TAKEOVER_NS);
         long startedNs = trial.announce(load, "start it");
-        double seconds = trial.restore();
-        rebuilds.add(new Rebuilt(startedNs, trial.announce(load, "it serves"), seconds));
+        CompletableFuture<Double> counts = CompletableFuture.supplyAsync(this::secondsUntilItCounts);
+        double seconds = trial.restoreWithIndexes();
+        rebuilds.add(new Rebuilt(startedNs, trial.announce(load, "it could lead"), counts.join(), seconds));
         trial.returnHome(load);
+    }
+
+    private double secondsUntilItCounts() {
+        long startNs = System.nanoTime();
+        Wait.until(
+                Duration.ofSeconds(10 * TARGET_SECONDS),
+                () -> trial.cluster.shards().stream()
+                        .flatMap(shard -> shard.replicas().stream())
+                        .allMatch(replica -> replica.serves() || replica.note().startsWith("counts as a copy")));
+        return (System.nanoTime() - startNs) / 1e9;
     }
 
     private void restartAll() {
@@ -93,7 +110,7 @@ final class Rebuild implements Scenario.Script {
                         size.orders());
         trial.say("Killing all three sites, and starting them again...");
         trial.cluster.killAllSites();
-        trial.card.atMost("restart of the whole venue, s", trial.restore(), TARGET_SECONDS);
+        trial.card.atMost("restart of the whole venue, s", trial.restoreWithIndexes(), TARGET_SECONDS);
         List<Long> after = openOrders();
         if (!after.equals(before)) {
             trial.fail("the replicas had " + before + " open orders before the restart, and " + after + " after it");

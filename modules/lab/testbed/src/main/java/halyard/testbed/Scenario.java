@@ -19,6 +19,7 @@ public enum Scenario {
     HANDOVER(2, 20, Handovers::new),
     REBUILD(90, 1, Rebuild::new),
     LONG_MEMORY(5, 1, LongMemory::new),
+    AGED(10, 1, Aged::new),
     ARCHIVE(5, 1, Archiving::new),
     SURGE(90, 1, Surge::new),
     PARTITIONED_PRIMARY(3, 5, PartitionedPrimary::new),

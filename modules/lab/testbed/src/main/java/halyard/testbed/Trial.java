@@ -13,6 +13,7 @@ import halyard.load.Audience;
 import halyard.load.LoadReport;
 import halyard.load.LoadSettings;
 import halyard.load.Progress;
+import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
@@ -33,6 +34,7 @@ final class Trial {
 
     private static final Duration LOAD_PATIENCE = Duration.ofSeconds(30);
     private static final Duration HANDOVER_LIMIT = Duration.ofSeconds(30);
+    private static final Duration INDEX_LIMIT = Duration.ofMinutes(10);
     private static final long CLIENTS_RETURN_NS = 3 * SECOND_NS;
     private static final double LULL_SPEED = 0.1;
     private static final long DISK_RESERVE = 10_000_000_000L;
@@ -138,7 +140,11 @@ final class Trial {
     }
 
     LoadReport loadUnrecorded(FlowSource flow, Consumer<CheckedLoad> script) {
-        return send(prepare(Traffic.whole(flow), null, UnaryOperator.identity()), script);
+        return loadUnrecorded(flow, UnaryOperator.identity(), script);
+    }
+
+    LoadReport loadUnrecorded(FlowSource flow, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
+        return send(prepare(Traffic.whole(flow), null, tuning), script);
     }
 
     /** From another load's script, on instruments that it leaves alone. This one is neither recorded nor plotted. */
@@ -203,6 +209,20 @@ final class Trial {
         cluster.heal();
         cluster.startMissing(LocalCluster.DEFAULT_PATIENCE);
         cluster.awaitWhole(LocalCluster.DEFAULT_PATIENCE);
+        return (System.nanoTime() - startNs) / 1e9;
+    }
+
+    /** The same, until every replica could lead. */
+    double restoreWithIndexes() {
+        long startNs = System.nanoTime();
+        restore();
+        if (!Wait.until(
+                INDEX_LIMIT,
+                () -> cluster.shards().stream()
+                        .flatMap(shard -> shard.replicas().stream())
+                        .noneMatch(ReplicaState::lacksIndex))) {
+            throw new ClusterException("an ID index is not whole after " + INDEX_LIMIT.toMinutes() + " minutes");
+        }
         return (System.nanoTime() - startNs) / 1e9;
     }
 
