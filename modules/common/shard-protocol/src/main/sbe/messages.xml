@@ -107,8 +107,16 @@
     <field name="historyOffset" id="1" type="int64" description="Used only the first time."/>
     <field name="upTo" id="2" type="int64" description="No message starts at or past this offset."/>
   </sbe:message>
-  <sbe:message name="CopyCheckpoint" id="14" description="Asks for a fresh checkpoint file, in CheckpointParts. Sent again to raise the limit.">
+  <sbe:message name="CopyCheckpoint" id="14" description="Asks for a fresh checkpoint file, in FileParts. Sent again to raise the limit.">
     <field name="upTo" id="1" type="int64" description="No part starts at or past this byte."/>
+  </sbe:message>
+  <sbe:message name="CopyIndex" id="195" description="Asks for the file that meets an IndexWish, in FileParts, or else gets QueryFailed. Sent again to raise the limit.">
+    <field name="layout" id="1" type="int64"/>
+    <field name="hash" id="2" type="int64"/>
+    <field name="historyOffset" id="3" type="int64"/>
+    <field name="historyLimit" id="4" type="int64"/>
+    <field name="upTo" id="5" type="int64" description="No part starts at or past this byte."/>
+    <field name="kind" id="6" type="uint8"/>
   </sbe:message>
 
   <sbe:message name="SubmitMassCancel" id="15" description="Like an attempt of Submits, but it needs no credit and is always looked up. It ends with its sweep, in the event stream or in a Repeat, or else in a Reject.">
@@ -246,9 +254,8 @@
     <field name="forcedEpoch" id="1" type="int32" description="The epoch that the last override began, or 0."/>
     <field name="pending" id="2" type="Bool" description="An override may yet be used, or that epoch may not be on the disk yet."/>
   </sbe:message>
-  <sbe:message name="CheckpointPart" id="31" description="Each part starts where the last one ended.">
+  <sbe:message name="FilePart" id="31" description="Each part starts where the last one ended.">
     <field name="fileLength" id="1" type="int64"/>
-    <field name="historyOffset" id="2" type="int64" description="Where the history ended at the checkpoint."/>
     <data name="bytes" id="3" type="Bytes"/>
   </sbe:message>
   <sbe:message name="Credit" id="32" description="How many of this link's attempts the replica has released so far. A gateway keeps the rest within a window for each kind.">
@@ -296,6 +303,9 @@
     <field name="session" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">
+    <field name="attempt" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="Undecided" id="196" description="In place of a Reject, for a resubmission whose lookup was given up. Its ID may have an outcome.">
     <field name="attempt" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Fenced" id="84" description="In place of a Reject, for a reduce that was sent in ignorance of its session's last Fence. It has not been looked up.">

@@ -16,6 +16,7 @@ import halyard.runtime.BlockingLink;
 import halyard.runtime.Security;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
+import halyard.shardprotocol.sbe.CopyIndexEncoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -143,6 +144,15 @@ class LocalSecurityTest {
                     .shard(0)
                     .site((short) Site.NORTH.ordinal());
             assertRefused(link, hello.limit(), "ENGINE");
+            link = greet(security);
+            assertRefused(
+                    link,
+                    new CopyIndexEncoder()
+                            .wrapAndApplyHeader(frame, 0, header)
+                            .kind((short) 0)
+                            .upTo(1)
+                            .limit(),
+                    "ENGINE");
             link = greet(security);
             assertRefused(
                     link,

@@ -6,6 +6,7 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.NonWritableChannelException;
 import java.nio.file.Path;
 import org.agrona.BitUtil;
+import org.agrona.BufferUtil;
 
 /** A file of a {@link FileDisk} that is only read, with direct I/O. */
 final class UncachedFile implements DiskFile {
@@ -29,14 +30,9 @@ final class UncachedFile implements DiskFile {
     @Override
     public int read(long position, ByteBuffer into) {
         try {
-            if (ChannelFile.isAligned(position, into)) {
-                return Math.max(0, channel.read(into, position));
-            }
-            int skipped = (int) (position % Disk.BLOCK_SIZE);
-            var blocks = ByteBuffer.allocate(BitUtil.align(skipped + into.remaining(), Disk.BLOCK_SIZE));
-            int length = Math.max(0, Math.min(into.remaining(), channel.read(blocks, position - skipped) - skipped));
-            into.put(blocks.array(), skipped, length);
-            return length;
+            return into.isDirect() && ChannelFile.isAligned(position, into)
+                    ? Math.max(0, channel.read(into, position))
+                    : readUnaligned(position, into);
         } catch (IOException e) {
             throw FileDisk.failure("read", path, e);
         }
@@ -61,6 +57,21 @@ final class UncachedFile implements DiskFile {
             channel.close();
         } catch (IOException e) {
             throw FileDisk.failure("close", path, e);
+        }
+    }
+
+    /** Java 17 fails to free the aligned memory that it would take for a heap buffer. */
+    private int readUnaligned(long position, ByteBuffer into) throws IOException {
+        int skipped = (int) (position % Disk.BLOCK_SIZE);
+        ByteBuffer memory =
+                ByteBuffer.allocateDirect(BitUtil.align(skipped + into.remaining(), Disk.BLOCK_SIZE) + Disk.BLOCK_SIZE);
+        try {
+            ByteBuffer blocks = memory.alignedSlice(Disk.BLOCK_SIZE);
+            int length = Math.max(0, Math.min(into.remaining(), channel.read(blocks, position - skipped) - skipped));
+            into.put(blocks.slice(skipped, length));
+            return length;
+        } finally {
+            BufferUtil.free(memory);
         }
     }
 }

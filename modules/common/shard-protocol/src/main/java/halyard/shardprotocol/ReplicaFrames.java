@@ -1,12 +1,12 @@
 package halyard.shardprotocol;
 
-import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FenceDecoder;
 import halyard.shardprotocol.sbe.FencedDecoder;
 import halyard.shardprotocol.sbe.FencesToldDecoder;
+import halyard.shardprotocol.sbe.FilePartDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
@@ -23,6 +23,7 @@ import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.shardprotocol.sbe.UndecidedDecoder;
 import halyard.shardprotocol.sbe.UnguardedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
@@ -60,6 +61,7 @@ public final class ReplicaFrames {
             case ReplicaStatusDecoder.TEMPLATE_ID ->
                 holds(frame, header, ReplicaStatusDecoder.BLOCK_LENGTH, TEXT) && hasKnownPhase(frame);
             case RejectDecoder.TEMPLATE_ID -> holds(frame, header, RejectDecoder.BLOCK_LENGTH, NO_DATA);
+            case UndecidedDecoder.TEMPLATE_ID -> holds(frame, header, UndecidedDecoder.BLOCK_LENGTH, NO_DATA);
             case CreditDecoder.TEMPLATE_ID -> holds(frame, header, CreditDecoder.BLOCK_LENGTH, NO_DATA);
             case FenceDecoder.TEMPLATE_ID -> holds(frame, header, FenceDecoder.BLOCK_LENGTH, NO_DATA);
             case UnguardedDecoder.TEMPLATE_ID -> holds(frame, header, UnguardedDecoder.BLOCK_LENGTH, NO_DATA);
@@ -81,7 +83,7 @@ public final class ReplicaFrames {
 
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);
-            case CheckpointPartDecoder.TEMPLATE_ID -> holds(frame, header, CheckpointPartDecoder.BLOCK_LENGTH, BYTES);
+            case FilePartDecoder.TEMPLATE_ID -> holds(frame, header, FilePartDecoder.BLOCK_LENGTH, BYTES);
             case ShardRulesDecoder.TEMPLATE_ID -> holds(frame, header, ShardRulesDecoder.BLOCK_LENGTH, BYTES);
             default -> true;
         };

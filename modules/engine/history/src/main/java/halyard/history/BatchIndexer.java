@@ -6,35 +6,30 @@ import org.jspecify.annotations.Nullable;
 /** Makes runs from the log's files, for new blocks and for rebuilds alike. Its jobs run one at a time. */
 final class BatchIndexer {
     private final Storage storage;
-    private final IdHasher hasher;
+
     private final Runs runs;
     private final @Nullable IdFilter filter;
     private final @Nullable IdRanges ranges;
     private final LogReader reader;
-    private final EntryScanner scanner;
+
     private final Batch batch;
 
     private @Nullable IoBuffer output;
 
-    BatchIndexer(
-            Storage storage,
-            Segments segments,
-            IdHasher hasher,
-            Runs runs,
-            @Nullable IdFilter filter,
-            @Nullable IdRanges ranges) {
+    BatchIndexer(Storage storage, Segments segments, Runs runs, @Nullable IdFilter filter, @Nullable IdRanges ranges) {
         this.storage = storage;
-        this.hasher = hasher;
+
         this.runs = runs;
         this.filter = filter;
         this.ranges = ranges;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
-        scanner = new EntryScanner(hasher, ranges == null ? null : ranges::add);
+
         batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
     }
 
     /** Indexes a batch from the start of a hole. */
     Job fill(Runs.Hole hole) {
+        IdHasher hasher = runs.hasher();
         return new Job() {
             private @Nullable RunWriter writer;
             private @Nullable Run made;
@@ -43,7 +38,7 @@ final class BatchIndexer {
             @Override
             public boolean step() {
                 if (writer == null) {
-                    writer = prepare(hole);
+                    writer = prepare(hole, hasher);
                 }
                 while (written < batch.count()) {
                     if (writer.add(batch.hash(written), batch.place(written++))) {
@@ -63,9 +58,10 @@ final class BatchIndexer {
         };
     }
 
-    private RunWriter prepare(Runs.Hole hole) {
+    private RunWriter prepare(Runs.Hole hole, IdHasher hasher) {
+        var scanner = new EntryScanner(hasher, ranges == null ? null : ranges::add);
         scanner.resume(hole.instrument());
-        long end = scan(hole.start(), hole.end());
+        long end = scan(scanner, hole.start(), hole.end());
         batch.sort();
         if (filter != null) {
             filter.add(batch, end);
@@ -78,7 +74,7 @@ final class BatchIndexer {
                 storage, output, new Run.Plan(Run.Kind.YOUNG, hasher, span, HashRange.ALL, batch.count(), 0));
     }
 
-    private long scan(long start, long limit) {
+    private long scan(EntryScanner scanner, long start, long limit) {
         long end = Math.min(limit, start + storage.settings.batchBytes());
         long offset = start;
         batch.startAt(start);

@@ -12,17 +12,17 @@ final class Converter {
 
     private final Storage storage;
     private final EventLog log;
-    private final IdHasher hasher;
+
     private final Runs runs;
     private final JobLane lane;
 
     private @Nullable BatchIndexer batches;
     private long retryNs = Long.MIN_VALUE;
 
-    Converter(Storage storage, EventLog log, IdHasher hasher, Runs runs) {
+    Converter(Storage storage, EventLog log, Runs runs) {
         this.storage = storage;
         this.log = log;
-        this.hasher = hasher;
+
         this.runs = runs;
         lane = new JobLane(storage, "archive-conversion", REST_NS, this::nextBatch, this::afterBatch);
     }
@@ -38,7 +38,7 @@ final class Converter {
             return null;
         }
         if (batches == null) {
-            batches = new BatchIndexer(storage, log.segments, hasher, runs, null, null);
+            batches = new BatchIndexer(storage, log.segments, runs, null, null);
         }
         return batches.fill(hole);
     }

@@ -35,7 +35,7 @@ public final class History implements AutoCloseable {
      * Opens or creates the files. Index files that are missing, damaged or ahead of the log are rebuilt from it.
      *
      * @param owner marks the files as those of one venue and shard
-     * @param publicSeed what counters' stems are hashed with, as were the runs of releases before 0.2.0
+     * @param publicSeed what counters' stems are hashed with
      * @param syncedOffset what an earlier {@link #sync} confirmed. Beyond it, only the intact prefix is kept. If the
      *     files end sooner, {@link #end} is lower. What is missing further back counts as damage.
      * @throws IllegalStateException if a file has another format version
@@ -201,6 +201,10 @@ public final class History implements AutoCloseable {
     /** False while the index is being loaded or rebuilt, when lookups may wait for as long as that takes. */
     public boolean hasWholeIndex() {
         return index.isWhole();
+    }
+
+    public IndexExchange indexExchange() {
+        return index.exchange;
     }
 
     /** Safe from any thread. It covers every block that was appended before the call. */

@@ -61,14 +61,14 @@ final class IdFilter {
         view = new View(
                 new Slab[BitUtil.findNextPositivePowerOfTwo(maxSlabs)],
                 Integer.numberOfTrailingZeros(settings.slabBytes() / LINE_BYTES),
-                runs.formerHasher,
+                runs.formerHashers(),
                 runs.levels().end());
     }
 
     /** Unloads it, so that it rules nothing out until the runs are whole. A job that is under way comes to nothing. */
     void clear() {
         clearings++;
-        view = new View(new Slab[view.directory.length], view.lineBits, view.formerHasher, 0);
+        view = new View(new Slab[view.directory.length], view.lineBits, runs.formerHashers(), 0);
         slabCount = 0;
         nextHash = 0;
     }
@@ -150,18 +150,22 @@ final class IdFilter {
 
         private final int directoryShift;
         private final int lineBits;
-        private final @Nullable IdHasher formerHasher;
+        private final IdHasher[] formerHashers;
 
-        private View(@Nullable Slab[] directory, int lineBits, @Nullable IdHasher formerHasher, long start) {
+        private View(@Nullable Slab[] directory, int lineBits, IdHasher[] formerHashers, long start) {
             this.start = start;
-            this.formerHasher = formerHasher;
+            this.formerHashers = formerHashers;
             this.directory = directory;
             this.lineBits = lineBits;
             directoryShift = IdHasher.BITS - Integer.numberOfTrailingZeros(directory.length);
         }
 
         boolean mayHold(long hash, int account, int instrument, ClientId id) {
-            return mayHold(hash) || (formerHasher != null && mayHold(formerHasher.hash(account, instrument, id)));
+            boolean found = mayHold(hash);
+            for (int i = 0; !found && i < formerHashers.length; i++) {
+                found = mayHold(formerHashers[i].hash(account, instrument, id));
+            }
+            return found;
         }
 
         private boolean mayHold(long hash) {
@@ -192,7 +196,7 @@ final class IdFilter {
             @Nullable Slab[] changed = directory.clone();
             int last = (int) (slab.lastHash() >>> directoryShift);
             Arrays.fill(changed, (int) (slab.firstHash >>> directoryShift), last + 1, slab);
-            return new View(changed, lineBits, formerHasher, Math.max(start, slab.start));
+            return new View(changed, lineBits, formerHashers, Math.max(start, slab.start));
         }
 
         private @Nullable Slab slabOf(long hash) {

@@ -11,12 +11,13 @@ final class IdIndex {
     static final int MAX_PREFETCHED = 64;
 
     final Landmarks landmarks;
+    final IndexExchange exchange;
 
     private final Tail tail;
     private final Segments segments;
-    private final IdHasher hasher;
-    private final EntryScanner scanner;
-    private final EntryScanner noted;
+    private IdHasher hasher;
+    private EntryScanner scanner;
+    private EntryScanner noted;
     private final PlaceReader tailReader;
     private final RecentIds recent;
     final Runs runs;
@@ -46,12 +47,13 @@ final class IdIndex {
         noted = new EntryScanner(hasher, null);
         tailReader = new PlaceReader(tail);
         recent = new RecentIds(storage, tail);
-        runs = new Runs(storage, hasher, publicSeed, tail.end());
+        runs = new Runs(storage, hasher, tail.end());
         indexer = new Indexer(storage, log, hasher, publicSeed, runs, recent);
         merger = new Merger(storage, runs, segments.stubs);
         levelMerger = new LevelMerger(storage, runs);
-        converter = new Converter(storage, log, hasher, runs);
-        probes = new Probes(storage, log, hasher, runs);
+        converter = new Converter(storage, log, runs);
+        probes = new Probes(storage, log, runs);
+        exchange = new IndexExchange(storage, this, indexer.rangesFile, log.writer);
         screen = indexer.screen(hasher);
     }
 
@@ -76,6 +78,32 @@ final class IdIndex {
     void skipTo(long offset) {
         runs.reach(offset);
         forgetMemory();
+    }
+
+    /** Goes on with another seed, which is already stored. */
+    void rehash(long seed) {
+        hasher = new IdHasher(seed, hasher.usedBits());
+        int instrument = scanner.instrument();
+        scanner = new EntryScanner(hasher, null);
+        scanner.resume(instrument);
+        noted = new EntryScanner(hasher, null);
+        runs.rehash(hasher);
+        forgetMemory();
+    }
+
+    /** Takes a peer's slice or table. */
+    void addToLevels(Run run) {
+        if (run.end > runs.end()) {
+            indexer.clearFilter(); // No batch will now bring it the IDs in between.
+        }
+        runs.add(run);
+        indexer.onRunsChanged();
+        renewScreen();
+    }
+
+    /** How far the files must reach before a miss counts. */
+    long dueEnd() {
+        return Math.max(runs.end(), recent.start());
     }
 
     private void forgetMemory() {

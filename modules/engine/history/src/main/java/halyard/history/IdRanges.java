@@ -24,6 +24,10 @@ final class IdRanges {
             return new Layout(seed, pageBytes, (int) (settings.rangesBytes() / pageBytes), tickBytes);
         }
 
+        long fingerprint() {
+            return ((seed * 31 + pageBytes) * 31 + pages) * 31 + tickBytes;
+        }
+
         int poolsPerPage() {
             return pageBytes / RangePool.BYTES;
         }
@@ -88,6 +92,16 @@ final class IdRanges {
     /** On the loop's thread, after a job that has added blocks and flushed. */
     void publish() {
         end = added;
+    }
+
+    /** How far the indexer's thread has added. */
+    long added() {
+        return added;
+    }
+
+    /** Its memory has been overwritten with what a peer stored at a later offset. */
+    void skipTo(long offset) {
+        added = offset;
     }
 
     /** Comes before a block's IDs. They are taken only if it is the next block that the ranges lack. */

@@ -18,7 +18,7 @@ final class Indexer {
     private final IdRanges ranges;
     private final IdRanges.Reader ownReader;
     private final IdRanges.Reader screensReader;
-    private final RangesFile rangesFile;
+    final RangesFile rangesFile;
     private final RangesCatchUp rangesCatchUp;
     private final BatchIndexer batches;
     private final JobLane lane;
@@ -44,7 +44,7 @@ final class Indexer {
         rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
         HistorySettings settings = storage.settings;
         filter = new IdFilter(storage, runs, settings.filterBytes() + settings.rangesBytes() - ranges.layout.bytes());
-        batches = new BatchIndexer(storage, log.segments, hasher, runs, filter, ranges);
+        batches = new BatchIndexer(storage, log.segments, runs, filter, ranges);
         lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
         own = screenFor(ownReader);
     }
@@ -60,6 +60,12 @@ final class Indexer {
     void clearFilter() {
         filter.clear();
         own = screenFor(ownReader);
+    }
+
+    void onRunsChanged() {
+        own = screenFor(ownReader);
+        jobsEnded++;
+        recent.release(runs.end());
     }
 
     /** Whether the runs reach to where the tail's tables begin. Until then, no miss counts. */
@@ -106,7 +112,7 @@ final class Indexer {
 
     private @Nullable Job nextJob() {
         boolean canReadLog = stalledAtRepairs != repair.repairs();
-        Job next = isInHurry() && canReadLog ? nextBatch() : null;
+        Job next = isInHurry() && canReadLog && !rangesFile.hasDraft() ? nextBatch() : null;
         if (next == null && hasCaughtUp()) {
             next = filter.nextJob();
         }
@@ -125,7 +131,10 @@ final class Indexer {
     private @Nullable Job nextBatch() {
         // The latest events go first, since matching waits for them.
         Missing missing = segments.missing();
-        Runs.Hole hole = runs.firstHole(missing.end(), Math.max(runs.end(), recent.indexTarget()));
+        Runs.Hole hole = runs.afterLast(recent.indexTarget());
+        if (hole == null) {
+            hole = runs.firstHole(missing.end(), Math.max(runs.end(), recent.indexTarget()));
+        }
         if (hole == null) {
             hole = runs.firstHole(0, missing.start());
         }
@@ -138,9 +147,7 @@ final class Indexer {
 
     private void afterJob(@Nullable DamageException damage) {
         ranges.publish();
-        own = screenFor(ownReader);
-        jobsEnded++;
-        recent.release(runs.end());
+        onRunsChanged();
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);
         } else if (damage != null) {

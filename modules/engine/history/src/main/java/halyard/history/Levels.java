@@ -12,7 +12,7 @@ import java.util.Set;
  * <p>It follows from the files alone. So a start after a crash, a finished merge and the loss of a file are one case.
  */
 final class Levels {
-    /** Files that follow each other from the start of the log, for one range of hashes. */
+    /** Files that follow each other from the start of the log, for one range of hashes. One from a peer may overlap the last. */
     record Chain(HashRange hashes, List<Run> files) {
         /** The empty span where they end. */
         Span after() {
@@ -94,7 +94,7 @@ final class Levels {
         while (true) {
             Run longest = null;
             for (Run run : candidates) {
-                if (run.start == chain.end() && (longest == null || run.end > longest.end)) {
+                if (run.start <= chain.end() && run.end > chain.end() && (longest == null || run.end > longest.end)) {
                     longest = run;
                 }
             }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ProbeReader {
     private final Storage storage;
     private final Runs runs;
-    private final IdHasher hasher;
+
     private final boolean readsArchive;
     private final Consumer<Search> onRead;
     private final LogReader files;
@@ -24,12 +24,13 @@ final class ProbeReader {
     private long[] places = new long[4];
     private List<Run> held = List.of();
     private Levels levels;
+    private IdHasher hasher;
     private long durableEnd;
 
-    ProbeReader(Storage storage, Segments segments, IdHasher hasher, Runs runs, Reach reach, Consumer<Search> onRead) {
+    ProbeReader(Storage storage, Segments segments, Runs runs, Reach reach, Consumer<Search> onRead) {
         this.storage = storage;
         this.runs = runs;
-        this.hasher = hasher;
+        hasher = runs.hasher();
         this.onRead = onRead;
         levels = runs.levels();
         readsArchive = reach == Reach.ARCHIVE;
@@ -51,6 +52,10 @@ final class ProbeReader {
         }
         while (batch.size() < count && !queue.isEmpty()) {
             batch.add(queue.remove());
+        }
+        if (!hasher.equals(runs.hasher())) {
+            hasher = runs.hasher();
+            stretches = null;
         }
         held = runs.hold(runs.serving());
         levels = runs.levels();

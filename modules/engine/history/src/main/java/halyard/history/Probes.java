@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Probes {
     /** A disk gives its rate only to many reads at once. Each thread is made when it is first needed. */
-    private static final int READERS = 32;
+    private static final int READERS = 64;
 
     private static final int MAX_BATCH = 8;
     /** Short, so that the caller decides whose turn it is. */
@@ -40,14 +40,14 @@ final class Probes {
     private long progress;
     private long started;
 
-    Probes(Storage storage, EventLog log, IdHasher hasher, Runs runs) {
+    Probes(Storage storage, EventLog log, Runs runs) {
         this.storage = storage;
         this.log = log;
         this.runs = runs;
         tailReader = new PlaceReader(log.tail);
         table = new ProbeTable(storage.settings.maxProbes());
-        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, hasher, runs, Reach.DISK, this::onRead));
-        archiveReader = new ProbeReader(storage, log.segments, hasher, runs, Reach.ARCHIVE, this::onArchiveRead);
+        Arrays.setAll(readers, i -> new ProbeReader(storage, log.segments, runs, Reach.DISK, this::onRead));
+        archiveReader = new ProbeReader(storage, log.segments, runs, Reach.ARCHIVE, this::onArchiveRead);
     }
 
     long progress() {
@@ -116,9 +116,13 @@ final class Probes {
         }
     }
 
-    /** Makes sure that no present probe answers again. For a block that they couldn't be told of. */
+    /** Makes sure that no present probe answers again. For blocks that they couldn't be told of, or a new seed. */
     void invalidate() {
         table.invalidate();
+        queue.forEach(search -> search.probe.reading = false);
+        reading -= queue.size();
+        queue.clear();
+        clearArchiveQueue();
     }
 
     long work(long nowNs) {
@@ -190,7 +194,7 @@ final class Probes {
 
     /** Once a turn, because waking a thread costs as much as ten actions. */
     private void dispatch() {
-        if (!runs.isWhole()) {
+        if (!runs.isWhole() || log.segments.missing().length() > 0) {
             return;
         }
         if (!queue.isEmpty()) {
@@ -214,6 +218,10 @@ final class Probes {
     private void turnToPeers() {
         archiveOverdue = true;
         archiveReader.batch().forEach(search -> search.probe.inArchive = false);
+        clearArchiveQueue();
+    }
+
+    private void clearArchiveQueue() {
         archiveQueue.forEach(search -> search.probe.inArchive = false);
         archiveQueue.clear();
         progress++;

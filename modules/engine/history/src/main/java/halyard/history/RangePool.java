@@ -68,9 +68,14 @@ final class RangePool {
         out.putBytes(at, memory, base, usedBytes());
     }
 
+    /** Others may be asking meanwhile, if the saved pool is a later state of this one. */
     void restore(DirectBuffer saved, int at) {
-        memory.putBytes(base, saved, at, EMPTY_BYTES);
-        memory.putBytes(base, saved, at, usedBytes());
+        long version = memory.getLong(base);
+        memory.putLong(base, version + 1);
+        VarHandle.storeStoreFence();
+        memory.putBytes(base + STARTS_OFFSET, saved, at + STARTS_OFFSET, EMPTY_BYTES - STARTS_OFFSET);
+        memory.putBytes(base + EMPTY_BYTES, saved, at + EMPTY_BYTES, usedBytes() - EMPTY_BYTES);
+        memory.putLongRelease(base, version + 2);
     }
 
     /** Loads a slot's highest range into the cache. The result means nothing, but must be kept. */

@@ -32,6 +32,7 @@ final class RangesFile {
     private final RangePool pool = new RangePool();
     private @Nullable IoBuffer record;
     private long savedEnd;
+    private @Nullable IndexWish draft;
 
     /** Loads the ranges at start-up, or deletes a file that is of no use. */
     RangesFile(Storage storage, long seed, long logEnd) {
@@ -49,9 +50,30 @@ final class RangesFile {
         savedEnd = ranges.end();
     }
 
-    /** A job that saves the ranges, or null if none is due. Nothing may be added while it runs. */
+    long savedEnd() {
+        return savedEnd;
+    }
+
+    /** Whether the ranges lack twice as much of the log up to an offset as a stored copy ever should. */
+    boolean isFarBehind(long offset) {
+        return offset - ranges.end() > 2 * (ranges.layout.bytes() * LOG_BYTES_PER_BYTE + storage.settings.batchBytes());
+    }
+
+    /** A peer's file is in {@link IndexExchange#DRAFT}. */
+    void offerDraft(IndexWish wish) {
+        draft = wish;
+    }
+
+    boolean hasDraft() {
+        return draft != null;
+    }
+
+    /** A job that takes a peer's ranges or saves these, or null if none is due. Nothing may be added while it runs. */
     @Nullable
     Job nextJob() {
+        if (draft != null) {
+            return new Adopt(draft);
+        }
         return ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
     }
 
@@ -67,7 +89,7 @@ final class RangesFile {
             if (header == null || header[0] != wanted.seed() || header[4] > logEnd) {
                 return null;
             }
-            var layout = new IdRanges.Layout(header[0], (int) header[1], (int) header[2], header[3]);
+            var layout = layoutIn(header);
             if (layout.bytes() >= 2 * wanted.bytes() || wanted.bytes() >= 2 * layout.bytes()) {
                 return null;
             }
@@ -78,15 +100,20 @@ final class RangesFile {
         }
     }
 
+    private static IdRanges.Layout layoutIn(long[] header) {
+        return new IdRanges.Layout(header[0], (int) header[1], (int) header[2], header[3]);
+    }
+
     private void restore(IdRanges into, DirectBuffer content, int page) {
         if (page == STEMS) {
-            into.stems.slots.putBytes(0, content, CONTENT_OFFSET, into.layout.pageBytes());
+            into.stems.restore(content, CONTENT_OFFSET);
             return;
         }
         int count = into.layout.poolsPerPage();
         for (int i = 0, at = CONTENT_OFFSET; i < count; i++, at += pool.usedBytes()) {
-            into.make(page * count + i, pool).restore(content, at);
-            into.usedBytes += pool.usedBytes() - RangePool.EMPTY_BYTES;
+            int before = into.make(page * count + i, pool).usedBytes();
+            pool.restore(content, at);
+            into.usedBytes += pool.usedBytes() - before;
         }
     }
 
@@ -109,6 +136,43 @@ final class RangesFile {
     private static int checksum(IoBuffer record, int length, long position, long end) {
         return record.checksum(LENGTH_OFFSET, length - LENGTH_OFFSET)
                 ^ Long.hashCode((end * 31 + position) * 0x9E3779B97F4A7C15L);
+    }
+
+    /** Damage may stop it halfway. That does no harm, since each pool that it has overwritten covers more than before. */
+    private final class Adopt implements Job {
+        private final IndexWish wish;
+        private long end = savedEnd;
+
+        Adopt(IndexWish wish) {
+            this.wish = wish;
+        }
+
+        @Override
+        public boolean step() {
+            try (DiskFile file = storage.disk.open(IndexExchange.DRAFT)) {
+                long[] header = FileHeader.read(file, NAME);
+                if (header != null
+                        && layoutIn(header).equals(ranges.layout)
+                        && wish.isMetBy(0, header[4])
+                        && header[4] > ranges.added()
+                        && readRecords(storage, file, header, (content, number) -> restore(ranges, content, number))) {
+                    end = header[4];
+                    ranges.skipTo(end);
+                    storage.disk.rename(IndexExchange.DRAFT, NAME);
+                    storage.disk.syncFolder();
+                }
+            }
+            return true;
+        }
+
+        @Override
+        public void end(boolean complete) {
+            if (end > savedEnd) {
+                storage.loop.log("history: took a peer's ranges");
+            }
+            savedEnd = end;
+            draft = null;
+        }
     }
 
     private final class Save implements Job {

@@ -66,7 +66,7 @@ final class Run {
 
     boolean merging;
 
-    private final Plan plan;
+    final Plan plan;
     private final long homePages;
 
     Run(String name, DiskFile file, Plan plan, int pageBytes) {

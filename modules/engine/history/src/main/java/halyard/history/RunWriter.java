@@ -91,7 +91,7 @@ final class RunWriter {
         storage.disk.delete(run.name + UNFINISHED);
     }
 
-    private static String stemOf(Run.Plan plan) {
+    static String stemOf(Run.Plan plan) {
         String span = FileHeader.inName(plan.span().start()) + "-"
                 + FileHeader.inName(plan.span().end());
         return switch (plan.kind()) {

@@ -16,14 +16,12 @@ final class Runs {
     /** A stretch of the log without a run, and the instrument of the last action before it. */
     record Hole(long start, long end, int instrument) {}
 
-    /** That of the runs which a release before 0.2.0 made, if there were any at the start. No new ID is hashed with it. */
-    final @Nullable IdHasher formerHasher;
-
     private final Storage storage;
     private final List<Run> retired = new ArrayList<>();
     private final List<Run> deleting = new ArrayList<>();
     private final Lane lane;
 
+    private IdHasher hasher;
     private Levels levels = new Levels(List.of());
     private List<Run> young;
     private List<Run> former;
@@ -34,29 +32,47 @@ final class Runs {
     private long entries;
 
     /** Opens the widest usable files that the log bears out, and deletes the others. */
-    Runs(Storage storage, IdHasher hasher, long publicSeed, long logEnd) {
+    Runs(Storage storage, IdHasher hasher, long logEnd) {
         this.storage = storage;
+        this.hasher = hasher;
         lane = new Lane(storage, "delete", () -> deleting.forEach(this::delete), damage -> deleting.clear());
         List<String> names = storage.disk.list().stream()
                 .filter(name -> name.startsWith(Run.PREFIX))
                 .toList();
         storage.avoidNames(names);
-        List<Run> found = open(names, run -> run.end <= logEnd && isHashedWith(run, hasher, publicSeed));
+        List<Run> found = open(names, run -> run.end <= logEnd && hasUsableHasher(run));
         young = widest(found, Run.Kind.YOUNG);
         former = withFirstInstruments(widest(found, Run.Kind.FORMER));
         setLevels(found.stream()
                 .filter(run -> run.kind == Run.Kind.SLICE || run.kind == Run.Kind.TABLE)
                 .toList());
-        formerHasher = former.stream()
-                .map(run -> run.hasher)
-                .filter(other -> other.seed() != hasher.seed())
-                .findAny()
-                .orElse(null);
+
         if (found.size() - retired.size() < names.size()) {
             retired.forEach(this::delete);
             retired.clear();
             storage.disk.syncFolder();
         }
+    }
+
+    /** That of all but the former runs. */
+    IdHasher hasher() {
+        return hasher;
+    }
+
+    /** Those that only former runs have. */
+    IdHasher[] formerHashers() {
+        return former.stream()
+                .map(run -> run.hasher)
+                .filter(other -> other.seed() != hasher.seed())
+                .distinct()
+                .toArray(IdHasher[]::new);
+    }
+
+    /** Drops all but the former runs, and any that are still being made. */
+    void rehash(IdHasher other) {
+        hasher = other;
+        young = retire(young, run -> true);
+        setLevels(retire(List.copyOf(levels.files), run -> true));
     }
 
     Levels levels() {
@@ -109,6 +125,12 @@ final class Runs {
         return holeAt(coveredFrom(from), to, serving);
     }
 
+    /** The stretch after the last run, or null. It is also null if that run is lost, since its instrument is then unknown. */
+    @Nullable
+    Hole afterLast(long to) {
+        return serving.isEmpty() || serving.get(serving.size() - 1).end < end ? null : holeAt(end, to, serving);
+    }
+
     boolean hasFormer() {
         return !former.isEmpty();
     }
@@ -135,7 +157,9 @@ final class Runs {
 
     /** Puts a new file to use in place of those that it covers. Damage found meanwhile may have left it no place. */
     void add(Run made) {
-        if (made.kind != Run.Kind.YOUNG) {
+        if (!hasUsableHasher(made)) {
+            retired.add(made);
+        } else if (made.kind != Run.Kind.YOUNG) {
             setLevels(Stream.concat(levels.files.stream(), Stream.of(made)).toList());
         } else if (young.stream().anyMatch(run -> crosses(run, made.start) || crosses(run, made.end))) {
             retired.add(made);
@@ -171,12 +195,10 @@ final class Runs {
         }
     }
 
-    private static boolean isHashedWith(Run run, IdHasher hasher, long publicSeed) {
-        if (run.kind != Run.Kind.FORMER) {
-            return run.hasher.equals(hasher);
-        }
-        return run.hasher.usedBits() == Math.min(hasher.usedBits(), IdHasher.HEAD_BITS)
-                && (run.hasher.seed() == hasher.seed() || run.hasher.seed() == publicSeed);
+    private boolean hasUsableHasher(Run run) {
+        return run.kind == Run.Kind.FORMER
+                ? run.hasher.usedBits() == Math.min(hasher.usedBits(), IdHasher.HEAD_BITS)
+                : run.hasher.equals(hasher);
     }
 
     private List<Run> open(List<String> names, Predicate<Run> isUsable) {

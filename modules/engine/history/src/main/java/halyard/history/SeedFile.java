@@ -2,7 +2,10 @@ package halyard.history;
 
 import halyard.runtime.DiskFile;
 
-/** The secret that a folder's IDs are hashed with. Whoever knew it could choose any number of IDs with one hash. */
+/**
+ * The secret that a folder's IDs are hashed with. Whoever knew it could choose any number of IDs with one hash. A shard's
+ * replicas come to share one, through the {@link IndexExchange}.
+ */
 final class SeedFile {
     static final String NAME = "seed";
 

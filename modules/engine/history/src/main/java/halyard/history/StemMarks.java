@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.orders.ClientId;
+import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /**
@@ -45,6 +46,13 @@ final class StemMarks {
             if (way < NAMES) {
                 slots.putInt(slot(stem) + way * Integer.BYTES, name(stem));
             }
+        }
+    }
+
+    /** Whole words at a time, since others may be reading. Later marks of the same log are only higher. */
+    void restore(DirectBuffer saved, int from) {
+        for (int at = 0; at < slots.capacity(); at += Long.BYTES) {
+            slots.putLong(at, saved.getLong(from + at));
         }
     }
 

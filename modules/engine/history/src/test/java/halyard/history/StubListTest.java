@@ -55,7 +55,7 @@ final class StubListTest {
 
         replica.restart();
 
-        assertThat(replica.history.isArchived(replica.market.length / 4 * 3)).isFalse();
+        assertThat(replica.history.isArchived(replica.market.length / 4 * 3L)).isFalse();
         replica.checkAll();
     }
 }

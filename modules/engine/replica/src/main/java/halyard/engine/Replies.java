@@ -17,13 +17,13 @@ import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
-import halyard.shardprotocol.sbe.CheckpointPartEncoder;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FenceEncoder;
 import halyard.shardprotocol.sbe.FencedEncoder;
 import halyard.shardprotocol.sbe.FencesToldEncoder;
+import halyard.shardprotocol.sbe.FilePartEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FirstIdEncoder;
@@ -42,6 +42,7 @@ import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
 import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
+import halyard.shardprotocol.sbe.UndecidedEncoder;
 import halyard.shardprotocol.sbe.UnguardedEncoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
@@ -111,6 +112,13 @@ public final class Replies {
 
     public void ambiguous(long attempt) {
         link.commit(new AmbiguousEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .attempt(attempt)
+                .limit());
+    }
+
+    public void undecided(long attempt) {
+        link.commit(new UndecidedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .attempt(attempt)
                 .limit());
@@ -326,11 +334,10 @@ public final class Replies {
                 .limit());
     }
 
-    public void checkpointPart(long fileLength, long historyOffset, byte[] bytes, int length) {
-        link.commit(new CheckpointPartEncoder()
+    public void filePart(long fileLength, byte[] bytes, int length) {
+        link.commit(new FilePartEncoder()
                 .wrapAndApplyHeader(claim(length), 0, header)
                 .fileLength(fileLength)
-                .historyOffset(historyOffset)
                 .putBytes(bytes, 0, length)
                 .limit());
     }

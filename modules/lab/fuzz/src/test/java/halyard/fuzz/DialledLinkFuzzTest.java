@@ -29,8 +29,8 @@ import halyard.gateway.core.session.EndCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
-import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
+import halyard.shardprotocol.sbe.FilePartDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
@@ -66,7 +66,7 @@ class DialledLinkFuzzTest {
     private static final int[] TO_A_PEER = {
         ReplicaStatusDecoder.TEMPLATE_ID,
         EventsDecoder.TEMPLATE_ID,
-        CheckpointPartDecoder.TEMPLATE_ID,
+        FilePartDecoder.TEMPLATE_ID,
         HistoryPageDecoder.TEMPLATE_ID
     };
     private static final int[] TO_A_CLIENT = {

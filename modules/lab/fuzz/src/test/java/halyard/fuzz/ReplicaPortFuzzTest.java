@@ -16,6 +16,7 @@ import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
 import halyard.shardprotocol.sbe.CopyHistoryEncoder;
+import halyard.shardprotocol.sbe.CopyIndexEncoder;
 import halyard.shardprotocol.sbe.FollowEncoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
@@ -121,6 +122,10 @@ class ReplicaPortFuzzTest {
                         .missingSite((short) 2)
                         .limit()),
                 Frames.encode(frame -> new CopyHistoryEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .upTo(5000)
+                        .limit()),
+                Frames.encode(frame -> new CopyIndexEncoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .upTo(5000)
                         .limit()),

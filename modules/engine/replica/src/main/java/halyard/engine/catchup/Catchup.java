@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Sees what stored data this replica needs from a peer, and runs one call at a time for each need. */
 public final class Catchup {
-    private static final long CALL_TURN_NS = 2_000_000;
+    static final long CALL_TURN_NS = 2_000_000;
 
     private final MatcherParts parts;
     private final Checkpoints checkpoints;
@@ -16,12 +16,14 @@ public final class Catchup {
     private final Need repair = new Need();
     private final Need backfill = new Need();
     private final HistoryProof proof;
+    private final IndexCopies indexCopies;
     private long lastDamaged = -1;
 
     public Catchup(MatcherParts parts, Checkpoints checkpoints) {
         proof = new HistoryProof(parts.matcher().state(), parts.history());
         this.parts = parts;
         this.checkpoints = checkpoints;
+        indexCopies = new IndexCopies(parts);
     }
 
     /** Returns the next deadline. */
@@ -43,7 +45,15 @@ public final class Catchup {
         }
         long deadline =
                 Math.min(fetchOlderEvents(nowNs), parts.matcher().historyCheck().work(nowNs));
+        deadline = Math.min(deadline, indexCopies.work(nowNs));
         return Math.min(deadline, Math.min(copy.work(nowNs), repair.work(nowNs)));
+    }
+
+    /** The nearest first, and then each in turn. */
+    static Site peerInTurn(Site own, int turn) {
+        return turn % 2 == 0
+                ? own.nearest()
+                : Site.at(Site.COUNT - own.ordinal() - own.nearest().ordinal());
     }
 
     private long fetchOlderEvents(long nowNs) {
@@ -75,12 +85,8 @@ public final class Catchup {
             }
         }
 
-        /** The nearest first, and then each in turn. */
         Site nextPeer() {
-            Site nearest = parts.site().nearest();
-            return calls++ % 2 == 0
-                    ? nearest
-                    : Site.at(Site.COUNT - parts.site().ordinal() - nearest.ordinal());
+            return peerInTurn(parts.site(), calls++);
         }
 
         long work(long nowNs) {

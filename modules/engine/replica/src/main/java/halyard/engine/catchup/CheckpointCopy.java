@@ -11,11 +11,10 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.DiskFile;
-import halyard.shardprotocol.sbe.CheckpointPartDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointEncoder;
+import halyard.shardprotocol.sbe.FilePartDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +36,9 @@ final class CheckpointCopy extends HistoryCopy {
     private final long hashSeed;
     private final HistoryProof proof;
 
-    private long fileLength = Long.MAX_VALUE;
+    private final FileReceiver file;
     private final int incarnation;
-    private long requested;
-    private long received;
-    private long written;
+    private boolean hasBegunToLoad;
     private int tasks;
     private long heldByPeers;
     private boolean isAskingOfPeers;
@@ -53,13 +50,15 @@ final class CheckpointCopy extends HistoryCopy {
     private @Nullable MatchedState target;
 
     // The worker's own, and read by the loop only between tasks.
-    private @Nullable DiskFile file;
+
     private @Nullable MatchedState loaded;
 
     CheckpointCopy(MatcherParts parts, Site peer, Checkpoints checkpoints, HistoryProof proof) {
         super(parts, peer);
         this.checkpoints = checkpoints;
         this.proof = proof;
+        file = new FileReceiver(
+                parts.disk(), NAME, checkpoints.worker(), parts.settings().chunkBytes());
         incarnation = parts.sequencer().standing().incarnation();
         hashSeed = parts.loop().random().nextLong();
 
@@ -69,10 +68,7 @@ final class CheckpointCopy extends HistoryCopy {
     @Override
     boolean isOver() {
 
-        if (super.isOver() && tasks == 0 && file != null) {
-            onWorker(this::closeFile, () -> {});
-        }
-        return super.isOver() && tasks == 0;
+        return super.isOver() && tasks == 0 && !file.isWriting();
     }
 
     @Override
@@ -120,14 +116,18 @@ final class CheckpointCopy extends HistoryCopy {
             end();
             return;
         }
-        if (tasks > 0) {
+        if (file.isComplete() && !hasBegunToLoad) {
+            hasBegunToLoad = true;
+            tasks++;
+            checkpoints.worker().run(this::load, this::onLoaded);
+        }
+        if (tasks > 0 || file.isWriting()) {
             excuseWait(nowNs);
         }
-        if (requested < fileLength && requested <= written + window / 2) {
-            requested = written + window;
+        if (file.makeRoom()) {
             send(new CopyCheckpointEncoder()
                     .wrapAndApplyHeader(claim(), 0, header)
-                    .upTo(requested)
+                    .upTo(file.limit())
                     .limit());
         }
 
@@ -163,28 +163,10 @@ final class CheckpointCopy extends HistoryCopy {
 
     @Override
     void onMessage(int templateId, DirectBuffer frame) {
-        if (templateId != CheckpointPartDecoder.TEMPLATE_ID) {
+        if (templateId != FilePartDecoder.TEMPLATE_ID) {
             super.onMessage(templateId, frame);
-            return;
-        }
-        var part = new CheckpointPartDecoder().wrapAndApplyHeader(frame, 0, headerIn);
-        long claimedLength = part.fileLength();
-        byte[] bytes = new byte[part.bytesLength()];
-        part.getBytes(bytes, 0, bytes.length);
-        if (claimedLength == 0 && bytes.length == 0) {
-            return; // The peer is still writing it.
-        }
-        if ((received > 0 && claimedLength != fileLength)
-                || bytes.length != Math.min(parts.settings().chunkBytes(), claimedLength - received)) {
+        } else if (!file.take(new FilePartDecoder().wrapAndApplyHeader(frame, 0, headerIn))) {
             refuse("a part has the wrong length");
-            return;
-        }
-        fileLength = claimedLength;
-        long position = received;
-        received += bytes.length;
-        onWorker(() -> write(position, bytes), () -> written += bytes.length);
-        if (received >= fileLength) {
-            onWorker(this::load, this::onLoaded);
         }
     }
 
@@ -213,8 +195,9 @@ final class CheckpointCopy extends HistoryCopy {
             parts.loop().log("leaves " + lacked + " bytes of older events for later");
         }
         tasks++;
+
         var events = new DigestAt(state.historyOffset, state.eventDigest);
-        checkpoints.install(NAME, state.journalOffset, events, fileLength, () -> {
+        checkpoints.install(NAME, state.journalOffset, events, file.length(), () -> {
             tasks--;
             if (state.journalOffset > parts.matcher().offset()) {
 
@@ -231,6 +214,7 @@ final class CheckpointCopy extends HistoryCopy {
      * be the only way to get a block that is damaged on the peer.
      */
     private void onLoaded() {
+        tasks--;
         MatchedState state = loaded;
         MatchedState own = parts.matcher().state();
         if (state == null) {
@@ -268,34 +252,11 @@ final class CheckpointCopy extends HistoryCopy {
         end();
     }
 
-    private void onWorker(Runnable task, Runnable then) {
-        tasks++;
-        checkpoints.worker().run(task, () -> {
-            tasks--;
-            then.run();
-        });
-    }
-
-    private void write(long position, byte[] bytes) {
-        if (file == null) {
-            parts.disk().delete(NAME);
-            file = parts.disk().open(NAME);
-        }
-        file.write(position, ByteBuffer.wrap(bytes));
-        file.sync();
-    }
-
     private void load() {
-        try {
-            loaded = CheckpointFile.read(Objects.requireNonNull(file), hashSeed, parts.bookMemory());
+        try (DiskFile copy = parts.disk().open(NAME)) {
+            loaded = CheckpointFile.read(copy, hashSeed, parts.bookMemory());
         } catch (MalformedDataException e) {
             loaded = null; // The next try has the peer write a fresh one.
         }
-        closeFile();
-    }
-
-    private void closeFile() {
-        Objects.requireNonNull(file).close();
-        file = null;
     }
 }

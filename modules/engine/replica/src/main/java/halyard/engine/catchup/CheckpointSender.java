@@ -4,9 +4,6 @@ import halyard.engine.Replies;
 import halyard.engine.checkpoint.CheckpointFile;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.matcher.MatcherParts;
-import halyard.runtime.DiskFile;
-import java.nio.ByteBuffer;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Has a fresh checkpoint written for a peer that is far behind, and sends it as far as the peer has room. */
@@ -19,16 +16,9 @@ public final class CheckpointSender {
     private long upTo;
     private long installsWhenAsked = -1;
     private long journalOffset = Long.MAX_VALUE;
-    private long historyOffset;
-    private long sent;
-    private boolean busy;
+    private @Nullable FileSender file;
     private long lengthAtNews;
     private long nextNewsNs;
-    // The worker's own, and read by the loop only between tasks.
-    private @Nullable DiskFile file;
-    private long fileLength = Long.MAX_VALUE;
-    private byte[] part = new byte[0];
-    private int partLength;
 
     public CheckpointSender(MatcherParts parts, Checkpoints checkpoints, Replies replies) {
         this.parts = parts;
@@ -49,29 +39,27 @@ public final class CheckpointSender {
     }
 
     public void work() {
-        if (busy || sent >= Math.min(upTo, fileLength)) {
-            return;
-        }
-        if (journalOffset == Long.MAX_VALUE) {
+        if (file == null && installsWhenAsked >= 0) {
             if (checkpoints.installs() == installsWhenAsked || checkpoints.isInstalling()) {
                 tellOfProgress();
-                return;
+            } else {
+                journalOffset = checkpoints.journalOffset();
+                file = new FileSender(
+                        parts.disk(),
+                        CheckpointFile.NAME,
+                        checkpoints.worker(),
+                        parts.settings().chunkBytes(),
+                        replies);
             }
-            journalOffset = checkpoints.journalOffset();
-            historyOffset = checkpoints.historyOffset();
-            part = new byte[parts.settings().chunkBytes()];
         }
-        busy = true;
-        checkpoints.worker().run(this::readPart, () -> {
-            busy = false;
-            sent += partLength;
-            replies.checkpointPart(fileLength, historyOffset, part, partLength);
-        });
+        if (file != null) {
+            file.sendUpTo(upTo);
+        }
     }
 
     public void close() {
-        if (journalOffset != Long.MAX_VALUE) {
-            checkpoints.worker().run(() -> Objects.requireNonNull(file).close(), () -> {});
+        if (file != null) {
+            file.close();
         }
     }
 
@@ -81,15 +69,7 @@ public final class CheckpointSender {
         if (nowNs >= nextNewsNs && checkpoints.unfinishedLength() != lengthAtNews) {
             nextNewsNs = nowNs + NEWS_INTERVAL_NS;
             lengthAtNews = checkpoints.unfinishedLength();
-            replies.checkpointPart(0, 0, part, 0);
+            replies.filePart(0, new byte[0], 0);
         }
-    }
-
-    private void readPart() {
-        if (file == null) {
-            file = parts.disk().open(CheckpointFile.NAME);
-            fileLength = file.size();
-        }
-        partLength = file.read(sent, ByteBuffer.wrap(part));
     }
 }

@@ -10,7 +10,7 @@ import org.agrona.DirectBuffer;
 
 /** Copies the part of the history that this replica lacks from a peer, at a pace that leaves live acks alone. */
 abstract class HistoryCopy extends PeerCall {
-    private static final int CHUNKS_IN_FLIGHT = 32;
+    static final int CHUNKS_IN_FLIGHT = 32;
     private static final long BYTES_PER_MS = 96 << 10;
 
     /** How far ahead of what has arrived the peer may send. */
@@ -23,6 +23,10 @@ abstract class HistoryCopy extends PeerCall {
     HistoryCopy(MatcherParts parts, Site peer) {
         super(parts, peer);
         window = (long) CHUNKS_IN_FLIGHT * parts.settings().chunkBytes();
+    }
+
+    static long timeForNs(long bytes) {
+        return bytes * 1_000_000 / BYTES_PER_MS;
     }
 
     /** The offset that the history must reach. */
@@ -52,7 +56,7 @@ abstract class HistoryCopy extends PeerCall {
         long granted = Math.max(upTo, reached());
         long wanted = Math.min(goal(), Math.min(reached() + window, granted + window / 4));
         if (wanted > granted && nowNs >= nextGrantNs && !isBackedUp()) {
-            nextGrantNs = nowNs + (wanted - granted) * 1_000_000 / BYTES_PER_MS;
+            nextGrantNs = nowNs + timeForNs(wanted - granted);
             nextOffset = upTo == 0 ? reached() : nextOffset;
             upTo = wanted;
             send(new CopyHistoryEncoder()

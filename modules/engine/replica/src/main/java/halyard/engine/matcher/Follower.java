@@ -4,12 +4,14 @@ import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
 import halyard.engine.catchup.CheckpointSender;
+import halyard.engine.catchup.IndexSender;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.InboundLink;
 import halyard.orders.MalformedDataException;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.CopyIndexDecoder;
 import halyard.shardprotocol.sbe.EndQueryDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
@@ -23,7 +25,7 @@ import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import org.agrona.DirectBuffer;
 
-/** The matcher's side of a channel of an {@link InboundLink}: its stream of events, its queries, and any checkpoint that it is copying. */
+/** The matcher's side of a channel of an {@link InboundLink}: its stream of events, its queries, and any file that it is copying. */
 final class Follower {
     final Replies replies;
 
@@ -33,6 +35,7 @@ final class Follower {
     private final EventStream events;
     private final Queries queries;
     private final CheckpointSender checkpoint;
+    private final IndexSender index;
     private final Request request = new Request();
     private boolean copiesCheckpoint;
 
@@ -44,6 +47,7 @@ final class Follower {
         queries = new Queries(parts, replies);
         events = new EventStream(parts.history(), link, replies, queries);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
+        index = new IndexSender(parts, replies);
     }
 
     /** The journal offset that a peer will need once it has the checkpoint that it is copying. */
@@ -86,6 +90,7 @@ final class Follower {
         replies.unfilter();
         queries.close();
         checkpoint.close();
+        index.close();
     }
 
     private void serve(int templateId) {
@@ -118,6 +123,7 @@ final class Follower {
                 copiesCheckpoint = true;
                 checkpoint.sendUpTo(request.as(new CopyCheckpointDecoder()).upTo());
             }
+            case CopyIndexDecoder.TEMPLATE_ID -> index.onRequest(request.as(new CopyIndexDecoder()));
             case CopyHistoryDecoder.TEMPLATE_ID -> {
                 CopyHistoryDecoder copy = request.as(new CopyHistoryDecoder());
                 events.copy(copy.historyOffset(), copy.upTo());

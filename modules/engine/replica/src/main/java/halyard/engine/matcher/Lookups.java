@@ -142,7 +142,8 @@ final class Lookups {
         question.rank = rankOf(question);
         if (question.ticket != Question.NO_TICKET && action.kind == ActionKind.NEW) {
             question.isArriving = true;
-            arriving.incrementAndGet(hashOf(action, action.clientId));
+            question.hash = hashOf(action, action.clientId);
+            arriving.incrementAndGet(question.hash);
         } else if (question.ticket != Question.NO_TICKET && question.rank == DiskWait.Rank.OTHER) {
             sequencer.setAside(question.ticket);
         }
@@ -254,7 +255,7 @@ final class Lookups {
     private boolean end(Lookup question) {
         if (question.isArriving) {
             question.isArriving = false;
-            arriving.decrementAndGet(hashOf(question.action, question.action.clientId));
+            arriving.decrementAndGet(question.hash);
         }
         ended++;
         spare.addLast(question);
@@ -263,6 +264,7 @@ final class Lookups {
 
     private final class Lookup extends Question {
         boolean isArriving;
+        long hash;
 
         @Override
         public boolean getAsBoolean() {

@@ -24,7 +24,7 @@ final class HeldAttempts {
 
     private static final int SLOT_BITS = 24;
 
-    /** A firm alone may take three quarters, and so one of its sessions leaves room for the others. */
+    /** A firm alone may take three quarters. */
     private static final int FIRM_MULTIPLE = 3;
 
     private final int capacity;
@@ -58,8 +58,8 @@ final class HeldAttempts {
     boolean hasRoomFor(Action action) {
         ArrayDeque<Attempt> queue = bySession.get(action.session);
         int room = (action.kind.isUrgent() ? capacity : capacity - capacity / 4) - (slots.size() - free.size());
-        return (queue == null ? 0 : queue.size()) < room
-                && countsByFirm.get(SessionKey.firm(action.session)) < FIRM_MULTIPLE * room;
+        int roomOfFirm = FIRM_MULTIPLE * room - countsByFirm.get(SessionKey.firm(action.session));
+        return (queue == null ? 0 : queue.size()) < Math.min(room, roomOfFirm);
     }
 
     /** Returns its copy, which has a ticket. */

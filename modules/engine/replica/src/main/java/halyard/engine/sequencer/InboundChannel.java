@@ -14,6 +14,7 @@ import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
+import halyard.shardprotocol.sbe.CopyIndexDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.HasVenueFileDecoder;
@@ -149,7 +150,7 @@ final class InboundChannel {
                 InboundLink.requireGateway(link);
                 return false;
             }
-            case CopyCheckpointDecoder.TEMPLATE_ID, CopyHistoryDecoder.TEMPLATE_ID -> {
+            case CopyCheckpointDecoder.TEMPLATE_ID, CopyHistoryDecoder.TEMPLATE_ID, CopyIndexDecoder.TEMPLATE_ID -> {
                 InboundLink.require(link, Role.ENGINE);
                 return false;
             }

@@ -26,6 +26,11 @@ class AgedShardTest {
         long sentNs;
         long tookNs = Long.MAX_VALUE;
         boolean isRejected;
+
+        @Override
+        public String toString() {
+            return (isRejected ? "rejected" : "answered") + " after " + tookNs / MS + " ms";
+        }
     }
 
     private static final int LOUD_FIRMS = 12;

@@ -1,0 +1,174 @@
+package halyard.history;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.Worker;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives peers the files of the index that would take the whole log to make again, and takes theirs. The caller moves the
+ * bytes, and only between replicas that have the same log. The rebuild from the log goes on meanwhile, in case no peer helps.
+ */
+public final class IndexExchange {
+    /** Where a file must be for {@link #take}. A start deletes it. */
+    public static final String DRAFT = Run.PREFIX + "copy" + RunWriter.UNFINISHED;
+
+    private final Storage storage;
+    private final IdIndex index;
+    private final Runs runs;
+    private final RangesFile rangesFile;
+    private final LogWriter writer;
+    private final Lane lane;
+    private @Nullable Worker worker;
+    private IndexWish wish = IndexWish.SEED;
+
+    // The helper thread's own while it is busy.
+    private @Nullable Run checked;
+    private @Nullable RunCursor cursor;
+    private long seed;
+
+    IndexExchange(Storage storage, IdIndex index, RangesFile rangesFile, LogWriter writer) {
+        this.storage = storage;
+        this.index = index;
+        this.rangesFile = rangesFile;
+        this.writer = writer;
+        runs = index.runs;
+        lane = new Lane(storage, "copy-check", this::check, damage -> putToUse());
+    }
+
+    public Disk folder() {
+        return storage.disk;
+    }
+
+    /** The thread on which to read and write these files. */
+    public Worker worker() {
+        if (worker == null) {
+            worker = storage.loop.worker("history-copies");
+        }
+        return worker;
+    }
+
+    /** A peer's slices need its seed. Taking that drops every run, which is a small loss until there are levels. */
+    public boolean mayTakeSeed() {
+        return runs.levels().end() == 0;
+    }
+
+    /** Null unless the ranges lack more than a restart would leave them to catch up on. */
+    public @Nullable IndexWish wishForRanges() {
+        IdRanges ranges = rangesFile.ranges;
+        return rangesFile.isFarBehind(limit())
+                ? new IndexWish(
+                        IndexWish.Kind.RANGES, ranges.layout.fingerprint(), 0, ranges.end(), writer.durableEnd())
+                : null;
+    }
+
+    /** Null unless the runs have a hole of over a generation. */
+    public @Nullable IndexWish wishForLevels() {
+        Levels.Chain chain = runs.levels().shortest;
+        Runs.Hole hole = runs.firstHole(0, limit());
+        if (hole == null || hole.end() - hole.start() <= 2 * storage.settings.periodBytes()) {
+            return null;
+        }
+        return new IndexWish(
+                runs.levels().tables.end() == chain.end() ? IndexWish.Kind.TABLE : IndexWish.Kind.SLICE,
+                IndexWish.layoutOf(runs.hasher(), storage.settings.pageBytes()),
+                chain.hashes().first(),
+                chain.end(),
+                limit());
+    }
+
+    /** The file in {@link #folder} that meets a peer's wish, if any. It may be replaced or deleted at any time. */
+    public @Nullable String fileFor(IndexWish wanted) {
+        return switch (wanted.kind()) {
+            case SEED -> SeedFile.NAME;
+            case RANGES ->
+                wanted.layout() == rangesFile.ranges.layout.fingerprint() && wanted.isMetBy(0, rangesFile.savedEnd())
+                        ? RangesFile.NAME
+                        : null;
+            case TABLE, SLICE ->
+                runs.levels().files.stream()
+                        .filter(wanted::isMetBy)
+                        .map(run -> run.name)
+                        .findFirst()
+                        .orElse(null);
+        };
+    }
+
+    /** Puts the durable {@link #DRAFT} to use, unless it is damaged or doesn't meet the wish. */
+    public void take(IndexWish granted) {
+        wish = granted;
+        if (granted.kind() == IndexWish.Kind.RANGES) {
+            rangesFile.offerDraft(granted);
+            storage.loop.wake();
+        } else {
+            seed = runs.hasher().seed();
+            lane.start();
+        }
+    }
+
+    /** While this holds, the draft must be left alone. */
+    public boolean isTaking() {
+        return lane.isBusy() || rangesFile.hasDraft();
+    }
+
+    /** Whether the last {@link #take} was of use. */
+    public boolean hasTaken() {
+        return switch (wish.kind()) {
+            case SEED -> true;
+            case RANGES -> wishForRanges() == null;
+            case TABLE, SLICE -> checked != null;
+        };
+    }
+
+    private long limit() {
+        return Math.min(index.dueEnd(), writer.durableEnd());
+    }
+
+    private void check() {
+        checked = null;
+        String name;
+        try (DiskFile file = storage.disk.open(DRAFT)) {
+            name = wish.kind() == IndexWish.Kind.SEED ? checkSeed(file) : checkRun(file);
+        }
+        if (name == null) {
+            storage.disk.delete(DRAFT);
+            return;
+        }
+        storage.disk.rename(DRAFT, name);
+        storage.disk.syncFolder();
+        if (wish.kind() != IndexWish.Kind.SEED) {
+            checked = Run.in(storage.openRun(name), name);
+        }
+    }
+
+    /** Like the next, it returns the file's proper name, or null if it is of no use. */
+    private @Nullable String checkSeed(DiskFile file) {
+        long[] header = FileHeader.read(file, DRAFT);
+        if (header == null || header[0] == seed) {
+            return null;
+        }
+        seed = header[0];
+        return SeedFile.NAME;
+    }
+
+    private @Nullable String checkRun(DiskFile file) {
+        Run run = Run.in(file, DRAFT);
+        if (run == null || !wish.isMetBy(run)) {
+            return null;
+        }
+        if (cursor == null) {
+            cursor = new RunCursor(storage.allocate(storage.settings.chunkBytes()));
+        }
+        cursor.checkEveryPage(run);
+        return storage.freshName(RunWriter.stemOf(run.plan));
+    }
+
+    private void putToUse() {
+        if (checked != null) {
+            storage.loop.log("history: took a peer's " + checked.name);
+            index.addToLevels(checked);
+        } else if (seed != runs.hasher().seed()) {
+            index.rehash(seed);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package halyard.engine.catchup;
+
+import halyard.engine.Replies;
+import halyard.engine.matcher.MatcherParts;
+import halyard.history.IndexExchange;
+import halyard.history.IndexWish;
+import halyard.orders.ByteReader;
+import halyard.shardprotocol.sbe.CopyIndexDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a peer's {@link IndexCopy}. */
+public final class IndexSender {
+    private final MatcherParts parts;
+    private final Replies replies;
+    private @Nullable FileSender file;
+
+    public IndexSender(MatcherParts parts, Replies replies) {
+        this.parts = parts;
+        this.replies = replies;
+    }
+
+    public void onRequest(CopyIndexDecoder request) {
+        if (file == null) {
+            IndexExchange exchange = parts.history().indexExchange();
+            String name = exchange.fileFor(new IndexWish(
+                    ByteReader.constant(IndexWish.Kind.values(), request.kind()),
+                    request.layout(),
+                    request.hash(),
+                    request.historyOffset(),
+                    request.historyLimit()));
+            if (name == null) {
+                replies.queryFailed(0);
+                return;
+            }
+            file = new FileSender(
+                    exchange.folder(), name, exchange.worker(), parts.settings().chunkBytes(), replies);
+        }
+        file.sendUpTo(request.upTo());
+    }
+
+    public void close() {
+        if (file != null) {
+            file.close();
+        }
+    }
+}
