@@ -25,6 +25,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [directory](directory.md) | Firms, accounts, keys and listings as numbered changes, in place of copied files. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
+| [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [described-orders](described-orders.md) | Events that say all that a FIX report needs, and orders from before they did. |
 | [order-names](order-names.md) | Which order an ID of a chain names, and why the primary decides it. |

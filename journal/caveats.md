@@ -14,7 +14,7 @@ An *issue* is in the README's known issues, and a *limit* in its limits. What is
 | L7 | Reports are ordered within a shard only | By design: the promise is for each instrument. |
 | L8 | A snapshot lacks an ack; a resumed feed repeats | [Fixed](bugs/known-09-stale-snapshot.md). The repeats are by design. |
 | L9 | New FIX reports pass the replay | [Issue](bugs/new-order-passes-fix-replay.md). |
-| L10 | A session's actions can be reordered | [Fixed](bugs/reorder-across-reconnect.md), but for [an issue](bugs/connections-used-at-once.md) and the limit of bytes that the network holds. Passing a reject is by design. |
+| L10 | A session's actions can be reordered | [Fixed](bugs/reorder-across-reconnect.md), exactly with [generations](generations.md). Without them, [connections in use at once](bugs/connections-used-at-once.md) and bytes that the network holds are limits. Passing a reject is by design. |
 | L11 | An ID belongs to one account and instrument | By design. |
 | L12 | A resend can be rejected with no lookup | Limit: [lookups can't be unbounded](contradictions.md#the-stronger-statement-cant-hold). |
 | L13 | A repeat is not always whole | AvgPx is fixed, but for [older orders](bugs/known-07-reports-lack-history.md), an issue. The archive's wait now ends in time. HTTP's 100,000 fills are by design. |

@@ -1,17 +1,17 @@
 # Keeping a session's order across paths
 
 A session's attempts can be on two paths at once: an old and a new link of one gateway, two connections at two gateways, or a first and a
-second sending of a mass cancel. Each has its own fence. None is journaled, so the stored format and the positions are unchanged.
+second sending of a mass cancel. Each has its own fence. None is journaled, so the stored format and the positions are unchanged. Connections that have a [generation](generations.md) need none of the next two sections.
 
 ## Two connections
 
 "The newest logon wins" was ruled out, because a session may have two live connections. So the question is whether a client is still using a connection.
 
-- A connection's first attempt in an epoch names it. The primary raises the session's fence, and tells every gateway (`engine/Fences`).
+- A connection's first attempt in an epoch names it. The primary raises the session's fence, and tells the gateways that have the session (`engine/sequencer/Fences`).
 - Each message to the primary carries the number of the last fence that its gateway had read. An attempt that was sent in ignorance of its session's fence is refused.
 - A gateway that has read it sends nothing more for its own connection until that has brought later input and then stayed open for 100 ms (`gateway/core/Rivals`, `Input`).
   "Later" is by the time that the socket was last found empty, so a paused gateway isn't fooled.
-- A new link is told the fences of the last 10 s. For the time before that, or before the epoch, the gateway waits for its stream, and takes any action or mass cancel of the session that it didn't send for a rival's.
+- A gateway is also told the last fence since the logon. For the time before the epoch, the gateway waits for its stream, and takes any action or mass cancel of the session that it didn't send for a rival's.
   Input that comes after the epoch opened doesn't wait for its start to be final: that delayed a takeover's first orders by a round trip to West. So bytes that the network
   releases in those 70 ms escape, if the rival's first action was among the old primary's last and its fence was lost with it. So input that ends a silence of 0.35 s [does wait](bugs/held-bytes-pass-at-takeover.md).
 
@@ -20,7 +20,7 @@ network delivers late. Telling the gateways lets the one that sees the connectio
 
 **What can't be fenced.** Take two runs. In one, a client sends X, closes, and sends Y elsewhere; the network delivers X after Y, and the close later still. In the other, a second
 process of the session sends X after Y on a connection that it then closes. The venue sees the same bytes at the same times, and must sequence X in the second run.
-Only a mark from the client could tell them apart, and FIX and the released binary clients have none. So the wait for the close has a limit, and deadlines bound the rest.
+Only a mark from the client could tell them apart, and the released clients have none. So the wait for the close has a limit, and deadlines bound the rest.
 
 ## Coming back
 

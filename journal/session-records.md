@@ -12,7 +12,7 @@ A shard knew only each session's last report number. Gateways made up the rest, 
 ## The record
 
 The matched state has, for each session, its last report's number and position, and *slots*: short texts that no engine reads. There are three, for the
-owner of the number, the FIX mark and the drop copy's mark. A connection's generation can be a fourth. A value carries a version, and only a slot's next is taken. So a claim is
+owner of the number, the FIX mark and the drop copy's mark. A connection's [generation](generations.md) is a fourth, whose versions may skip. A value carries a version, and only a slot's next is taken. So a claim is
 version 1, and a logon's write shows that it had read the last mark.
 
 One control sets about ten values, since the smallest batch has 512 bytes. Its event is empty, because every gateway is sent every control. The state's hash covers the values instead.

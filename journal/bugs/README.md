@@ -101,7 +101,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A replace was acked before its session's cancel-on-disconnect was journaled](amendment-acked-before-guard.md)
 - [In a handover, a closed connection's reduce passed the next connection's replace](closed-reduce-passes-fence.md)
 - [A closed WebSocket could delay its cancel-on-disconnect](closed-socket-stays-present.md)
-- [Open: two connections that are used at once have no order between them](connections-used-at-once.md)
+- [A session that was back just in time lost its orders](back-in-time-loses-orders.md)
+- [A limit: two connections that are used at once have no order between them](connections-used-at-once.md)
 - [A dead program's late logon stopped its successor](dead-logon-stops-successor.md)
 - [Just after a move, the new connection's reduces were rejected](fence-sheds-new-connections-reduce.md) †
 - [After a handover, an order was sequenced behind its connection's later one](handover-resends-passed-order.md)
@@ -114,7 +115,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [With three changes in doubt, the Java client resent the first behind the third](java-resend-passes-third-action.md)
 - [The Java client resent a lost change behind a later one that was acked](java-resend-undoes-acked-replace.md)
 - [The Java client resent a new order behind its own refused reduce](java-resends-new-behind-its-reduce.md)
-- [Open: a reduce is shed if the news of its session's old connection is slow](late-fence-sheds-reduce.md) †
+- [A reduce was shed if the news of its session's old connection was slow](late-fence-sheds-reduce.md) †
 - [A short cut between sites reordered one unbroken connection](link-blip-reorders-one-connection.md)
 - [Of two clients of one session, the older could stop the newer](older-client-wins-by-moving.md)
 - [The Python client resent changes in a random order](python-resend-undoes-replace.md)

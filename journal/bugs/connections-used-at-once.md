@@ -1,4 +1,4 @@
-# Open: two connections that are used at once have no order between them
+# A limit: two connections that are used at once have no order between them
 
 **Found by** the model that fixed [the standby's fence](standby-raises-no-fence.md).
 
@@ -6,7 +6,7 @@
 
 **Cause.** Neither connection raises a fence any more, and the primary can't see that one has been closed.
 
-**Fix.** None is known that is worth its price. An attempt is safe only if no other connection acts between its proof and its arrival at the primary, so the connections would have to take turns of over 100 ms.
+**Fix.** A [generation](../generations.md), which both libraries and FIX now have. For other clients none is known that is worth its price. An attempt is safe only if no other connection acts between its proof and its arrival at the primary, so the connections would have to take turns of over 100 ms.
 Fencing at every change does that, but West needs longer than a turn to be heard, so two nearer connections would shut it out for good. We reasoned this, and did not build it.
 
 **Why nothing cheaper can work.** Take two runs. In one, a client sends X in West, closes, and sends Y in South. In the other, one process sends X in West and stays, and another sends Y in South.
@@ -17,8 +17,8 @@ Y reaches North 34 ms before X, and until the close's news arrives North sees th
 - It holds X until West has shown that the connection outlived Y. By then a later Y has come, of which the same must be shown, unless South is stopped meanwhile. Those are the turns.
 
 So the order can be had only by giving up the use of two connections at once, which released programs rely on, or by a mark from the client, which they don't send.
-Both libraries use one connection at a time. Any other client is safe if it waits for the old connection's answers.
+Such a client is safe if it waits for the old connection's answers.
 
-**Cost.** None, since nothing was changed.
+**Cost.** Connections with generations can't be used at once.
 
-**Test.** `StandbyConnectionTest.leavingOneOfTwoBusyConnectionsWithoutAPause`, which is expected to fail.
+**Test.** `GenerationTest.leavingABusyFarConnectionWithoutAPause`. It replaces the expected failure, whose clients sent no mark and so could never pass.

@@ -1,4 +1,4 @@
-# Open: a reduce is shed if the news of its session's old connection is slow
+# A reduce was shed if the news of its session's old connection was slow
 
 **Found by** the audit beside a spike, with seed 344495. It is what the fix for [fence-sheds-new-connections-reduce](fence-sheds-new-connections-reduce.md) left.
 
@@ -6,8 +6,10 @@
 
 **Cause.** Inferred from that record, and shown in the simulator with a slow link: a fence that comes over 100 ms after a logon is taken for a newer connection's.
 
-**Fix.** None. A longer window would let the reduce of a client that has really moved on, and has left its old connection open, undo a later action. A retryable reject is the smaller harm.
+**Fix.** A fence says when it was raised, in the gateway's clock, by the best offset that the link has measured. It used to be dated by its arrival. Between connections with [generations](../generations.md) no fence counts at all.
 
-**Cost.** None, since nothing was changed.
+A longer window was the other way. It would let the reduce of a client that has really moved on, and has left its old connection open, undo a later action.
 
-**Test.** `ReconnectOrderTest.norIfThatFenceIsSlowToCome`, which is expected to fail.
+**Cost.** The date is still late by the link's quickest trip. Where that is over 100 ms one way, a client without generations can still get this retryable reject.
+
+**Test.** `ReconnectOrderTest.norIfThatFenceIsSlowToCome`.

@@ -1,0 +1,60 @@
+# Generations and leases
+
+## The problem
+
+The [fence](fences.md) tells a connection that was left from one in use by timing, and provably can't be exact. It and cancel-on-disconnect also cost work for each session. With 10,000 sessions, by arithmetic:
+
+| work on each primary's sequencer | before | now |
+| --- | --- | --- |
+| presence | 125,000 records a second | 25 messages a second for each gateway core |
+| looks at guards | 400,000 a second | only sessions that are away |
+| fences after a takeover | 10,000 for each link | 10,000 in all, and 10,000 arrivals |
+| sweeps if all leave | 10,000, of which 896 at a time | 334 |
+
+## Generations
+
+A client numbers its connections. The primary journals the number ahead of a connection's first action on a shard, and refuses lower ones, cancels aside. It is a slot of the
+[session's record](session-records.md), so checkpoints and hashes needed nothing new. Each attempt carries it, at 8 bytes and one lookup.
+
+These options were reasoned about, and only the chosen ones built.
+
+| question | option | verdict |
+| --- | --- | --- |
+| When is it raised? | At the logon | No. A logon that is read late would end its successor, and so would a program that only watches. |
+| | At the first action | Taken. |
+| How does it travel? | With the session's arrival | No. An old connection's attempt can leave a gateway behind the next one's arrival. |
+| | In `Logon` | Over the WebSocket. The Java client logs on at several gateways at once, so it sends a message to the winner. |
+| What do the libraries send? | Their clock | No. The older of two programs [would win by moving](bugs/older-client-wins-by-moving.md). |
+| | Their start, plus one for each connection | Taken. |
+| When does a refused library stop? | Once admitted anywhere | No. An ended program with a fast clock may have used only other shards. |
+| | Never | Two programs would take turns for ever. |
+| | If it has had an ack on that shard | Taken. Otherwise it logs on above the number, and resends. |
+
+So of two living programs it is the newer that stops, if the older first meets it on a shard that it has never used.
+
+A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is the record's plus its mark's version. Neither falls, and the second rises with each logon, so no further write is needed.
+A shard that answers after the Logon gets none, because the client may have moved by then, and the fence applies there.
+
+The fence stays for released clients. A connection with a generation still raises it, and obeys one that a connection without has raised.
+`LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, before any generation is known.
+
+## Presence
+
+A gateway core tells each primary of arrivals and departures, and all of its sessions on a new link or in a new epoch. An empty message renews its lease. A lease that is silent for 300 ms lapses, which starts its sessions' timers.
+It keeps its members, so a gateway that was only paused need not name them again, which would cost it a round trip of the grace.
+
+Naming everybody all the time had healed every lost guard by itself. Now the primary says when the journal lacks a guard that a member wants, and the gateway asks again.
+A client's silence is looked at only when it could first be too long, so about once a second.
+
+## Fences only where they matter
+
+Since the primary knows who has a session, it tells only them. An arrival has its logon's time, and is told the last fence if that may be later. A closed session stays a member for 2 s, for its mass cancels.
+Telling nobody, and refusing by dates alone, would be cheaper still. But a standby connection's first order would then always be rejected, where it now waits.
+
+A new primary used to vouch only for the time since it opened. A session that had moved during the takeover then saw its own last actions come down the stream, took them for a rival's, and waited 100 ms for proof of life.
+Whatever survives of earlier epochs was in the new primary's journal when that last grew, so it now vouches from then.
+
+## Sweeps
+
+One entry disconnects up to 30 sessions, which fit in the room of an action, and one sweep notes the instruments for them all. The primary still schedules each session by itself, or a small one
+[would wait](bugs/disconnect-late-on-large-books.md) for a large one's cancels.
