@@ -148,9 +148,14 @@ public final class HttpConnection implements Peer.Protocol {
     public void onSweep() {
         if (awaitsMove) {
             peer.markDue();
-        } else if (isIdle() && (closing || peer.silenceNs() > (used ? IDLE_LIMIT_NS : FIRST_REQUEST_LIMIT_NS))) {
+        } else if (isIdle() && (closing || idleTimeLeftNs() < 0)) {
             peer.close();
         }
+    }
+
+    @Override
+    public long restNs() {
+        return isIdle() && !closing && !awaitsMove ? idleTimeLeftNs() : 0;
     }
 
     @Override
@@ -275,6 +280,10 @@ public final class HttpConnection implements Peer.Protocol {
         if (peer.backlog() == 0) {
             peer.close();
         }
+    }
+
+    private long idleTimeLeftNs() {
+        return (used ? IDLE_LIMIT_NS : FIRST_REQUEST_LIMIT_NS) - peer.silenceNs();
     }
 
     private boolean hasRoom() {

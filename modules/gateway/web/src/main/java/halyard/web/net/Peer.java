@@ -29,8 +29,13 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         /** Comes at the end of a turn, outside any core, after {@link #markDue} or when the socket has drained. */
         default void onTurn() {}
 
-        /** Comes twice a second. */
+        /** Comes within half a second of any output, and else after {@link #restNs}. */
         void onSweep();
+
+        /** How long it needs no sweep from now, if it sends nothing. */
+        default long restNs() {
+            return 0;
+        }
 
         /** The bytes could not be decoded. It must close the peer. */
         void onMalformed(DecoderException problem);
@@ -41,6 +46,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         int keptBytes();
     }
 
+    private static final long SWEEP_NS = 500_000_000;
     private static final int LOW_MARK = 512 << 10;
     private static final int HIGH_MARK = 1 << 20;
     private static final int FLUSH_BYTES = 64 << 10;
@@ -51,6 +57,9 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** The latest key that it showed of the firm that it counts for. */
     @Nullable
     Login login;
+
+    final long serial;
+    long sweepNs = Peers.NEVER;
 
     private final Peers peers;
     private final SocketChannel channel;
@@ -79,7 +88,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private long heardNs;
     private long drainedNs;
 
-    Peer(Peers peers, SocketChannel channel) {
+    Peer(Peers peers, SocketChannel channel, long serial) {
+        this.serial = serial;
         this.peers = peers;
         this.channel = channel;
         inputClock = InputClock.of(channel);
@@ -98,6 +108,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** With {@code afterInput}, the protocol hears of that end, and closes the peer once it has answered. */
     public void speak(Protocol next, @Nullable Runnable afterInput) {
         protocol = next;
+        sweepSoon();
         gate.setAfterInput(afterInput);
     }
 
@@ -320,6 +331,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         }
         due = false;
         if (open) {
+            sweepSoon();
             flush();
         }
     }
@@ -330,6 +342,16 @@ public final class Peer extends ChannelInboundHandlerAdapter {
             abort();
         } else if (open && protocol != null) {
             guard(protocol::onSweep);
+        }
+        if (open) {
+            peers.sweepAt(this, peers.nowNs() + Math.max(SWEEP_NS, protocol == null ? 0 : protocol.restNs()));
+        }
+    }
+
+    void sweepSoon() {
+        long soonNs = peers.nowNs() + SWEEP_NS;
+        if (open && soonNs < sweepNs) {
+            peers.sweepAt(this, soonNs);
         }
     }
 
@@ -378,6 +400,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         peers.addBacklog(this, -counted);
         counted = 0;
         peers.forget(this);
+        peers.sweepAt(this, Peers.NEVER);
     }
 
     private void handle(Object message) {

@@ -12,13 +12,16 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 
 /** All the sockets of one port, and their common limits. */
 public final class Peers {
-    private static final long SWEEP_NS = 500_000_000;
+
+    static final long NEVER = Long.MAX_VALUE;
+
     private static final long PEER_BACKLOG = 64 << 20;
     private static final long TOTAL_BACKLOG =
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -40,9 +43,11 @@ public final class Peers {
 
     private final FairPlaces places;
     private final Consumer<RuntimeException> onFailure;
+    private final TreeSet<Peer> bySweep =
+            new TreeSet<>(Comparator.<Peer>comparingLong(peer -> peer.sweepNs).thenComparingLong(peer -> peer.serial));
     private final ArrayDeque<Peer> due = new ArrayDeque<>();
     private long backlog;
-    private long nextSweepNs;
+    private long lastSerial;
 
     /** {@code onFailure} hears the exception for which a connection is closed. */
     public Peers(ChannelLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
@@ -57,22 +62,23 @@ public final class Peers {
         if (strangers.size() >= limits.strangers()) {
             strangers.iterator().next().abort();
         }
-        var peer = new Peer(this, channel);
+        var peer = new Peer(this, channel, ++lastSerial);
+        peer.sweepSoon();
         strangers.add(peer);
         return peer;
     }
 
     /** Ends a turn. Returns when it wants the next. */
     public long work(long nowNs) {
-        if (nowNs >= nextSweepNs) {
-            nextSweepNs = nowNs + SWEEP_NS;
-            List.copyOf(strangers).forEach(Peer::sweep);
-            List.copyOf(members).forEach(Peer::sweep);
+        while (nextSweepNs() <= nowNs) {
+            Peer peer = bySweep.first();
+            sweepAt(peer, NEVER);
+            peer.sweep();
         }
         for (int count = due.size(); count > 0; count--) {
             due.remove().finishTurn();
         }
-        return due.isEmpty() ? nextSweepNs : nowNs;
+        return due.isEmpty() ? nextSweepNs() : nowNs;
     }
 
     /** Those whose key has gone become strangers, so they take none of the firm's places and have none of its limits. */
@@ -129,6 +135,14 @@ public final class Peers {
         }
     }
 
+    void sweepAt(Peer peer, long loopNs) {
+        bySweep.remove(peer);
+        peer.sweepNs = loopNs;
+        if (loopNs != NEVER) {
+            bySweep.add(peer);
+        }
+    }
+
     void markDue(Peer peer) {
         due.add(peer);
     }
@@ -167,5 +181,9 @@ public final class Peers {
 
     void fail(Throwable cause) {
         loop.fail(cause);
+    }
+
+    private long nextSweepNs() {
+        return bySweep.isEmpty() ? NEVER : bySweep.first().sweepNs;
     }
 }
