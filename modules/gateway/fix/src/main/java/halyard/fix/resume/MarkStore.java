@@ -31,6 +31,10 @@ final class MarkStore {
     private final RecordSlot slot;
     private List<FormerMarks> former = List.of();
 
+    // The last mark that was sent, which need not be parsed when it comes back.
+    private @Nullable Mark written;
+    private String writtenText = "";
+
     MarkStore(SessionContext context, Session session, int shard) {
         this.context = context;
         this.session = session;
@@ -54,6 +58,9 @@ final class MarkStore {
     @Nullable
     Stored latest() {
         SessionRecord.Stored stored = slot.stored();
+        if (stored != null && written != null && stored.value().text().equals(writtenText)) {
+            return new Stored(written, stored.position(), Era.of(stored.epoch()), stored.timeMicros());
+        }
         if (stored != null) {
             return Stored.of(stored.value().text(), stored.position(), stored.epoch(), stored.timeMicros());
         }
@@ -82,7 +89,9 @@ final class MarkStore {
 
     /** If another connection has written meanwhile, this comes to nothing, and that one's mark is the latest. */
     void write(Mark mark) {
-        slot.write(mark.text());
+        written = mark;
+        writtenText = mark.text();
+        slot.write(writtenText);
     }
 
     private boolean findFormer() {

@@ -154,7 +154,9 @@ public final class ShardCursor {
     }
 
     void raiseCeiling(long ceiling) {
-        if (earned != null && earned.withCeiling(ceiling).ceiling() > earned.ceiling()) {
+        if (earned != null
+                && ceiling > earned.ceiling()
+                && earned.withCeiling(ceiling).ceiling() > earned.ceiling()) {
             earned = earned.withCeiling(ceiling);
             unwritten = true;
         }

@@ -9,6 +9,7 @@ import halyard.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +29,14 @@ final class SenderClock {
     private static final long ASK_AGAIN_NS = 1_000_000_000;
     private static final long NEVER = Long.MAX_VALUE;
 
+    private static final int MINUTE_END = "20270105-06:00:".length();
+    private static final int SECOND_END = MINUTE_END + 2;
+    private static final int MILLIS_END = SECOND_END + 4;
+
     private final Loop loop;
     private String text = "";
     private @Nullable Instant first;
+    private @Nullable Instant last;
     /** What the message being read says, counted from {@link #first}. */
     private long sentNs = NEVER;
 
@@ -108,8 +114,32 @@ final class SenderClock {
         return offsetNs + (nowNs - offsetAtNs) / DRIFT_PARTS;
     }
 
+    /** Parsing a whole timestamp took a twentieth of a worker's time, and most are in the same minute as the one before. */
+    private @Nullable Instant instantOf(String time) {
+        boolean isOfLastMinute = time.length() == MILLIS_END
+                && time.regionMatches(0, text, 0, MINUTE_END)
+                && time.charAt(SECOND_END) == '.';
+        int seconds = isOfLastMinute ? digits(time, MINUTE_END, SECOND_END) : -1;
+        int millis = isOfLastMinute ? digits(time, SECOND_END + 1, MILLIS_END) : -1;
+        if (last == null || seconds < 0 || seconds > 59 || millis < 0) {
+            return Header.instantOf(time);
+        }
+        return last.truncatedTo(ChronoUnit.MINUTES).plusMillis(1000L * seconds + millis);
+    }
+
+    /** Negative unless they are all digits. */
+    private static int digits(String text, int from, int to) {
+        int number = 0;
+        for (int at = from; at < to && number >= 0; at++) {
+            int digit = Character.digit(text.charAt(at), 10);
+            number = digit < 0 ? -1 : 10 * number + digit;
+        }
+        return number;
+    }
+
     private void read(String time) {
-        Instant instant = Header.instantOf(time);
+        Instant instant = instantOf(time);
+        last = instant;
         text = time;
         textSinceNs = loop.nanoTime();
         useless = instant == null;

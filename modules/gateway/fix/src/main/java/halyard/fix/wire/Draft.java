@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXTimestamp;
 import halyard.orders.ClientId;
 import halyard.venue.Step;
+import java.util.stream.Stream;
 import org.agrona.AsciiSequenceView;
 import org.agrona.concurrent.UnsafeBuffer;
 
@@ -12,16 +13,21 @@ public final class Draft {
     static final int MAX_LENGTH = 4096;
 
     private static final int MAX_FIELDS = 48;
+    private static final int RECENT_TIMES = 16;
     /** What the client wrote, such as a TestReqID, must go back whole. */
     private static final int MAX_VALUE_LENGTH = MessageReader.MAX_VALUE_LENGTH;
 
     final FIXMessage message = new FIXMessage(MAX_FIELDS, MAX_VALUE_LENGTH + 1);
+    final Framer framer = new Framer();
 
     private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH + Long.BYTES]);
     private final AsciiSequenceView idView = new AsciiSequenceView();
-    private final FIXTimestamp time = new FIXTimestamp();
+
     private final Decimals decimals = new Decimals();
-    private long timeMillis;
+    // A report has two times, a few milliseconds apart.
+    private final long[] recentMillis = new long[RECENT_TIMES];
+    private final FIXTimestamp[] recentTimes =
+            Stream.generate(FIXTimestamp::new).limit(RECENT_TIMES).toArray(FIXTimestamp[]::new);
 
     public Draft put(int tag, long value) {
         message.addField(tag).setInt(value);
@@ -53,11 +59,13 @@ public final class Draft {
     }
 
     public Draft putTime(int tag, long epochMicros) {
-        if (epochMicros / 1000 != timeMillis) {
-            timeMillis = epochMicros / 1000;
-            time.setEpochMilli(timeMillis);
+        long millis = epochMicros / 1000;
+        int slot = Math.floorMod(millis, RECENT_TIMES);
+        if (recentMillis[slot] != millis) {
+            recentMillis[slot] = millis;
+            recentTimes[slot].setEpochMilli(millis);
         }
-        message.addField(tag).setTimestampMillis(time);
+        message.addField(tag).setTimestampMillis(recentTimes[slot]);
         return this;
     }
 }
