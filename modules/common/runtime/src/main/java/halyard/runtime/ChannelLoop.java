@@ -44,6 +44,9 @@ public abstract class ChannelLoop implements Loop {
     /** Like {@link #spawn}, for a loop that serves clients as this one does. */
     public abstract void spawnAlike(String name, Function<ChannelLoop, Duty> dutyFactory);
 
+    /** Asks for turns to come about this far apart, so that each carries more and no sender has to wake the loop. */
+    public void spaceTurns(long gapNs) {}
+
     protected abstract boolean isRunning();
 
     /** Takes an accepted channel that a loop has let go of. The step runs afterwards, even if the channel has closed. */

@@ -24,13 +24,13 @@ import javax.net.ssl.SSLSession;
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing more can be done if closing fails.
 final class Doorkeeper {
     /**
-     * What a port allows those who have not finished the handshake. A handshake takes some of the loop's time, so they
-     * are let in one by one, and the loop's own work goes on in between.
+     * What a port allows those who have not finished the handshake. A handshake takes some of the loop's time, so members
+     * are let in one by one, and the loop's own work goes on in between. A loop that listens for clients has no such work.
      */
     private record Limits(int strangers, long acceptGapNs) {}
 
     private static final Limits FOR_MEMBERS = new Limits(256, 1_000_000);
-    private static final Limits FOR_CLIENTS = new Limits(4096, 100_000);
+    private static final Limits FOR_CLIENTS = new Limits(4096, 0);
     private static final Set<Role> EVERY_ROLE = Set.of(Role.values());
     private static final long NOTICE_GAP_NS = TimeUnit.SECONDS.toNanos(5);
 
@@ -185,7 +185,7 @@ final class Doorkeeper {
         }
 
         void listen(BiPredicate<SocketChannel, SSLSession> admit) {
-            sockets.listen(address, limits.acceptGapNs, channel -> {
+            sockets.listen(address, true, limits.acceptGapNs, channel -> {
                 if (strangers.size() >= limits.strangers) {
                     // The oldest gives way, so that idle connections can't lock others out.
                     Channel oldest = strangers.iterator().next();

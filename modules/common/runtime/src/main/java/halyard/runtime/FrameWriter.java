@@ -12,6 +12,9 @@ final class FrameWriter {
     /** The largest size that Netty's pool serves from the thread's own cache, without a lock. */
     static final int BUFFER_SIZE = 32 * 1024;
 
+    /** A turn may write an ack to each of hundreds of links, and the cache has few large buffers. */
+    private static final int SMALL_BUFFER_SIZE = 1280;
+
     /** What Netty adds to its count of pending bytes for each buffer. */
     private static final int NETTY_BYTES_PER_BUFFER = 96;
 
@@ -21,6 +24,7 @@ final class FrameWriter {
     private final UnsafeBuffer view = new UnsafeBuffer();
     private int claimedLength = NO_CLAIM;
     private long queuedBytes;
+    private boolean wroteLittle;
 
     MutableDirectBuffer claim(int maxLength) {
         if (maxLength < 0) {
@@ -30,7 +34,8 @@ final class FrameWriter {
         ByteBuf last = buffers.peekLast();
         if (last == null || last.writableBytes() < needed) {
             // Twice the claim, so that large claims with small commits still leave each buffer half full.
-            int capacity = Math.max(BUFFER_SIZE, Math.multiplyExact(2, needed));
+            int capacity = Math.max(
+                    wroteLittle && last == null ? SMALL_BUFFER_SIZE : BUFFER_SIZE, Math.multiplyExact(2, needed));
             last = Sockets.allocator().directBuffer(capacity, capacity);
             buffers.addLast(last);
         }
@@ -56,6 +61,7 @@ final class FrameWriter {
         if (queuedBytes == 0) {
             return;
         }
+        wroteLittle = queuedBytes <= SMALL_BUFFER_SIZE / 2;
         claimedLength = NO_CLAIM;
         queuedBytes = 0;
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {

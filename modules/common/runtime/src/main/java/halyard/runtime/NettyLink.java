@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import java.util.Objects;
@@ -95,10 +94,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     @Override
     public void setReadPerTurn(int bytes) {
-        channel()
-                .config()
-                .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
-                .maxMessagesPerRead(Math.max(1, bytes / bytesARead()));
+        Sockets.limitReadsPerTurn(channel(), bytesARead(), Math.max(1, bytes / bytesARead()));
     }
 
     private int bytesARead() {
@@ -127,14 +123,8 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
 
     void attach(SocketChannel socket) {
         channel = socket;
-        int readBytes = bytesARead();
         socket.config().setWriteBufferWaterMark(UNTIL_DRAINED);
-        // A channel that has been read goes on with the allocator that it had then.
-        if (!(socket.config().getRecvByteBufAllocator() instanceof FixedRecvByteBufAllocator)) {
-            socket.config()
-                    .setRecvByteBufAllocator(
-                            new FixedRecvByteBufAllocator(readBytes).maxMessagesPerRead(maxReadPerTurn / readBytes));
-        }
+        setReadPerTurn(maxReadPerTurn);
         socket.pipeline().addLast(this);
     }
 

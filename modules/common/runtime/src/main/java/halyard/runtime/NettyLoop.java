@@ -56,6 +56,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private boolean closing;
     private boolean muted;
     private boolean logsLongTurns;
+    private long leastBeatNs;
     private long beatNs;
     private long recentNs;
     private long periodEndNs;
@@ -249,7 +250,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         second.logName = logName;
         second.muted = muted;
         second.logsLongTurns = logsLongTurns;
-        second.beatNs = beatNs;
+        second.setBeat(leastBeatNs);
         second.secureWith(sockets.doorkeeper().security());
         second.wakePromptly();
         spawned.add(second);
@@ -292,7 +293,13 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
      * call costs as much as ten actions. Call it before {@link #start}.
      */
     public void setBeat(long beatNs) {
+        leastBeatNs = beatNs;
         this.beatNs = beatNs;
+    }
+
+    @Override
+    public void spaceTurns(long gapNs) {
+        beatNs = Math.max(leastBeatNs, gapNs);
     }
 
     /** Spares a loop on the path of an ack the wait for a core when it wakes. */
@@ -389,7 +396,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
                             - nanoTime());
                 }
             }
-            if (hasWork && spinNs > 0 && isLively(nowNs)) {
+            if (hasWork && spinNs > beatNs && isLively(nowNs)) {
                 spinUntilNs = nanoTime() + spinNs;
             } else if (!hasWork && spinNs > 0 && hurries) {
                 Thread.yield(); // The scheduler may have put a worker behind this thread.

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import io.netty.channel.socket.SocketChannel;
@@ -45,6 +46,8 @@ public final class ReadGate extends ChannelDuplexHandler {
     private boolean working;
     private boolean discards;
     private boolean inputEnded;
+    private int readsPerTurn = 1;
+    private int allowances = 1;
     private long workBeganNs;
     /** Grows with the time that it has cost. */
     private long servedNs;
@@ -138,6 +141,14 @@ public final class ReadGate extends ChannelDuplexHandler {
         }
     }
 
+    /** While turns are short. */
+    void setReadsPerTurn(int reads) {
+        readsPerTurn = reads;
+        channel.config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(reads * allowances);
+    }
+
     /** TLS has its own end of input, which comes in the middle of a read. */
     static void onCloseNotify(Channel channel) {
         ReadGate gate = channel.pipeline().get(ReadGate.class);
@@ -220,6 +231,10 @@ public final class ReadGate extends ChannelDuplexHandler {
 
     void onTurn() {
         queued = false;
+        if (share != null && allowances != turns.allowances()) {
+            allowances = turns.allowances();
+            setReadsPerTurn(readsPerTurn);
+        }
         if (waits) {
             waits = false;
             apply();
@@ -273,7 +288,9 @@ public final class ReadGate extends ChannelDuplexHandler {
 
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
-        if (share != null && !queued && clock.readMuch()) {
+        if (!clock.readMuch()) {
+            turns.onQuietRead();
+        } else if (share != null && !queued) {
             queued = true;
             waits = !turns.join(share.readers, this);
             apply();

@@ -77,10 +77,11 @@ public final class Sockets {
 
     /** Accepts anyone, without TLS; {@code setUp} fills each pipeline. Throws if the address can't be had. */
     public void listen(Address address, Consumer<SocketChannel> setUp) {
-        listen(address, 0, setUp);
+        listen(address, false, 0, setUp);
     }
 
-    void listen(Address address, long acceptGapNs, Consumer<SocketChannel> setUp) {
+    /** {@code shakesHands} says that a caller has sent nothing of use before it is answered. */
+    void listen(Address address, boolean shakesHands, long acceptGapNs, Consumer<SocketChannel> setUp) {
         ServerSocketChannel server = transport.newServerSocket();
         server.config().setReuseAddress(true).setBacklog(ACCEPT_BACKLOG).setAllocator(allocator());
         // Left alone, epoll accepts one connection a turn, and the clock would take that for an empty backlog.
@@ -91,7 +92,8 @@ public final class Sockets {
         if (textPorts.contains(address)) {
             Transport.limitSegments(server, TEXT_SEGMENT_BYTES);
         }
-        server.pipeline().addLast(new InputClock(loop, loop.nanoTime()), new Acceptor(address, acceptGapNs, setUp));
+        server.pipeline()
+                .addLast(new InputClock(loop, loop.nanoTime()), new Acceptor(address, shakesHands, acceptGapNs, setUp));
         events.register(server);
         // On the loop's own thread, binding is over when the call returns.
         Throwable cause = server.bind(resolve(address)).cause();
@@ -150,8 +152,22 @@ public final class Sockets {
 
     /** For a client that sends text. A loud one must not keep the loop from its other sockets, the replicas' among them. */
     public static void limitReadsPerTurn(SocketChannel channel) {
-        channel.config()
-                .setRecvByteBufAllocator(new FixedRecvByteBufAllocator(READ_BYTES).maxMessagesPerRead(READS_A_TURN));
+        limitReadsPerTurn(channel, READ_BYTES, READS_A_TURN);
+    }
+
+    /** Only the first call sets the size of a read, since Netty goes on with the allocator that it first used. */
+    static void limitReadsPerTurn(SocketChannel channel, int bytesARead, int reads) {
+        if (!(channel.config().getRecvByteBufAllocator() instanceof FixedRecvByteBufAllocator)) {
+            channel.config().setRecvByteBufAllocator(new FixedRecvByteBufAllocator(bytesARead));
+        }
+        ReadGate gate = ReadGate.of(channel);
+        if (gate == null) {
+            channel.config()
+                    .<FixedRecvByteBufAllocator>getRecvByteBufAllocator()
+                    .maxMessagesPerRead(reads);
+        } else {
+            gate.setReadsPerTurn(reads);
+        }
     }
 
     /**
@@ -224,10 +240,12 @@ public final class Sockets {
 
     private final class Acceptor extends ChannelInboundHandlerAdapter {
         private final Address address;
+        private final boolean shakesHands;
         private final long gapNs;
         private final Consumer<SocketChannel> setUp;
 
-        Acceptor(Address address, long gapNs, Consumer<SocketChannel> setUp) {
+        Acceptor(Address address, boolean shakesHands, long gapNs, Consumer<SocketChannel> setUp) {
+            this.shakesHands = shakesHands;
             this.gapNs = gapNs;
             this.address = address;
             this.setUp = setUp;
@@ -241,13 +259,13 @@ public final class Sockets {
             if (clientPorts.contains(address)) {
                 ReadGate.of(channel).setNoOwner();
             }
-            if (gapNs == 0) {
-                adopt(channel, setUp);
-            } else if (Transport.hasHungUp(channel)) {
+            if (shakesHands && Transport.hasHungUp(channel)) {
                 // Thousands of abandoned dials wait for a process that was frozen, and the live ones are behind them.
                 channel.unsafe().closeForcibly();
-            } else {
-                adopt(channel, setUp);
+                return;
+            }
+            adopt(channel, setUp);
+            if (gapNs > 0) {
                 pause(context, gapNs);
             }
         }

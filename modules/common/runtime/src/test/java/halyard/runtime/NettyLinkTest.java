@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,27 @@ class NettyLinkTest {
             }
         }
         test.closeAndExpectNoMore();
+    }
+
+    @Test
+    void aClientThatLeavesDuringAMoveIsStillHeard() throws Exception {
+        try (var other = new TestLoop(transport, 0)) {
+            other.loop.start(started -> TestLoop.IDLE);
+            var left = new CompletableFuture<Boolean>().completeOnTimeout(false, 20, TimeUnit.SECONDS);
+            test.loop.start(started -> {
+                started.listenForClients(test.address, 100, link -> {
+                    left.join();
+                    return test.onFrames((from, frame, length) -> from.detach().attach(other.loop, arrived -> other));
+                });
+                return TestLoop.IDLE;
+            });
+            try (Socket socket = test.dial()) {
+                socket.getOutputStream().write(frames("logon", "cancel"));
+            }
+            left.complete(true);
+
+            other.expect("logon", "cancel", "closed");
+        }
     }
 
     @Test

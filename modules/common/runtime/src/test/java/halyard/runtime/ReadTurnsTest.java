@@ -7,8 +7,11 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,12 +33,7 @@ class ReadTurnsTest {
                 sockets.get(i).getOutputStream().write(frames(i < SOCKETS ? "1" : "2"));
                 test.expect("owned");
             }
-            var thaw = new CompletableFuture<Boolean>().completeOnTimeout(false, 20, TimeUnit.SECONDS);
-            test.loop.execute(() -> {
-                test.report("frozen");
-                thaw.join();
-            });
-            test.expect("frozen");
+            CompletableFuture<Boolean> thaw = freeze(test);
             for (int i = 0; i <= SOCKETS; i++) {
                 var many = new String[FRAMES];
                 Arrays.fill(many, (i < SOCKETS ? "1" : "2").repeat(1020));
@@ -51,6 +49,60 @@ class ReadTurnsTest {
                 socket.close();
             }
         }
+    }
+
+    @Test
+    void aBusySocketGetsMoreOfATurnThatQuietOnesHaveMadeLong() throws Exception {
+        var sockets = new ArrayList<Socket>();
+        try (var test = new TestLoop(Transport.best(), 0)) {
+            var opened = new AtomicInteger();
+            var busyFramesByTurn = new TreeMap<Long, Integer>();
+            test.loop.start(started -> {
+                started.listenForClients(
+                        test.address,
+                        2000,
+                        accepted -> test.onFrames((link, frame, length) -> {
+                            if (length == 0) {
+                                link.setOwner(opened.incrementAndGet());
+                                test.report("open");
+                            } else if (length > 1) {
+                                busyFramesByTurn.merge(test.loop.polls(), 1, Integer::sum);
+                            }
+                        }));
+                return TestLoop.IDLE;
+            });
+            for (int i = 0; i <= ReadTurns.QUIET_READS_AN_ALLOWANCE; i++) {
+                sockets.add(test.dial());
+                sockets.get(i).getOutputStream().write(frames(""));
+                test.expect("open");
+            }
+            CompletableFuture<Boolean> thaw = freeze(test);
+            for (Socket quiet : sockets.subList(1, sockets.size())) {
+                quiet.getOutputStream().write(frames("q"));
+            }
+            var many = new String[FRAMES + 1];
+            Arrays.fill(many, "b".repeat(1020));
+            many[FRAMES] = "";
+            sockets.get(0).getOutputStream().write(frames(many));
+            thaw.complete(true);
+            test.expect("open");
+
+            assertThat(test.call(() -> List.copyOf(busyFramesByTurn.values()))).startsWith(16, 32);
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private static CompletableFuture<Boolean> freeze(TestLoop test) throws Exception {
+        var thaw = new CompletableFuture<Boolean>().completeOnTimeout(false, 20, TimeUnit.SECONDS);
+        test.loop.execute(() -> {
+            test.report("frozen");
+            thaw.join();
+        });
+        test.expect("frozen");
+        return thaw;
     }
 
     private void serve(TestLoop test) {

@@ -1,31 +1,56 @@
 package halyard.adapter;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.binary.FeedDesk;
-import halyard.gateway.core.GatewayCore;
+import halyard.gateway.pool.PoolSize;
+import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
+import halyard.runtime.Cores;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
+import halyard.venue.GatewayNode;
 import halyard.venue.Tuning;
+import halyard.venue.Venue;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The life of a node of kind {@code gateway}. */
 public final class GatewayProcess {
+    /** A busy feed then leaves in fewer, fuller packets. A quiet one is not held back. */
+    private static final long FEED_TURN_GAP_NS = 200_000;
+
+    /** Binary, feed, FIX, HTTP and WebSocket. */
+    private static final int CORES_A_WORKER = 5;
+
     private GatewayProcess() {}
+
+    /** Gives a gateway the workers and limits that suit this process. */
+    public static Host sized(Host host, GatewayNode node) {
+        Venue venue = host.venue().current();
+        int workers = PoolSize.of(venue, node, Cores.given());
+        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
+        int streams = venue.shardCount() * CORES_A_WORKER * (workers + 1);
+        return host.withSettings(GatewaySettings.sizedFor(Runtime.getRuntime().maxMemory(), descriptors, streams))
+                .withWorkers(workers);
+    }
 
     /** Serves binary clients. The other services start once its own workers have. It ends only by throwing. */
     public static void run(Host host, Address address, Runnable startOthers) {
         Tuning tuning = host.venue().current().tuning();
-        FeedDesk feeds = FeedThread.start(host);
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(host.name(), tuning.spinNs(host.site()), failure::complete)) {
             loop.secureWith(host.venue().securityOf(host.name()));
             loop.setBeat(tuning.beatNs(host.site()));
             loop.wakePromptly();
             loop.logLongTurns();
-            loop.start(started -> startPool(host, loop, feeds, server -> {
+            loop.start(started -> startPool(host, loop, server -> {
                 startOthers.run();
                 server.listen(address);
             }));
@@ -34,20 +59,26 @@ public final class GatewayProcess {
     }
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
-    public static Duty listen(Host host, ChannelLoop listener, Address address, FeedDesk feeds) {
-        return startPool(host, listener, feeds, server -> server.listen(address));
+    public static Duty listen(Host host, ChannelLoop listener, Address address) {
+        return startPool(host, listener, server -> server.listen(address));
     }
 
-    private static Duty startPool(Host host, ChannelLoop listener, FeedDesk feeds, Consumer<BinaryServer> listen) {
+    private static Duty startPool(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
+        var feeds = new WorkerPool<BinaryServer>(host.metersOf("feed"), FEED_TURN_GAP_NS);
+        // Only session 0 goes to a feed's worker, and until then it stays with the listener.
         return host.<BinaryServer>startPool(
-                "binary",
-                listener,
-                (loop, thread) -> {
-                    GatewayCore core = host.newCore(loop, thread.meters());
-                    var server = new BinaryServer(thread, core, core, feeds);
-                    host.venue().listen(changed -> loop.execute(() -> server.update(changed)));
-                    return server;
-                },
-                listen);
+                "binary", listener, (loop, thread) -> newServer(host, loop, thread, feeds), server -> {
+                    // After the others, since the first core may have to run the uplink.
+                    feeds.startWorkers(
+                            listener, "feed", host.workers(), (loop, thread) -> newServer(host, loop, thread, null));
+                    listen.accept(server);
+                });
+    }
+
+    private static BinaryServer newServer(
+            Host host, ChannelLoop loop, PoolThread<BinaryServer> thread, @Nullable WorkerPool<BinaryServer> feeds) {
+        var server = new BinaryServer(thread, host.newCore(loop, thread.meters()), feeds);
+        host.venue().listen(changed -> loop.execute(() -> server.update(changed)));
+        return server;
     }
 }

@@ -3,6 +3,7 @@ package halyard.adapter;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolThread;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.ServiceLoader;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
@@ -26,7 +28,7 @@ import java.util.function.Consumer;
  * What an adapter knows of the node that it runs in. Safe from any thread.
  *
  * @param workers in each pool
- * @param logins which a gateway's binary core keeps current, since that one is always in touch
+ * @param startingCores see {@link TextCore#isGatewayStarting}
  * @param meters of each interface of a gateway, by its name: {@code binary}, {@code feed}, {@code http} or {@code fix}
  * @param folders those that an engine fills, by their use: {@code data} or {@code archive}
  * @param onFailure hears the exception that stopped an adapter's loop
@@ -35,10 +37,11 @@ public record Host(
         String name,
         Site site,
         VenueWatch venue,
-        GatewaySettings settings,
+        SharedLimits limits,
         int workers,
         Uplink uplink,
         Logins logins,
+        AtomicInteger startingCores,
         Map<String, Meters> meters,
         Map<String, Path> folders,
         Consumer<Throwable> onFailure) {
@@ -47,35 +50,47 @@ public record Host(
                 name,
                 site,
                 venue,
-                GatewaySettings.DEFAULT,
+                new SharedLimits(GatewaySettings.DEFAULT),
                 0,
                 new Uplink(venue.forDialling(), site, GatewaySettings.DEFAULT, 0),
                 new Logins(),
+                new AtomicInteger(),
                 new ConcurrentSkipListMap<>(),
                 Map.of(),
                 onFailure);
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, settings, workers, uplink, logins, meters, filled, onFailure);
+        return new Host(name, site, venue, limits, workers, uplink, logins, startingCores, meters, filled, onFailure);
     }
 
-    public Host withSettings(GatewaySettings limits) {
-        return with(limits, workers);
+    public Host withSettings(GatewaySettings settings) {
+        return with(settings, workers);
     }
 
     public Host withWorkers(int count) {
-        return with(settings, count);
+        return with(limits.settings, count);
     }
 
-    private Host with(GatewaySettings limits, int workerCount) {
-        var sized = new Uplink(venue.forDialling(), site, limits, Uplink.threadsFor(workerCount));
-        return new Host(name, site, venue, limits, workerCount, sized, logins, meters, folders, onFailure);
+    private Host with(GatewaySettings settings, int workerCount) {
+        var sized = new Uplink(venue.forDialling(), site, settings, Uplink.threadsFor(workerCount));
+        return new Host(
+                name,
+                site,
+                venue,
+                new SharedLimits(settings),
+                workerCount,
+                sized,
+                logins,
+                startingCores,
+                meters,
+                folders,
+                onFailure);
     }
 
     /** Call it on the loop's thread, and run the core in each turn for good. With few workers, the first also runs the uplink. */
     public GatewayCore newCore(Loop loop, Meters own) {
-        return new GatewayCore(venue.forDialling(), uplink, logins, loop, own);
+        return new GatewayCore(venue.forDialling(), uplink, logins, limits, loop, own);
     }
 
     /**
@@ -87,7 +102,7 @@ public record Host(
             ChannelLoop listener,
             BiFunction<ChannelLoop, PoolThread<S>, S> servers,
             Consumer<S> listen) {
-        var pool = new WorkerPool<S>(metersOf(interfaceName));
+        var pool = new WorkerPool<S>(metersOf(interfaceName), 0);
         pool.startWorkers(listener, interfaceName, workers, servers);
         return pool.listenOn(listener, thread -> servers.apply(listener, thread), listen);
     }
@@ -103,11 +118,7 @@ public record Host(
 
     /** Not yet started. It has the node's credentials. */
     public NettyLoop newLoop(Service service) {
-        return newLoop(service.toString());
-    }
-
-    NettyLoop newLoop(String job) {
-        var loop = new NettyLoop(name + "-" + job, 0, onFailure);
+        var loop = new NettyLoop(name + "-" + service, 0, onFailure);
         loop.secureWith(venue.securityOf(name));
         return loop;
     }

@@ -1,7 +1,6 @@
 package halyard.gateway;
 
 import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Duty;
@@ -15,7 +14,7 @@ public final class Gateway implements Duty {
 
     public Gateway(Venue venue, GatewayNode node, Loop loop, GatewaySettings settings) {
         var core = new GatewayCore(venue, node.site(), loop, settings);
-        server = new BinaryServer(PoolThread.alone(loop, core.context.meters()), core, core, FeedDesk.NONE);
+        server = new BinaryServer(PoolThread.alone(loop, core.context.meters()), core, null);
         server.listen(node.address());
     }
 

@@ -33,6 +33,28 @@ public record GatewaySettings(
     public static final GatewaySettings TINY =
             new GatewaySettings(256, 8, 32 << 10, 16 << 10, 8 << 10, 1 << 20, 8 << 20, 64, 16, 128);
 
+    /** For links, files, and connections that have yet to show a key. */
+    private static final int OTHER_DESCRIPTORS = 1024;
+
+    private static final int HEAP_BYTES_A_SESSION = 12 << 10;
+
+    /** For a process with this much heap and so many descriptors, whose cores follow {@code streams} shards in all. */
+    public static GatewaySettings sizedFor(long heapBytes, long descriptors, int streams) {
+        // A quarter more are kept for firms that have few.
+        long sockets = (descriptors - Math.min(OTHER_DESCRIPTORS, descriptors / 4)) * 4 / 5;
+        return new GatewaySettings(
+                DEFAULT.pendingAttempts,
+                DEFAULT.credit,
+                DEFAULT.replicaBacklogBytes,
+                (int) Math.min(DEFAULT.recentBytes, heapBytes / 4 / streams),
+                DEFAULT.streamBacklogBytes,
+                DEFAULT.clientBacklogBytes,
+                DEFAULT.totalBacklogBytes,
+                (int) Math.min(sockets, heapBytes / HEAP_BYTES_A_SESSION),
+                DEFAULT.strangers,
+                DEFAULT.queries);
+    }
+
     public GatewaySettings withCredit(int attempts) {
         return new GatewaySettings(
                 pendingAttempts,

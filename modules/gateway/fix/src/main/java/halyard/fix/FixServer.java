@@ -1,7 +1,7 @@
 package halyard.fix;
 
 import halyard.adapter.Host;
-import halyard.adapter.OnDemandCore;
+import halyard.adapter.TextCore;
 import halyard.fix.session.Connection;
 import halyard.fix.session.SharedCaches;
 import halyard.fix.wire.Draft;
@@ -27,8 +27,11 @@ import java.util.stream.IntStream;
 
 /** The FIX connections on one thread of a pool, and what they share. */
 public final class FixServer implements Duty {
-    static final int MAX_STRANGERS = 1024;
-    static final int MAX_SESSIONS = 1024;
+    static final int MAX_STRANGERS = 4096;
+
+    /** A busy session keeps about 160 KB, mostly for resends, so all take half of the heap at most. */
+    private static final int MAX_SESSIONS =
+            (int) Math.max(1024, Runtime.getRuntime().maxMemory() / (400 << 10));
 
     private static final long LOGON_LIMIT_NS = 5_000_000_000L;
     /** Longer than any takeover. */
@@ -39,7 +42,7 @@ public final class FixServer implements Duty {
 
     public final ChannelLoop loop;
     public final PoolThread<FixServer> thread;
-    public final OnDemandCore cores;
+    public final TextCore text;
     public final MessageReader reader = new MessageReader();
     public final MessageReader sentReader = new MessageReader();
     public final Draft draft = new Draft();
@@ -53,7 +56,8 @@ public final class FixServer implements Duty {
     /** With the firm of each. */
     private final Map<Connection, Integer> members = new LinkedHashMap<>();
 
-    private final FairPlaces places = new FairPlaces(MAX_SESSIONS);
+    private final FairPlaces places;
+    private final FairPlaces connections;
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private boolean withdrawn;
@@ -65,8 +69,11 @@ public final class FixServer implements Duty {
         this.host = host;
         this.loop = loop;
         this.address = address;
-        cores = new OnDemandCore(host, thread.meters(), loop);
-        sharedCaches = new SharedCaches(loop.random().nextLong());
+        text = new TextCore(host, thread.meters(), loop);
+        sharedCaches =
+                new SharedCaches(host.limits(), host.workers(), loop.random().nextLong());
+        places = host.limits().placesOf("FIX sessions", MAX_SESSIONS);
+        connections = host.limits().connections;
     }
 
     void listen() {
@@ -84,8 +91,9 @@ public final class FixServer implements Duty {
         }
         strangers.remove(connection);
         int firm = login.firm().id();
-        if (!members.containsKey(connection) && places.hasRoomFor(firm)) {
+        if (!members.containsKey(connection) && places.hasRoomFor(firm) && connections.hasRoomFor(firm)) {
             places.take(firm);
+            connections.take(firm);
             members.put(connection, firm);
         }
         return members.containsKey(connection);
@@ -96,6 +104,7 @@ public final class FixServer implements Duty {
         Integer firm = members.remove(connection);
         if (firm != null) {
             places.release(firm);
+            connections.release(firm);
         }
     }
 
@@ -113,7 +122,7 @@ public final class FixServer implements Duty {
         try {
             return takeTurn(nowNs);
         } catch (RuntimeException failure) {
-            cores.recoverFrom(failure);
+            text.core.recoverFrom(failure);
             logOutAll("the gateway had an internal error; log on again"); // Any one's work may have been cut short.
             return nowNs;
         }
@@ -124,7 +133,7 @@ public final class FixServer implements Duty {
     }
 
     private long takeTurn(long nowNs) {
-        long dueNs = cores.work(nowNs);
+        long dueNs = text.work(nowNs);
         if (nowNs >= nextTickNs) {
             nextTickNs = nowNs + TICK_NS;
             tick(nowNs);
@@ -152,7 +161,7 @@ public final class FixServer implements Duty {
             strangers.iterator().next().close();
         }
         if (withdrawn || !members.isEmpty()) {
-            cores.use(this::watchReach);
+            watchReach(text.core);
         }
     }
 

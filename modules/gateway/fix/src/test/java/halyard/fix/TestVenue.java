@@ -14,7 +14,6 @@ import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.session.FormerNotes;
-import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
@@ -73,7 +72,6 @@ public final class TestVenue implements AutoCloseable {
     private final Map<Site, NettyLoop> gateways = new EnumMap<>(Site.class);
     private final Map<Site, VenueWatch> watches = new EnumMap<>(Site.class);
     private final List<Throwable> failures = new CopyOnWriteArrayList<>();
-    private final Map<Site, NettyLoop> binaryCores = new EnumMap<>(Site.class);
     private final List<CompletableFuture<Boolean>> keysKnown = new ArrayList<>();
     private final Security security;
     private volatile long maxFreeBytes = Long.MAX_VALUE;
@@ -119,11 +117,11 @@ public final class TestVenue implements AutoCloseable {
             var watch = new VenueWatch(file);
             watches.put(site, watch);
             var host = new Host(site + "-gateway", site, watch, failures::add).withWorkers(2);
+            expectKeys(host);
             var loop = new NettyLoop(site + "-fix", 0, failures::add);
             loop.secureWith(security);
             FixAdapter.serve(host, loop, address(site));
             gateways.put(site, loop);
-            followDirectory(host);
         }
         keysKnown.forEach(known -> known.orTimeout(60, TimeUnit.SECONDS).join());
     }
@@ -134,21 +132,10 @@ public final class TestVenue implements AutoCloseable {
         return core;
     }
 
-    /** As a real gateway's binary core does. */
-    private void followDirectory(Host host) {
+    private void expectKeys(Host host) {
         var known = new CompletableFuture<Boolean>();
         keysKnown.add(known);
         host.logins().listen(() -> known.complete(true));
-        var loop = new NettyLoop(host.name(), 0, failures::add);
-        loop.mute();
-        loop.secureWith(security);
-        loop.start(started -> new GatewayCore(
-                venue,
-                Uplink.ofOneCore(venue, host.site(), GatewaySettings.TINY),
-                host.logins(),
-                started,
-                host.metersOf("binary")));
-        binaryCores.put(host.site(), loop);
     }
 
     static TestVenue withTls(Path folder) {
@@ -388,7 +375,6 @@ public final class TestVenue implements AutoCloseable {
 
     void lose(Site site) {
         Objects.requireNonNull(gateways.get(site)).close();
-        Objects.requireNonNull(binaryCores.get(site)).close();
         stopEngine(site);
     }
 

@@ -1,7 +1,7 @@
 package halyard.web;
 
 import halyard.adapter.Host;
-import halyard.adapter.OnDemandCore;
+import halyard.adapter.TextCore;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
@@ -21,8 +21,8 @@ import io.netty.channel.socket.SocketChannel;
  * once, and a firm must be able to send orders over HTTP while it reads their reports over a WebSocket.
  */
 public final class WebServer implements Duty {
-    private final OnDemandCore requestCore;
-    private final OnDemandCore socketCore;
+    private final TextCore requestCore;
+    private final TextCore socketCore;
     private final Peers peers;
     private final Chains chains;
     private final Api api;
@@ -31,10 +31,12 @@ public final class WebServer implements Duty {
 
     private WebServer(Host host, ChannelLoop loop, PoolThread<WebServer> thread, Peers.Limits limits) {
         this.host = host;
-        requestCore = new OnDemandCore(host, thread.meters(), loop);
-        socketCore = new OnDemandCore(host, thread.meters(), loop);
+        requestCore = new TextCore(host, thread.meters(), loop);
+        socketCore = new TextCore(host, thread.meters(), loop);
         peers = new Peers(loop, limits, this::recoverFrom);
-        host.logins().listen(() -> loop.execute(() -> peers.review(login -> requestCore.renew(login) != null)));
+        host.logins()
+                .listen(() ->
+                        loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
         var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
         chains = new Chains(loop);
         sockets = new SocketServer(host, thread, socketCore, market, chains);
@@ -66,10 +68,10 @@ public final class WebServer implements Duty {
         loop.listenForText(address, channel -> {
             Peer peer = peers.accept(channel);
             HttpConnection.serve(peer, api);
-            if (!host.logins().areKnown()) {
+            if (requestCore.isGatewayStarting()) {
                 peer.setHandling(false);
                 // In a later turn, since the channel has yet to be registered.
-                requestCore.awaitKeys(() -> requestCore.later(() -> peer.setHandling(true)));
+                requestCore.awaitStart(() -> requestCore.later(() -> peer.setHandling(true)));
             }
         });
     }
@@ -91,8 +93,8 @@ public final class WebServer implements Duty {
     }
 
     private void recoverFrom(RuntimeException failure) {
-        requestCore.recoverFrom(failure);
-        socketCore.recoverFrom(failure);
+        requestCore.core.recoverFrom(failure);
+        socketCore.core.recoverFrom(failure);
     }
 
     private long takeTurn(long nowNs) {

@@ -3,7 +3,7 @@ package halyard.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.adapter.Host;
-import halyard.adapter.OnDemandCore;
+import halyard.adapter.TextCore;
 import halyard.gateway.core.Meters;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -41,43 +41,21 @@ class FirstRequestTest extends VenueTest {
     }
 
     @Test
-    void aLogonWithAGracePeriodDoesNotWaitAsLongForShardsThatAreAway() {
-        Address idle = venue.newServer(Site.SOUTH);
-        venue.freeze(Site.values());
-        try (var plain = new Stream(idle);
-                var guarded = new Stream(idle)) {
-            plain.send("{'type':'logon','key':'key-1','session':1}");
-            guarded.send("{'type':'logon','key':'key-1','session':2,'cancel_on_disconnect_ms':1000}");
-
-            assertThat(acceptedNs(guarded)).isLessThan(acceptedNs(plain));
-        } finally {
-            venue.thaw();
-            venue.awaitPrimaries();
-        }
-    }
-
-    @Test
     void aPauseOfTheGatewayItselfDoesNotEndTheWaitForThePrimaries() {
         var ready = new CompletableFuture<Boolean>();
         var host = new Host("fresh", Site.NORTH, venue.watch, ready::completeExceptionally);
         try (var loop = new NettyLoop("fresh", 0, ready::completeExceptionally)) {
             loop.mute();
             loop.start(on -> {
-                var cores = new OnDemandCore(host, new Meters(), loop);
-                cores.use(core -> ready.complete(core.knowsAllListings()));
+                var text = new TextCore(host, new Meters(), loop);
+                text.awaitStart(() -> ready.complete(text.core.knowsAllListings()));
                 new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, 400, TimeUnit.MILLISECONDS)
                         .join();
-                return cores;
+                return text;
             });
 
             assertThat(ready.join()).isTrue();
         }
-    }
-
-    private static long acceptedNs(Stream stream) {
-        return stream.await(message -> message.path("type").asText().equals("logon_accepted"))
-                .get("clock_ns")
-                .asLong();
     }
 }

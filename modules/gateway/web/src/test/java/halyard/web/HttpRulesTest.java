@@ -28,6 +28,19 @@ class HttpRulesTest extends VenueTest {
     }
 
     @Test
+    void aProxysConnectionGetsTheAnswersOfTwoFirmsInOrder() throws IOException {
+        try (var socket = new RawSocket(north.address())) {
+            String both = get("/v1/venue") + get("/v1/venue").replace("key-1", "key-2");
+            socket.write(both.repeat(5)).shutOutput();
+
+            for (int i = 0; i < 10; i++) {
+                assertThat(socket.response()).contains("firm-" + (1 + i % 2));
+            }
+            assertThat(socket.rest()).isEmpty();
+        }
+    }
+
+    @Test
     void aBodyThatIsCutShortIsRefused() throws IOException {
         try (var socket = new RawSocket(north.address())) {
             socket.write(post("/v1/orders", order(102, "I3", "a", "buy", "1", "1") + " ")

@@ -9,7 +9,6 @@ import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FreePorts;
-import halyard.gateway.binary.FeedDesk;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -80,7 +79,7 @@ final class TestVenue implements AutoCloseable {
             var host = new Host(node.name(), node.site(), watch, failures::add).withWorkers(2);
             hosts.put(node.site(), host);
             NettyLoop binary = newLoop();
-            binary.start(on -> GatewayProcess.listen(host.withWorkers(0), binary, node.address(), FeedDesk.NONE));
+            binary.start(on -> GatewayProcess.listen(host.withWorkers(0), binary, node.address()));
             loop.start(on -> WebServer.listen(host, loop, address(node.site()), limits));
         }
         awaitPrimaries();

@@ -10,7 +10,6 @@ import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.binary.BinaryServer;
-import halyard.gateway.binary.FeedDesk;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.pool.PoolThread;
@@ -105,7 +104,7 @@ class WaitedCancelTest implements LinkHandler {
         var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {});
         gateway.start(loop -> {
             GatewayCore core = host.newCore(loop, new Meters());
-            return new BinaryServer(PoolThread.alone(loop, new Meters()), core, core, FeedDesk.NONE);
+            return new BinaryServer(PoolThread.alone(loop, new Meters()), core, null);
         });
         FakeChannelLoop.spawn(gateway, loop -> WebServer.listen(host, loop, PORT, Peers.Limits.DEFAULT));
         world.runFor(1000 * MS);

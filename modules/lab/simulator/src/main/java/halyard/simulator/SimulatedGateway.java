@@ -7,7 +7,6 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
 import halyard.gateway.GatewaySettings;
-import halyard.gateway.binary.FeedDesk;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -81,7 +80,7 @@ final class SimulatedGateway {
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
         fresh.start(self -> nowNs -> Long.MAX_VALUE);
-        FakeChannelLoop.spawn(fresh, thread -> GatewayProcess.listen(host, thread, node.address(), FeedDesk.NONE));
+        FakeChannelLoop.spawn(fresh, thread -> GatewayProcess.listen(host, thread, node.address()));
         return fresh;
     }
 }

@@ -9,6 +9,7 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.Uplink;
@@ -172,7 +173,13 @@ final class UplinkTest {
 
         Worker() {
             process.spawn("worker", loop -> {
-                core = new GatewayCore(venue.venue, uplink, new Logins(), new Counting(loop), new Meters());
+                core = new GatewayCore(
+                        venue.venue,
+                        uplink,
+                        new Logins(),
+                        new SharedLimits(uplink.settings),
+                        new Counting(loop),
+                        new Meters());
                 return this;
             });
             world.runFor(20 * MS);

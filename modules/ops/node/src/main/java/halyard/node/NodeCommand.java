@@ -88,7 +88,7 @@ public class NodeCommand implements Runnable {
                         NodeKind.GATEWAY,
                         securityOf(watch),
                         gateway.services().keySet());
-                var host = new Host(name, gateway.site(), watch, this::halt);
+                Host host = GatewayProcess.sized(new Host(name, gateway.site(), watch, this::halt), gateway);
                 GatewayProcess.run(host, gateway.address(), () -> startServices(host, gateway.services()));
             }));
         }

@@ -21,10 +21,16 @@ public final class NodeJvm {
      */
     public static List<String> flags(NodeKind kind, Machine machine, int enginesOnHost, int shards) {
         long halfMb = machine.memoryMb() / 2;
-        return flags(kind, machine, 1, share(MemoryBudget.leastMb(shards), halfMb / enginesOnHost, halfMb));
+        return flags(
+                kind,
+                machine,
+                1,
+                share(machine.memoryMb() / 8, 256, 16_384),
+                share(MemoryBudget.leastMb(shards), halfMb / enginesOnHost, halfMb));
     }
 
-    private static List<String> flags(NodeKind kind, Machine machine, int firstHeapDivisor, long engineBudgetMb) {
+    private static List<String> flags(
+            NodeKind kind, Machine machine, int firstHeapDivisor, long gatewayHeapMb, long engineBudgetMb) {
         List<String> flags = new ArrayList<>(List.of(
                 "--add-opens=java.base/jdk.internal.misc=ALL-UNNAMED",
                 "--enable-native-access=ALL-UNNAMED",
@@ -46,11 +52,7 @@ public final class NodeJvm {
                                 share(memoryMb / 16, 512, 8192),
                                 Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
                     case GATEWAY ->
-                        collected(
-                                machine,
-                                firstHeapDivisor,
-                                share(memoryMb / 32, 256, 2048),
-                                share(memoryMb / 16, 512, 8192));
+                        collected(machine, firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
                 });
         return flags;
@@ -58,7 +60,12 @@ public final class NodeJvm {
 
     /** For a node that shares the machine with the eleven others. */
     public static List<String> flagsInLocalCluster(NodeKind kind, Machine machine) {
-        List<String> flags = flags(kind, machine, 8, (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
+        List<String> flags = flags(
+                kind,
+                machine,
+                8,
+                share(machine.memoryMb() / 32, 256, 4096),
+                (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
         if (machine.cores() < 4) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
             flags.add("-XX:TieredStopAtLevel=1");

@@ -8,7 +8,6 @@ import halyard.adapter.WarmUpScript;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
-import halyard.gateway.binary.FeedDesk;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -161,7 +160,7 @@ public final class ScratchVenue implements AutoCloseable {
         host.logins().follow(DirectoryPlan.of(venue), 0);
         if (hasShard) {
             NettyLoop loop = newLoop();
-            loop.start(started -> GatewayProcess.listen(host, loop, node.address(), FeedDesk.NONE));
+            loop.start(started -> GatewayProcess.listen(host, loop, node.address()));
         }
         for (TextAdapter adapter : adapters) {
             if (!scriptsOf(adapter, 1).isEmpty()) {

@@ -3,8 +3,10 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.session.FairPlaces;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
 import halyard.runtime.Address;
 import halyard.runtime.Duty;
 import halyard.runtime.Link;
@@ -13,6 +15,7 @@ import halyard.runtime.Loop;
 import halyard.venue.Venue;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the binary protocol of docs/protocol.md, on one thread of a pool. */
 public final class BinaryServer implements Duty {
@@ -23,6 +26,7 @@ public final class BinaryServer implements Duty {
 
     final GatewayCore core;
     final GatewaySettings settings;
+    final FairPlaces places;
     final int shardCount;
     final RequestReader requests = new RequestReader();
     final ReportWriter reports;
@@ -32,24 +36,25 @@ public final class BinaryServer implements Duty {
     final EarlyLogons earlyLogons;
     final LogonOrder logonOrder = new LogonOrder();
     final Superseded superseded = new Superseded();
-    final FeedDesk feeds;
+    /** Where connections go that only want the feed, so that no ack waits for it. */
+    final @Nullable WorkerPool<BinaryServer> feeds;
+
     final Loop loop;
     final PoolThread<BinaryServer> thread;
 
     /** Connections that have not logged on, oldest first. */
     private final Set<Connection> strangers = new LinkedHashSet<>();
 
-    private final Duty turnOfCore;
     private long nextReachNs;
     private long fileFingerprint;
 
-    public BinaryServer(PoolThread<BinaryServer> thread, GatewayCore core, Duty turnOfCore, FeedDesk feeds) {
+    public BinaryServer(PoolThread<BinaryServer> thread, GatewayCore core, @Nullable WorkerPool<BinaryServer> feeds) {
         Venue venue = core.context.venue();
         this.thread = thread;
         this.core = core;
-        this.turnOfCore = turnOfCore;
         loop = thread.loop();
         settings = core.context.settings();
+        places = core.context.limits().shared.connections;
         fileFingerprint = venue.fingerprint();
         this.feeds = feeds;
         shardCount = venue.shardCount();
@@ -64,11 +69,7 @@ public final class BinaryServer implements Duty {
         loop.listenForClients(address, MAX_FRAME_LENGTH, link -> take(link, Arrival.accepted()));
     }
 
-    public LinkHandler adopt(Link link, Subscriber subscriber) {
-        return take(link, Arrival.of(subscriber));
-    }
-
-    public void serveStrangers() {
+    private void serveStrangers() {
         earlyLogons.work();
         while (!strangers.isEmpty() && oldestStranger().silenceNs() > LOGON_LIMIT_NS) {
             oldestStranger().close(CloseCode.SILENT, "no Logon came within 5 seconds");
@@ -83,7 +84,7 @@ public final class BinaryServer implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long dueNs = turnOfCore.work(nowNs);
+        long dueNs = core.work(nowNs);
         serveStrangers();
         if (nowNs >= nextReachNs) {
             nextReachNs = nowNs + REACH_PERIOD_NS;

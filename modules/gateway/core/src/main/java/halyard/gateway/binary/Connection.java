@@ -33,6 +33,7 @@ import halyard.venue.Instrument;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -111,16 +112,17 @@ final class Connection implements LinkHandler, Client {
         return Expiry.ofInputSince(link.inputSinceNs());
     }
 
-    /** Returns whether the link has gone, with the frame being read, to the thread that serves feeds. */
+    /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */
     boolean leavesForFeed() {
-        boolean leaves = server.feeds.takes(
-                link,
-                new Subscriber(
-                        Objects.requireNonNull(logon), server.core.instruments().all()));
-        if (leaves) {
-            onClosed(link);
+        PoolThread<BinaryServer> worker = server.feeds == null ? null : server.feeds.nextWorker();
+        if (worker == null) {
+            return false;
         }
-        return leaves;
+        Arrival subscriber = Arrival.of(new Subscriber(
+                Objects.requireNonNull(logon), server.core.instruments().all()));
+        link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, subscriber));
+        onClosed(link);
+        return true;
     }
 
     void close(CloseCode cause, String reason) {
@@ -166,7 +168,7 @@ final class Connection implements LinkHandler, Client {
         } else if (requests.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            logOn(requests.logon());
+            onLogon(requests.logon());
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
@@ -184,6 +186,9 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onClosed(Link from) {
+        if (!closed && session != null) {
+            server.places.release(session.firmId());
+        }
         closed = true;
         ticket.release();
         if (claimedKey != 0) {
@@ -414,14 +419,17 @@ final class Connection implements LinkHandler, Client {
         }
     }
 
-    /** Returns whether the link has gone, with its logon, to the thread that has the session. */
+    /** Returns whether the session is another thread's. The link has then gone there with its logon, or is closed. */
     private boolean leavesForWorker(int key) {
         PoolThread<BinaryServer> worker = server.thread.claim(key);
         if (worker.equals(server.thread)) {
             claimedKey = key;
             return false;
         }
-        link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, arrival));
+        Function<Link, LinkHandler> acceptor = arrived -> worker.server().take(arrived, arrival);
+        if (!server.thread.passLogon(SessionKey.firm(key), key, link::detach, worker, acceptor)) {
+            close(CloseCode.UNAVAILABLE, PoolThread.TOO_OFTEN);
+        }
         return true;
     }
 
@@ -439,7 +447,7 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.BAD_CURSOR, cursorProblem);
         } else if (moved == null && !server.core.hasListingsToTell()) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
-        } else if (server.core.isFullFor(login)) {
+        } else if (!server.places.hasRoomFor(login.firm().id())) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else if (takesSession(login, logon)) {
             this.logon = logon;
@@ -447,6 +455,7 @@ final class Connection implements LinkHandler, Client {
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             session = server.core.open(login, logon.session(), logon.cursors(), this);
+            server.places.take(login.firm().id());
             session.onInput(firstInputNs);
             if (session.start.isHeld()) {
                 link = new HeldLink(link);

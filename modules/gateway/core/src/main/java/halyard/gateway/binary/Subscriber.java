@@ -1,9 +1,8 @@
 package halyard.gateway.binary;
 
 import halyard.venue.Instrument;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** A client that has logged on and only wants the feed, on its way to another thread. */
 public final class Subscriber {
@@ -17,9 +16,8 @@ public final class Subscriber {
 
     /** Those that it was not told of before it moved. */
     List<Instrument> newAmong(List<Instrument> listed) {
-        Set<Integer> known = told.stream().map(Instrument::id).collect(Collectors.toSet());
-        return listed.stream()
-                .filter(instrument -> !known.contains(instrument.id()))
-                .toList();
+        var known = new BitSet();
+        told.forEach(instrument -> known.set(instrument.id()));
+        return listed.stream().filter(instrument -> !known.get(instrument.id())).toList();
     }
 }

@@ -18,4 +18,5 @@ public record Context(
         AwakeClock clock,
         Meters meters,
         Instruments instruments,
+        CoreLimits limits,
         RateLimits rates) {}

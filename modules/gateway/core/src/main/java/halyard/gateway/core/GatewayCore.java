@@ -9,7 +9,6 @@ import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.FairPlaces;
 import halyard.gateway.core.session.NumberClaim;
 import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
@@ -32,7 +31,6 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -57,21 +55,24 @@ public final class GatewayCore implements Duty {
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
-    private final Long2LongCounterMap backlogByFirm = new Long2LongCounterMap(0);
-    private FairPlaces sessions;
     private @Nullable RuntimeException damage;
-    private long totalBacklog;
 
     /** The {@link Logins#version} that all sessions have been held against. */
     private int reviewedLogins;
 
     /** A core by itself, with links of its own. */
     public GatewayCore(Venue venue, Site site, Loop loop, GatewaySettings settings) {
-        this(venue, Uplink.ofOneCore(venue, site, settings), new Logins(), loop, new Meters());
+        this(
+                venue,
+                Uplink.ofOneCore(venue, site, settings),
+                new Logins(),
+                new SharedLimits(settings),
+                loop,
+                new Meters());
     }
 
-    /** The cores of one node share its uplink and logins. */
-    public GatewayCore(Venue venue, Uplink uplink, Logins logins, Loop loop, Meters meters) {
+    /** The cores of one node share its uplink, logins and limits. */
+    public GatewayCore(Venue venue, Uplink uplink, Logins logins, SharedLimits limits, Loop loop, Meters meters) {
         GatewaySettings settings = uplink.settings;
         var clock = new AwakeClock(loop.nanoTime(), venue.tuning().takeoverTimeoutNs());
         instruments = new Instruments(this::announce);
@@ -84,8 +85,8 @@ public final class GatewayCore implements Duty {
                 clock,
                 meters,
                 instruments,
-                new RateLimits(clock));
-        sessions = new FairPlaces(settings.sessions());
+                new CoreLimits(limits, meters),
+                new RateLimits(loop, limits));
         repeats = new Repeats(clock);
         heldLogons = new HeldLogons(context);
         this.logins = logins;
@@ -146,7 +147,7 @@ public final class GatewayCore implements Duty {
     }
 
     public boolean isFullFor(Login login) {
-        return !sessions.hasRoomFor(login.firm().id());
+        return !context.limits().shared.sessions.hasRoomFor(login.firm().id());
     }
 
     /**
@@ -195,8 +196,7 @@ public final class GatewayCore implements Duty {
         if (number != 0) {
             named.put(key, session);
         }
-        sessions.take(session.firmId());
-        context.meters().addSessions(1);
+        context.limits().onSessionOpened(session.firmId());
         scheduleTick(session);
         return session;
     }
@@ -323,23 +323,21 @@ public final class GatewayCore implements Duty {
 
     /** Whether it is short of memory, and a large part of that is for the firm's clients. */
     public boolean isShortBecauseOf(int firm) {
-        return isShortOfMemory() && backlogByFirm.get(firm) > context.settings().totalBacklogBytes() / 4;
+        return context.limits().isShortBecauseOf(firm);
     }
 
     public void addBacklog(int firm, int bytes) {
-        totalBacklog += bytes;
-        backlogByFirm.getAndAdd(firm, bytes);
+        context.limits().addBacklog(firm, bytes);
     }
 
     public boolean isShortOfMemory() {
-        return totalBacklog > context.settings().totalBacklogBytes();
+        return context.limits().isShortOfMemory();
     }
 
     public void onClosed(Session session) {
         named.remove(session.key);
         presence.onClosed(session);
-        sessions.release(session.firmId());
-        context.meters().addSessions(-1);
+        context.limits().onSessionClosed(session.firmId());
     }
 
     /** The core is in the middle of its work, so the session ends later in the turn. */
@@ -383,11 +381,8 @@ public final class GatewayCore implements Duty {
         named.clear();
         claims.clear();
         repeats.clear();
-        totalBacklog = 0;
-        backlogByFirm.clear();
         update.eventCount = 0;
-        context.meters().addSessions(-sessions.taken());
-        sessions = new FairPlaces(context.settings().sessions());
+        context.limits().giveAllBack();
         for (Shard shard : shards) {
             replace(shard);
         }

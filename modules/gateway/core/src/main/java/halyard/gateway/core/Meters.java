@@ -115,8 +115,11 @@ public final class Meters {
     }
 
     private long sum(int cell) {
-        return cells.get(cell)
-                + parts.stream().mapToLong(part -> part.sum(cell)).sum();
+        long sum = cells.get(cell);
+        for (int i = 0; i < parts.size(); i++) {
+            sum += parts.get(i).sum(cell);
+        }
+        return sum;
     }
 
     private void add(int cell, long amount) {

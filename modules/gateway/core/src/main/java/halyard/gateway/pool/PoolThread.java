@@ -3,20 +3,25 @@ package halyard.gateway.pool;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.directory.Login;
 import halyard.runtime.ChannelLoop;
+import halyard.runtime.Detached;
 import halyard.runtime.Duty;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Loop;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The listener or a worker of a {@link WorkerPool}. Other threads may only ask for its loop. */
 public final class PoolThread<S extends Duty> {
+    public static final String TOO_OFTEN = "the session or its firm logs on too often; wait a moment";
+
     private final WorkerPool<S> pool;
     private final Loop loop;
     private final Meters meters;
     private final Int2ObjectHashMap<PoolThread<S>> workersByFirm = new Int2ObjectHashMap<>();
+    private final LogonPace pace = new LogonPace();
     private @Nullable S server;
 
     PoolThread(WorkerPool<S> pool, Loop loop, Meters meters) {
@@ -27,7 +32,7 @@ public final class PoolThread<S extends Duty> {
 
     /** A listener that has no workers. */
     public static <S extends Duty> PoolThread<S> alone(Loop loop, Meters meters) {
-        return new PoolThread<>(new WorkerPool<>(meters), loop, meters);
+        return new PoolThread<>(new WorkerPool<>(meters, 0), loop, meters);
     }
 
     public Loop loop() {
@@ -65,14 +70,31 @@ public final class PoolThread<S extends Duty> {
         return worker;
     }
 
+    /**
+     * Passes a connection, whose logon is being read, to its worker. It returns false, and leaves the connection as it is, if
+     * the logon comes {@link #TOO_OFTEN}.
+     *
+     * @param session its number or name
+     */
+    public <A> boolean passLogon(
+            int firm, Object session, Supplier<Detached<A>> detach, PoolThread<S> worker, A acceptor) {
+        long nowNs = loop.nanoTime();
+        if (!pace.admits(firm, session, nowNs)) {
+            return false;
+        }
+        Detached<A> connection = detach.get();
+        pace.add(firm, session, nowNs, () -> connection.attach(worker.loop, acceptor));
+        return true;
+    }
+
     /** Runs a step on the listener's thread, in a later turn. */
     public void atListener(Consumer<S> step) {
         PoolThread<S> listener = pool.listener();
         ForwardingLoop.unwrap(listener.loop, ChannelLoop.class).execute(() -> step.accept(listener.server()));
     }
 
-    S run(S own) {
+    Duty run(S own) {
         server = own;
-        return own;
+        return nowNs -> Math.min(own.work(nowNs), pace.work(nowNs));
     }
 }

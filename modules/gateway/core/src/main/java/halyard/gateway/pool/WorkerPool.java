@@ -4,6 +4,8 @@ import halyard.gateway.core.Meters;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -20,12 +22,21 @@ public final class WorkerPool<S extends Duty> {
     /** A connection's first input counts as being as old as two of the listener's sleeps. */
     private static final long LISTENER_SLEEP_NS = 15_000_000;
 
+    /** Many sessions send a packet each, and a turn for every packet would double their cost. */
+    private static final long TURN_GAP_NS_A_SESSION = 1000;
+
+    private static final long MAX_TURN_GAP_NS = 250_000;
+
     final Placement<PoolThread<S>> placement = new Placement<>();
+    private final List<PoolThread<S>> workers = new ArrayList<>();
     private final Meters meters;
+    private final long leastTurnGapNs;
+    private int lastWorker;
     private volatile @Nullable PoolThread<S> listener;
 
-    /** Each thread counts in a part of the meters. */
-    public WorkerPool(Meters meters) {
+    /** Each thread counts in a part of the meters. A worker's turns come at least {@code leastTurnGapNs} apart. */
+    public WorkerPool(Meters meters, long leastTurnGapNs) {
+        this.leastTurnGapNs = leastTurnGapNs;
         this.meters = meters;
     }
 
@@ -35,9 +46,14 @@ public final class WorkerPool<S extends Duty> {
         for (int number = 1; number <= count; number++) {
             parent.spawnAlike(name + "-" + number, loop -> {
                 var worker = new PoolThread<>(this, loop, meters.newPart());
-                S server = worker.run(servers.apply(loop, worker));
+                Duty server = worker.run(servers.apply(loop, worker));
+                workers.add(worker);
                 placement.add(worker, worker.meters()::answers);
-                return server;
+                return nowNs -> {
+                    long gapNs = Math.min(MAX_TURN_GAP_NS, worker.meters().sessions() * TURN_GAP_NS_A_SESSION);
+                    loop.spaceTurns(Math.max(leastTurnGapNs, gapNs));
+                    return server.work(nowNs);
+                };
             });
         }
     }
@@ -45,8 +61,8 @@ public final class WorkerPool<S extends Duty> {
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public Duty listenOn(Loop loop, Function<PoolThread<S>, S> servers, Consumer<S> listen) {
         listener = new PoolThread<>(this, loop, meters.newPart());
-        S server = listener().run(servers.apply(listener()));
-        listen.accept(server);
+        Duty server = listener().run(servers.apply(listener()));
+        listen.accept(listener().server());
         return new Duty() {
             private long sampleNs;
 
@@ -59,6 +75,11 @@ public final class WorkerPool<S extends Duty> {
                 return Math.min(nowNs + LISTENER_SLEEP_NS, server.work(nowNs));
             }
         };
+    }
+
+    /** In rotation, for connections that any worker can serve. Null if it has none. Call it on the parent's thread. */
+    public @Nullable PoolThread<S> nextWorker() {
+        return workers.isEmpty() ? null : workers.get(Math.floorMod(++lastWorker, workers.size()));
     }
 
     PoolThread<S> listener() {

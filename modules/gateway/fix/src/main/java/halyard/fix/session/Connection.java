@@ -27,6 +27,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's socket. It takes the Logon, and hands every later message to its {@link FixSession}. */
@@ -194,7 +195,7 @@ public final class Connection extends ByteToMessageDecoder {
         } else if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
             // Netty wraps what a decoder throws.
             Throwable origin = cause instanceof DecoderException && cause.getCause() != null ? cause.getCause() : cause;
-            server.cores.recoverFrom(
+            server.text.core.recoverFrom(
                     origin instanceof RuntimeException failure ? failure : new IllegalStateException(origin));
         }
         close();
@@ -237,7 +238,7 @@ public final class Connection extends ByteToMessageDecoder {
             }
             Logon logon = Logon.read(message, null);
             byte[] frame = server.reader.frame();
-            server.cores.awaitKeys(() -> place(logon, frame));
+            server.text.awaitStart(() -> place(logon, frame));
         } catch (Malformed e) {
             logOut(e.text);
         }
@@ -250,21 +251,27 @@ public final class Connection extends ByteToMessageDecoder {
         }
         PoolThread<FixServer> worker = server.thread.workerOfFirm(login);
         if (worker.equals(server.thread)) {
-            server.cores.use(core -> open(logon, core));
+            open(logon, server.text.core);
             return;
         }
+        Consumer<SocketChannel> acceptor = arrived -> worker.server().accept(arrived);
+        if (!server.thread.passLogon(login.firm().id(), logon.senderCompId(), () -> detach(frame), worker, acceptor)) {
+            logOut(PoolThread.TOO_OFTEN);
+        }
+    }
+
+    private DetachedChannel detach(byte[] logonFrame) {
         closed = true;
         isDetached = true;
         server.forget(this);
-        DetachedChannel.withLogon(channel, this, Unpooled.wrappedBuffer(frame))
-                .attach(worker.loop(), arrived -> worker.server().accept(arrived));
+        return DetachedChannel.withLogon(channel, this, Unpooled.wrappedBuffer(logonFrame));
     }
 
     /** Logs out a key that may not have the session. */
     private @Nullable Login admit(Logon logon) {
-        Login login = server.cores.authenticate(logon.key());
+        Login login = server.text.core.authenticate(logon.key());
         if (login == null) {
-            logOut(server.cores.isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
+            logOut(server.text.core.logins().isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
             return null;
         }
         String bar = logon.dropCopy() ? login.barToReading() : login.barToTrading();

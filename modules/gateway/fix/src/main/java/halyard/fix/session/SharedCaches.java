@@ -2,10 +2,12 @@ package halyard.fix.session;
 
 import halyard.fix.orders.OpenIds;
 import halyard.fix.reports.Order;
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.names.PortNotes;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.orders.ClientId;
+import halyard.runtime.SharedBudget;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,27 +24,32 @@ public final class SharedCaches {
 
     public final PortNotes notes = new PortNotes();
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
-    public final FairPlaces heldReports = new FairPlaces((int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
+    public final FairPlaces heldReports;
 
     /** A resume may have given up what was remembered in an earlier era of the order's shard. */
     private record Recent(Order order, int era) {}
 
     private final long seed;
+    private final long mostRecentNames;
     /** The IDs of amendments and of finished orders. It only spares lookups: the history has them all. */
     private final Map<Name, Recent> recent = new LinkedHashMap<>() {
         @Override
         protected boolean removeEldestEntry(Map.Entry<Name, Recent> eldest) {
-            return size() > MAX_RECENT_NAMES;
+            return size() > mostRecentNames;
         }
     };
 
     /** Those that have been logged out for asking for messages that were no longer kept. */
     private final Set<SessionId> lateAskers = new HashSet<>();
 
-    private int openOrders;
-    private int laterIds;
+    private final SharedBudget.Part openOrders;
+    private final SharedBudget.Part laterIds;
 
-    public SharedCaches(long seed) {
+    public SharedCaches(SharedLimits limits, int workers, long seed) {
+        heldReports = limits.placesOf("held FIX reports", (int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
+        openOrders = limits.partOf("open FIX orders", MAX_OPEN_ORDERS);
+        laterIds = limits.partOf("later IDs of FIX orders", MAX_OPEN_ORDERS);
+        mostRecentNames = MAX_RECENT_NAMES / Math.max(1, workers);
         this.seed = seed;
     }
 
@@ -73,19 +80,19 @@ public final class SharedCaches {
     }
 
     public void addOpenOrders(int change) {
-        openOrders += change;
+        openOrders.add(change);
     }
 
     public void addLaterIds(int change) {
-        laterIds += change;
+        laterIds.add(change);
     }
 
     /** Of open orders. Each takes about a fifth of an order's memory. */
     public boolean hasTooManyLaterIds() {
-        return laterIds > MAX_OPEN_ORDERS;
+        return laterIds.isOver();
     }
 
     public boolean isOverfull() {
-        return openOrders > MAX_OPEN_ORDERS;
+        return openOrders.isOver();
     }
 }

@@ -2,7 +2,7 @@ package halyard.web.http;
 
 import halyard.adapter.Host;
 import halyard.adapter.HttpDate;
-import halyard.adapter.OnDemandCore;
+import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
@@ -38,7 +38,6 @@ import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ public final class Api {
 
     private final Host host;
     private final Loop loop;
-    private final OnDemandCore cores;
+    private final TextCore text;
     private final MarketData market;
     private final SocketServer sockets;
     private final SharedSessions sessions;
@@ -67,19 +66,19 @@ public final class Api {
     public Api(
             Host host,
             PoolThread<WebServer> thread,
-            OnDemandCore cores,
+            TextCore text,
             MarketData market,
             SocketServer sockets,
             Chains chains) {
         this.host = host;
         this.thread = thread;
         loop = thread.loop();
-        this.cores = cores;
+        this.text = text;
         this.market = market;
         this.sockets = sockets;
         date = new HttpDate(loop);
-        sessions = new SharedSessions(host.venue().current().shardCount(), chains);
-        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), cores::later);
+        sessions = new SharedSessions(host.venue().current().shardCount(), chains, host.limits());
+        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), text::later);
     }
 
     /** Returns whether the connection has become a WebSocket. */
@@ -92,12 +91,12 @@ public final class Api {
     @Nullable
     Login loginOf(HttpRequest request) {
         String key = keyOf(request);
-        return key == null ? null : cores.authenticate(key);
+        return key == null ? null : text.core.authenticate(key);
     }
 
     boolean isKeyInDoubt(HttpRequest request) {
         String key = keyOf(request);
-        return key != null && !cores.isSurelyBad(key);
+        return key != null && !text.core.logins().isSurelyBad(key);
     }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
@@ -134,7 +133,7 @@ public final class Api {
     }
 
     void later(Runnable step) {
-        cores.later(step);
+        text.later(step);
     }
 
     private void start(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
@@ -149,7 +148,8 @@ public final class Api {
     private void noteIds(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
         Login login = exchange.login;
         if (kind != null && login != null && login.role().trades()) {
-            cores.use(core -> exchange.peer().guard(() -> {
+            GatewayCore core = text.core;
+            exchange.peer().guard(() -> {
                 try {
                     exchange.note = sessions.chains.note(kind, Fields.ofJson(body), core, login);
                     if (exchange.note != null && exchange.answer != null) {
@@ -158,7 +158,7 @@ public final class Api {
                 } catch (BadRequest e) {
                     // It has no IDs to name, and gets its own answer elsewhere.
                 }
-            }));
+            });
         }
     }
 
@@ -182,15 +182,14 @@ public final class Api {
             }
             case INSTRUMENTS -> {
                 fields.requireAllRead();
-                cores.usePatiently(core ->
-                        market.instruments(core, exchange, json -> exchange.respond(HttpResponseStatus.OK, json)));
+                market.instruments(text.core, exchange, json -> exchange.respond(HttpResponseStatus.OK, json));
             }
             case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
             case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
             case CUTS -> {
                 fields.requireAllRead();
-                cores.usePatiently(core -> listCuts(exchange, core));
+                listCuts(exchange, text.core);
             }
             case OPENAPI -> exchange.respond(HttpResponseStatus.OK, description);
             default -> {
@@ -264,26 +263,20 @@ public final class Api {
         return out;
     }
 
-    /** The key is checked when the core is there, since it may be revoked during the wait. */
+    /** The key is checked again, since it may have been revoked while the request waited its turn. */
     private void onCore(Exchange exchange, BiConsumer<GatewayCore, Login> work) {
-        Consumer<GatewayCore> user = core -> exchange.peer().guard(() -> {
+        exchange.peer().guard(() -> {
             Login login = authenticate(exchange);
             try {
                 if (login != null) {
-                    work.accept(core, login);
+                    work.accept(text.core, login);
                 }
             } catch (BadRequest e) {
                 e.tell(exchange);
             }
         });
-        if (exchange.route == null) {
-            cores.use(user);
-        } else {
-            cores.usePatiently(user);
-        }
     }
 
-    /** The key is also checked at once, so that strangers never start a core. */
     private boolean admit(Exchange exchange) {
         Login login = authenticate(exchange);
         if (login != null && !exchange.peer().admit(login)) {
@@ -303,7 +296,7 @@ public final class Api {
     }
 
     private @Nullable Login authenticate(Exchange exchange) {
-        Login login = exchange.login == null ? null : cores.renew(exchange.login);
+        Login login = exchange.login == null ? null : text.core.logins().renew(exchange.login);
         if (login == null) {
             refuseKey(exchange);
             return null;

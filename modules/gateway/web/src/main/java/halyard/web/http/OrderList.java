@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.RejectCause;
+import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
@@ -13,21 +14,18 @@ import java.util.TreeMap;
 /** Gathers a list of open orders. Nothing is sent until it is whole, since a later shard may still fail. */
 final class OrderList {
     private static final int MAX_ORDERS = 50_000;
-    private static final int MAX_ORDERS_IN_ALL_LISTS = 200_000;
+    static final int MAX_ORDERS_IN_ALL_LISTS = 200_000;
     private static final int RETRY_MS = 100;
 
-    /** Counts the orders in all unfinished lists. */
-    static final class Budget {
-        private int orders;
-    }
-
     private final Exchange exchange;
-    private final Budget budget;
+    /** Of the orders in all unfinished lists. */
+    private final SharedBudget.Part budget;
+
     private final JsonOut json = JsonOut.of("open_orders").array("orders");
     private final Map<Integer, Long> positions = new TreeMap<>();
     private int count;
 
-    OrderList(Exchange exchange, Budget budget) {
+    OrderList(Exchange exchange, SharedBudget.Part budget) {
         this.exchange = exchange;
         this.budget = budget;
     }
@@ -35,14 +33,14 @@ final class OrderList {
     /** Returns false once it has answered the exchange. */
     boolean add(ViewPart part, boolean last, Instruments listed) {
         count += part.orderCount;
-        budget.orders += part.orderCount;
+        budget.add(part.orderCount);
         if (count > MAX_ORDERS) {
             exchange.refuse(
                     HttpResponseStatus.BAD_REQUEST,
                     "there are over " + MAX_ORDERS + " orders; name an account or instrument, or use the WebSocket");
             return false;
         }
-        if (budget.orders > MAX_ORDERS_IN_ALL_LISTS) {
+        if (budget.free() < 0) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             return false;
         }
@@ -67,7 +65,7 @@ final class OrderList {
     }
 
     void release() {
-        budget.orders -= count;
+        budget.add(-count);
         count = 0;
     }
 }

@@ -5,6 +5,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.orders.OpenOrder;
 import halyard.orders.Side;
+import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import java.util.Comparator;
@@ -17,12 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** One instrument's price levels. */
 final class BookView extends FeedView {
     /** Also keeps a level's quantity, at 10^12 lots an order, within a long. */
-    private static final int MAX_ORDERS_IN_ALL_BOOKS = 1_000_000;
-
-    /** Counts the orders of all books. */
-    static final class Budget {
-        private int orders;
-    }
+    static final int MAX_ORDERS_IN_ALL_BOOKS = 1_000_000;
 
     private static final class Level {
         long quantity;
@@ -32,7 +28,7 @@ final class BookView extends FeedView {
     private record Order(Side side, long price, long quantity) {}
 
     private final Instrument instrument;
-    private final Budget budget;
+    private final SharedBudget.Part budget;
     private final NavigableMap<Long, Level> bids = new TreeMap<>(Comparator.reverseOrder());
     private final NavigableMap<Long, Level> asks = new TreeMap<>();
     private Long2ObjectHashMap<Order> orders = new Long2ObjectHashMap<>();
@@ -40,7 +36,7 @@ final class BookView extends FeedView {
     private long sequence;
     private boolean whole;
 
-    BookView(GatewayCore core, Instrument instrument, int shard, Budget budget, Runnable onClosed) {
+    BookView(GatewayCore core, Instrument instrument, int shard, SharedBudget.Part budget, Runnable onClosed) {
         super(core, shard, onClosed);
         this.instrument = instrument;
         this.budget = budget;
@@ -70,7 +66,7 @@ final class BookView extends FeedView {
 
     @Override
     void clear() {
-        budget.orders -= orders.size();
+        budget.add(-orders.size());
         orders = new Long2ObjectHashMap<>();
         bids.clear();
         asks.clear();
@@ -119,11 +115,11 @@ final class BookView extends FeedView {
     }
 
     private void add(long orderId, Side side, long price, long quantity) {
-        if (budget.orders >= MAX_ORDERS_IN_ALL_BOOKS) {
+        if (budget.free() <= 0) {
             giveUp();
         }
         if (quantity > 0 && !hasGivenUp()) {
-            budget.orders++;
+            budget.add(1);
             orders.put(orderId, new Order(side, price, quantity));
             Level level = levelsOf(side).computeIfAbsent(price, absent -> new Level());
             level.quantity += quantity;
@@ -134,7 +130,7 @@ final class BookView extends FeedView {
     private @Nullable Order remove(long orderId) {
         Order order = orders.remove(orderId);
         if (order != null) {
-            budget.orders--;
+            budget.add(-1);
             levelsOf(order.side).computeIfPresent(order.price, (price, level) -> {
                 level.quantity -= order.quantity;
                 return --level.orders == 0 ? null : level;

@@ -1,11 +1,12 @@
 package halyard.web.market;
 
-import halyard.adapter.OnDemandCore;
+import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
+import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -37,20 +38,21 @@ public final class MarketData {
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
     private record Listing(int version, List<Integer> missingShards, byte[] json) {}
 
-    private final OnDemandCore cores;
+    private final TextCore text;
     private final int shardCount;
     private final Loop loop;
     private final Map<Integer, BookView> books = new HashMap<>();
     private final Map<Integer, Tape> tapes = new HashMap<>();
-    private final BookView.Budget budget = new BookView.Budget();
+    private final SharedBudget.Part budget;
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
     private @Nullable StatusDesk statuses;
     /** The latest for each core. */
     private final Map<GatewayCore, Listing> listings = new WeakHashMap<>();
 
-    public MarketData(OnDemandCore cores, int shardCount, Loop loop) {
-        this.cores = cores;
+    public MarketData(TextCore text, int shardCount, Loop loop) {
+        this.text = text;
+        budget = text.core.context.limits().shared.partOf("orders in books", BookView.MAX_ORDERS_IN_ALL_BOOKS);
         this.shardCount = shardCount;
         this.loop = loop;
     }
@@ -132,13 +134,11 @@ public final class MarketData {
 
     private void onCore(Fields fields, Reply reply, Consumer<GatewayCore> work) {
         fields.requireAllRead();
-        cores.usePatiently(core -> {
-            try {
-                work.accept(core);
-            } catch (BadRequest e) {
-                e.tell(reply);
-            }
-        });
+        try {
+            work.accept(text.core);
+        } catch (BadRequest e) {
+            e.tell(reply);
+        }
         loop.wake(); // The request may have come from the other core's turn.
     }
 

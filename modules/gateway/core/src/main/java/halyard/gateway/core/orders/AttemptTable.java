@@ -1,10 +1,12 @@
 package halyard.gateway.core.orders;
 
+import halyard.gateway.core.CoreLimits;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.AttemptTags;
 import halyard.orders.SessionKey;
 import halyard.runtime.HashChains;
+import halyard.runtime.SharedBudget;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +20,7 @@ public final class AttemptTable {
 
     private static final int ATTEMPTS_MADE_TOGETHER = 256;
 
-    /** Pending attempts by kind, of one firm or of all. */
+    /** Pending attempts by kind, of one firm. */
     public static final class Share {
         private int orders;
         private int urgent;
@@ -32,7 +34,10 @@ public final class AttemptTable {
         }
     }
 
-    private final Share all = new Share();
+    // Of all the gateway's workers.
+    private final SharedBudget.Part orders;
+    private final SharedBudget.Part urgents;
+
     private final Int2ObjectHashMap<Share> byFirm = new Int2ObjectHashMap<>();
 
     private final int shard;
@@ -46,12 +51,14 @@ public final class AttemptTable {
     private @Nullable Attempt newest;
     private final AttemptTags tags;
 
-    AttemptTable(int shard, int capacity, long seed) {
+    AttemptTable(int shard, CoreLimits limits, long seed) {
+        capacity = limits.shared.settings.pendingAttempts();
         if (capacity < 8 || capacity > 1 << SLOT_BITS) {
             throw new IllegalArgumentException("pending attempts must be 8 to " + (1 << SLOT_BITS));
         }
         this.shard = shard;
-        this.capacity = capacity;
+        orders = limits.emptyPartOf("orders on shard " + shard, capacity);
+        urgents = limits.emptyPartOf("cancels and reduces on shard " + shard, capacity);
         this.seed = seed;
         tags = new AttemptTags(seed);
     }
@@ -63,14 +70,18 @@ public final class AttemptTable {
      */
     boolean admits(Session session, boolean urgent) {
         Share share = shareOf(session);
-        int free = capacity - all.orders - all.urgent;
-        int room = urgent ? free : Math.min(free, capacity - capacity / 4 - all.orders);
+        long free = capacity - orders.used() - urgents.used();
+        long room = urgent ? free : Math.min(free, capacity - capacity / 4 - orders.used());
         return room > 0 && ((urgent ? share.urgent - share.orders : share.orders) < room || isQuiet(session));
     }
 
     /** For a resubmission that is only looked up, when {@link #admits} says no. It leaves an eighth of the table. */
     boolean admitsLookup(Session session) {
-        return shareOf(session).orders < capacity - capacity / 8 - all.orders - all.urgent;
+        return shareOf(session).orders < capacity - capacity / 8 - orders.used() - urgents.used();
+    }
+
+    private SharedBudget.Part partOf(Action action) {
+        return action.kind.isUrgent() ? urgents : orders;
     }
 
     boolean isQuiet(Session session) {
@@ -89,7 +100,7 @@ public final class AttemptTable {
         attempt.session = session;
         session.pendingAttempts[shard]++;
         shareOf(session).count(action, 1);
-        all.count(action, 1);
+        partOf(action).add(1);
         attempt.action.set(action);
         if (action.attemptTag == Action.NO_ATTEMPT) {
             attempt.action.attemptTag = tags.next();
@@ -157,7 +168,7 @@ public final class AttemptTable {
         }
         attempt.owner().pendingAttempts[shard]--;
         shareOf(attempt.owner()).count(attempt.action, -1);
-        all.count(attempt.action, -1);
+        partOf(attempt.action).add(-1);
         attempt.session = null;
         renumber(attempt);
         places.free(slotOf(attempt.number));

@@ -28,9 +28,7 @@ public final class Dispatch {
         nameChecks = parts.names;
         backlog = new Backlog(context.clock(), shard);
         table = new AttemptTable(
-                shard,
-                context.settings().pendingAttempts(),
-                context.loop().random().nextLong());
+                shard, context.limits(), context.loop().random().nextLong());
         sessionOrderQueue.findAttemptsWith(table::find);
     }
 

@@ -1,29 +1,39 @@
 package halyard.gateway.core.orders;
 
-import halyard.gateway.core.AwakeClock;
-import org.agrona.collections.Long2LongHashMap;
+import halyard.gateway.core.SharedLimits;
+import halyard.runtime.Loop;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
+import org.agrona.collections.Int2ObjectHashMap;
 
-/** Holds each session of a limited firm to its rate, over all shards. A new connection gets no new allowance. */
+/** Holds each session of a limited firm to its rate, over all shards and protocols. A new connection gets no new allowance. */
 public final class RateLimits {
     private static final long BURST_NS = 1_000_000_000;
 
-    private final AwakeClock clock;
-    /** By session: when its allowance would be whole again. */
-    private final Long2LongHashMap wholeNs = new Long2LongHashMap(Long.MIN_VALUE);
+    private final Loop loop;
+    private final IntFunction<AtomicLong> shared;
+    /** Spares each order the boxing of its key. */
+    private final Int2ObjectHashMap<AtomicLong> known = new Int2ObjectHashMap<>();
 
-    public RateLimits(AwakeClock clock) {
-        this.clock = clock;
+    public RateLimits(Loop loop, SharedLimits limits) {
+        this.loop = loop;
+        shared = limits::allowanceOf;
     }
 
     /** Takes one order from the allowance and returns 0, or returns the milliseconds until there is one. */
     public int take(int session, int perSecond) {
-        long nowNs = clock.busyNs();
-        long nextNs = Math.max(wholeNs.get(session), nowNs) + BURST_NS / perSecond;
-        long earlyNs = nextNs - nowNs - BURST_NS;
-        if (earlyNs > 0) {
-            return (int) (earlyNs / 1_000_000) + 1;
+        AtomicLong allowance = known.computeIfAbsent(session, shared);
+        long nowNs = loop.recentNanoTime();
+        while (true) {
+            long wholeNs = allowance.get();
+            long nextNs = Math.max(wholeNs, nowNs) + BURST_NS / perSecond;
+            long earlyNs = nextNs - nowNs - BURST_NS;
+            if (earlyNs > 0) {
+                return (int) (earlyNs / 1_000_000) + 1;
+            }
+            if (allowance.compareAndSet(wholeNs, nextNs)) {
+                return 0;
+            }
         }
-        wholeNs.put(session, nextNs);
-        return 0;
     }
 }

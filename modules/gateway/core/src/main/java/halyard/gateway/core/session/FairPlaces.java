@@ -4,7 +4,7 @@ import org.agrona.collections.Int2IntCounterMap;
 
 /**
  * A limit by which no firm can shut others out. Beyond it lie a quarter as many places again, for firms that have fewer
- * than are still free.
+ * than are still free. Safe from any thread, though each of them may take the last place.
  */
 public final class FairPlaces {
     private final int capacity;
@@ -15,21 +15,21 @@ public final class FairPlaces {
         this.capacity = capacity;
     }
 
-    public boolean hasRoomFor(int firm) {
+    public synchronized boolean hasRoomFor(int firm) {
         return taken < capacity || takenByFirm.get(firm) < capacity + capacity / 4 - taken;
     }
 
-    public void take(int firm) {
+    public synchronized void take(int firm) {
         taken++;
         takenByFirm.incrementAndGet(firm);
     }
 
-    public void release(int firm) {
+    public synchronized void release(int firm) {
         taken--;
         takenByFirm.decrementAndGet(firm);
     }
 
-    public int taken() {
+    public synchronized int taken() {
         return taken;
     }
 }

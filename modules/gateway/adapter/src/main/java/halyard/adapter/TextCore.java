@@ -1,0 +1,75 @@
+package halyard.adapter;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Meters;
+import halyard.runtime.ChannelLoop;
+import halyard.runtime.Duty;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The core of one thread of a text protocol. Use it only on that thread. */
+public final class TextCore implements Duty {
+    /** How long a starting gateway keeps its first clients waiting for a shard that may be away. */
+    private static final long LISTINGS_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(350);
+
+    /** The same while it has heard no shard, and so can serve nobody. Handshakes take long on busy cores. */
+    private static final long KEYS_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
+
+    public final GatewayCore core;
+
+    private final ChannelLoop loop;
+    private final AtomicInteger startingCores;
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private boolean hasStarted;
+
+    public TextCore(Host host, Meters meters, ChannelLoop loop) {
+        this.loop = loop;
+        core = host.newCore(loop, meters);
+        startingCores = host.startingCores();
+        startingCores.incrementAndGet();
+        host.venue().listen(changed -> loop.execute(() -> core.update(changed)));
+    }
+
+    /** Whether any of the gateway's text cores has yet to hear from the shards, and may still expect to. */
+    public boolean isGatewayStarting() {
+        return startingCores.get() > 0 || !waiting.isEmpty();
+    }
+
+    /** Runs a task once that is over. The caller bounds how many wait. */
+    public void awaitStart(Runnable task) {
+        if (isGatewayStarting()) {
+            waiting.add(task);
+        } else {
+            task.run();
+        }
+    }
+
+    /** Runs a task in a later turn, outside any core. Its failure doesn't stop the loop. */
+    public void later(Runnable task) {
+        loop.execute(() -> {
+            try {
+                task.run();
+            } catch (RuntimeException failure) {
+                core.recoverFrom(failure);
+            }
+        });
+    }
+
+    @Override
+    public long work(long nowNs) {
+        long dueNs = core.work(nowNs);
+        // By the core's clock, since a pause of this thread says nothing about the replicas.
+        long limitNs = core.instruments().version() > 0 ? LISTINGS_LIMIT_NS : KEYS_LIMIT_NS;
+        if (!hasStarted && (core.awakeNs() > limitNs || core.knowsAllListings())) {
+            hasStarted = true;
+            startingCores.decrementAndGet();
+        }
+        while (!waiting.isEmpty() && startingCores.get() == 0) {
+            waiting.remove().run();
+            dueNs = nowNs;
+        }
+        return dueNs;
+    }
+}

@@ -1,0 +1,78 @@
+package halyard.gateway.core;
+
+import halyard.runtime.SharedBudget;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** What one core has taken of the {@link SharedLimits}, so that it can give all back when it starts anew. */
+public final class CoreLimits {
+    public final SharedLimits shared;
+
+    private final Map<String, SharedBudget.Part> parts = new HashMap<>();
+    private final Int2ObjectHashMap<SharedBudget.Part> backlogByFirm = new Int2ObjectHashMap<>();
+    private final Int2IntCounterMap sessionsByFirm = new Int2IntCounterMap(0);
+    private final SharedBudget.Part backlog;
+    private final Meters meters;
+
+    CoreLimits(SharedLimits shared, Meters meters) {
+        this.shared = shared;
+        this.meters = meters;
+        backlog = emptyPartOf("unsent bytes", shared.settings.totalBacklogBytes());
+    }
+
+    /** See {@link SharedLimits#partOf}. What this core held under the name is given back. */
+    public SharedBudget.Part emptyPartOf(String name, long limit) {
+        SharedBudget.Part part = parts.computeIfAbsent(name, absent -> shared.partOf(name, limit));
+        part.clear();
+        return part;
+    }
+
+    void onSessionOpened(int firm) {
+        shared.sessions.take(firm);
+        sessionsByFirm.incrementAndGet(firm);
+        meters.addSessions(1);
+    }
+
+    void onSessionClosed(int firm) {
+        shared.sessions.release(firm);
+        sessionsByFirm.decrementAndGet(firm);
+        meters.addSessions(-1);
+    }
+
+    void addBacklog(int firm, int bytes) {
+        if (bytes != 0) {
+            backlog.add(bytes);
+            backlogOf(firm).add(bytes);
+        }
+    }
+
+    boolean isShortOfMemory() {
+        return backlog.free() < 0;
+    }
+
+    boolean isShortBecauseOf(int firm) {
+        return isShortOfMemory() && backlogOf(firm).free() < 0;
+    }
+
+    void giveAllBack() {
+        parts.values().forEach(SharedBudget.Part::clear);
+        sessionsByFirm.forEach((firm, count) -> {
+            for (int i = 0; i < count; i++) {
+                shared.sessions.release(firm);
+            }
+            meters.addSessions(-count);
+        });
+        sessionsByFirm.clear();
+    }
+
+    private SharedBudget.Part backlogOf(int firm) {
+        SharedBudget.Part part = backlogByFirm.get(firm);
+        if (part == null) {
+            part = emptyPartOf("unsent bytes of firm " + firm, shared.settings.totalBacklogBytes() / 4);
+            backlogByFirm.put(firm, part);
+        }
+        return part;
+    }
+}

@@ -1,0 +1,64 @@
+package halyard.gateway.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    private static final String LISTENER = "listener";
+
+    private final Placement<String> placement = new Placement<>();
+    private long answersOfA;
+
+    @BeforeEach
+    void addWorkers() {
+        placement.add("a", () -> answersOfA);
+        placement.add("b", () -> 0);
+        placement.add("c", () -> 0);
+    }
+
+    @Test
+    void keysThatComeTogetherAreSpreadEvenly() {
+        assertThat(place(1, 6)).containsExactly("a", "b", "c", "a", "b", "c");
+    }
+
+    @Test
+    void aBusyWorkerGetsNoKeyUntilTheOthersMayHaveCaughtUp() {
+        place(1, 3);
+        answersOfA = 30_000;
+        placement.sample(0);
+
+        assertThat(place(4, 10)).containsExactly("b", "c", "b", "c", "b", "c", "a");
+    }
+
+    @Test
+    void aKeyKeepsItsWorkerWhileItIsHeldAndForAWhileAfter() {
+        placement.claim(1, "a", 0);
+        placement.claim(1, "a", 0);
+        placement.release(1, 0);
+        long nowNs = 2 * Placement.LINGER_NS;
+        assertThat(workerOfFirstKeyOnceABusyAt(nowNs)).isEqualTo("a");
+
+        placement.release(1, nowNs);
+        nowNs += Placement.LINGER_NS;
+        assertThat(workerOfFirstKeyOnceABusyAt(nowNs)).isEqualTo("a");
+
+        // That connection never arrived.
+        assertThat(workerOfFirstKeyOnceABusyAt(nowNs + Placement.LINGER_NS + 1)).isEqualTo("b");
+    }
+
+    private String workerOfFirstKeyOnceABusyAt(long nowNs) {
+        answersOfA += 1000;
+        placement.sample(nowNs);
+        return placement.claim(1, LISTENER, nowNs);
+    }
+
+    private List<String> place(long firstKey, long lastKey) {
+        return LongStream.rangeClosed(firstKey, lastKey)
+                .mapToObj(key -> placement.claim(key, LISTENER, 0))
+                .toList();
+    }
+}
