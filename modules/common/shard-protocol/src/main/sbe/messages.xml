@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="4" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.shardprotocol.sbe" id="2" version="6" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -319,5 +319,11 @@
   </sbe:message>
   <sbe:message name="QueryOtherFiles" id="141" description="Answered by CommandResult. Its message names the engine and the gateways, with spaces between, whose venue file is not this one.">
     <field name="fingerprint" id="1" type="int64"/>
+  </sbe:message>
+  <sbe:message name="QueryLevels" id="200" description="Answered by Levels.">
+  </sbe:message>
+  <sbe:message name="Levels" id="201" description="Its header's version is the highest feature level that the engine knows.">
+    <field name="inForce" id="1" type="int32"/>
+    <field name="oldestGateway" id="2" type="int32" description="The highest that all gateways with a link know, or 0 if there is none."/>
   </sbe:message>
 </sbe:messageSchema>

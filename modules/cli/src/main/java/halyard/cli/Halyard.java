@@ -7,8 +7,10 @@ import halyard.admin.HandoverCommand;
 import halyard.admin.InitCommand;
 import halyard.admin.InstrumentCommand;
 import halyard.admin.KeyCommand;
+import halyard.admin.RecoverCommand;
 import halyard.admin.ResumeCommand;
 import halyard.admin.UnfinishedException;
+import halyard.admin.UpgradeCommand;
 import halyard.admin.VenueCommand;
 import halyard.admin.journal.JournalCommand;
 import halyard.labcommands.BenchCommand;
@@ -59,6 +61,8 @@ import picocli.CommandLine.TypeConversionException;
             VenueCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
+            RecoverCommand.class,
+            UpgradeCommand.class,
             InstrumentCommand.class,
             FirmCommand.class,
             EndOfDayCommand.class,

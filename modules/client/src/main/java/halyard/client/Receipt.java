@@ -25,7 +25,9 @@ public record Receipt(
         long sequence,
         long timeMicros,
         boolean repeat,
-        List<Execution> fills) {
+        List<Execution> fills,
+        int shard,
+        long position) {
 
     static Receipt of(Ack ack, Listing listing) {
         String symbol = listing.symbolOf(ack.instrument);
@@ -48,6 +50,8 @@ public record Receipt(
                 ack.sequence,
                 ack.timeMicros,
                 ack.repeat,
-                fills);
+                fills,
+                shard,
+                ack.position);
     }
 }

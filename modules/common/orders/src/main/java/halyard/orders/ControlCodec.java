@@ -32,6 +32,8 @@ final class ControlCodec {
     private static final int DIRECTORY_CHANGE = FIRST_TAG + 24;
     private static final int REVOCATION = FIRST_TAG + 25;
     private static final int DIRECTORY_FENCE = FIRST_TAG + 26;
+    private static final int LEVEL_RAISE = FIRST_TAG + 29;
+
     /** A second number says which: 0 for a cut, and else the era of a reopening. */
     private static final int CUT_OR_REOPENING = FIRST_TAG + 31;
 
@@ -98,6 +100,7 @@ final class ControlCodec {
                     int era = in.readVarInt();
                     yield era == 0 ? HistoryCut.readFields(in) : new Reopening(era);
                 }
+                case LEVEL_RAISE -> new LevelRaise(in.readVarInt());
                 case REVOCATION -> new Revocation(in.readWord(Long.BYTES));
                 case ACCESS ->
                     new Setting.Access(
@@ -177,6 +180,8 @@ final class ControlCodec {
             change.writeFields(out);
         } else if (setting instanceof DirectoryFence fence) {
             write(out, DIRECTORY_FENCE, fence.era());
+        } else if (setting instanceof LevelRaise raise) {
+            write(out, LEVEL_RAISE, raise.level());
         } else if (setting instanceof HistoryCut cut) {
             write(out, CUT_OR_REOPENING, 0);
             cut.writeFields(out);

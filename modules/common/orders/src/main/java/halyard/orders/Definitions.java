@@ -17,6 +17,7 @@ public final class Definitions extends Catalogue {
     private final HistoryCuts cuts = new HistoryCuts();
 
     private Setting.@Nullable Seeded seeded;
+    private int raisedLevel = FeatureLevel.OLDEST_PEER;
 
     /** Whether it is new, and agrees with all before it. */
     public boolean admits(Setting.Definition definition) {
@@ -37,6 +38,9 @@ public final class Definitions extends Catalogue {
         }
         if (definition instanceof Setting.Access change) {
             return access.admits(change);
+        }
+        if (definition instanceof LevelRaise raise) {
+            return raise.level() > raisedLevel;
         }
         if (definition instanceof HistoryCut cut) {
             return cut.era() > cuts.latestEra();
@@ -69,6 +73,8 @@ public final class Definitions extends Catalogue {
             cuts.add(cut);
         } else if (definition instanceof Reopening) {
             cuts.reopen();
+        } else if (definition instanceof LevelRaise raise) {
+            raisedLevel = raise.level();
         } else {
             seeded = (Setting.Seeded) definition;
         }

@@ -19,8 +19,22 @@ public final class FeatureLevel {
     /** An era's start leaves a {@link HistoryCut}. */
     public static final int CUTS = 6;
 
-    /** What this release's start records name. */
+    /**
+     * The first that came with rolling upgrades. Until an operator raises it, this release writes only what that level had,
+     * and works with nodes that know no later one.
+     */
+    public static final int OLDEST_PEER = 6;
+
+    /** The highest that this release knows. It is also the version in the header of each frame between nodes. */
     public static final int CURRENT = 6;
 
     private FeatureLevel() {}
+
+    /** Stops a program that would misread what follows. */
+    public static void requireKnown(int level) {
+        if (level > CURRENT) {
+            throw new IllegalStateException("the shard has been raised to feature level " + level
+                    + ", and this release knows only " + CURRENT + "; run a later one");
+        }
+    }
 }

@@ -39,7 +39,8 @@ public sealed interface Setting extends Control {
                     DirectoryFence,
                     Revocation,
                     HistoryCut,
-                    Reopening {
+                    Reopening,
+                    LevelRaise {
         @Override
         default boolean isDefault() {
             return false;

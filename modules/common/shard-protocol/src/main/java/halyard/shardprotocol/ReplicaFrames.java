@@ -1,5 +1,6 @@
 package halyard.shardprotocol;
 
+import halyard.orders.FeatureLevel;
 import halyard.shardprotocol.sbe.CommandResultDecoder;
 import halyard.shardprotocol.sbe.CreditDecoder;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -40,14 +41,14 @@ public final class ReplicaFrames {
     private static final int BYTES = Integer.BYTES;
 
     public static final String OTHER_RELEASE =
-            "the two run different releases of Halyard; stop all nodes before upgrading any, and use the tools of the same release";
+            "the two run different releases of Halyard, and one is too old for the other or for the venue's feature level; see the changelog";
 
     private ReplicaFrames() {}
 
-    /** Why a replica refused a link. One of another release can't tell that itself. */
+    /** Why a replica refused a link. One from before rolling upgrades can't tell that itself. */
     public static String reasonOfRefusal(DirectBuffer frame, MessageHeaderDecoder header) {
         RefusalDecoder refusal = new RefusalDecoder().wrapAndApplyHeader(frame, 0, header);
-        return header.version() == RefusalDecoder.SCHEMA_VERSION ? refusal.reason() : OTHER_RELEASE;
+        return header.version() >= FeatureLevel.OLDEST_PEER ? refusal.reason() : OTHER_RELEASE;
     }
 
     /** Whether the frame is safe to decode. If so, the header is left on it. Unknown messages pass. */
@@ -92,7 +93,10 @@ public final class ReplicaFrames {
     private static boolean holds(DirectBuffer frame, MessageHeaderDecoder header, int blockLength, int prefixLength) {
         int prefix = BODY + header.blockLength();
         int room = frame.capacity() - prefix - prefixLength;
-        if (header.blockLength() < blockLength || room < 0) {
+        // An earlier release's block ends before the later fields, which its version keeps the decoder from reading.
+        boolean isOfEarlierRelease =
+                header.version() >= FeatureLevel.OLDEST_PEER && header.version() < FeatureLevel.CURRENT;
+        if ((header.blockLength() < blockLength && !isOfEarlierRelease) || room < 0) {
             return false;
         }
         long dataLength = switch (prefixLength) {

@@ -3,6 +3,7 @@ package halyard.venue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -12,15 +13,24 @@ import java.util.function.Function;
 
 /** One TOML table, whose readers fail with a message that names the key. Keys may be in any letter case. */
 final class Table {
+    /** At the top of a file, it lists the keys of a later release, which this one is to ignore wherever they are. */
+    private static final String OPTIONAL_KEYS = "optional_keys";
+
+    private final Set<String> optionalKeys;
     private final String place;
     private final Spot spot;
     private final Map<String, JsonNode> values = new LinkedHashMap<>();
 
     Table(String place, JsonNode node) {
-        this(place, Spot.TOP, node);
+        this(place, Spot.TOP, node, new HashSet<>());
+        if (values.containsKey(OPTIONAL_KEYS)) {
+            optionalKeys.addAll(texts(OPTIONAL_KEYS, key -> key.toLowerCase(Locale.ROOT)));
+            values.remove(OPTIONAL_KEYS);
+        }
     }
 
-    private Table(String place, Spot spot, JsonNode node) {
+    private Table(String place, Spot spot, JsonNode node, Set<String> optionalKeys) {
+        this.optionalKeys = optionalKeys;
         this.spot = spot;
         this.place = place;
         if (!node.isObject() && !node.isMissingNode()) {
@@ -36,7 +46,7 @@ final class Table {
     /** Refuses other keys, so that a misspelt one can't silently fall back on a default. */
     Table allowing(String... keys) {
         for (String key : values.keySet()) {
-            if (!List.of(keys).contains(key)) {
+            if (!List.of(keys).contains(key) && !optionalKeys.contains(key)) {
                 throw problem(key, "is not a known key; the keys here are " + String.join(", ", keys));
             }
         }
@@ -79,7 +89,10 @@ final class Table {
     /** A table inside this one, which is empty if it is absent. */
     Table table(String key, String title) {
         return new Table(
-                "[" + title + "]", new Spot(title, 1, ""), values.getOrDefault(key, MissingNode.getInstance()));
+                "[" + title + "]",
+                new Spot(title, 1, ""),
+                values.getOrDefault(key, MissingNode.getInstance()),
+                optionalKeys);
     }
 
     /** The tables headed {@code [[key]]}, of which there must be one at least. */
@@ -91,7 +104,7 @@ final class Table {
         List<Table> tables = new ArrayList<>();
         for (JsonNode element : array) {
             int number = tables.size() + 1;
-            tables.add(new Table("[[" + key + "]] number " + number, new Spot(key, number, ""), element));
+            tables.add(new Table("[[" + key + "]] number " + number, new Spot(key, number, ""), element, optionalKeys));
         }
         return tables;
     }

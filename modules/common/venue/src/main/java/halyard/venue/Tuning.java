@@ -40,6 +40,10 @@ public record Tuning(
         return site == Site.WEST ? 0 : spinMicros * 1000L;
     }
 
+    public Tuning withJournalSegmentMb(int mb) {
+        return new Tuning(takeoverTimeoutMs, spinMicros, idMemoryMb, mb, warmUpSeconds, beatMicros, recentHistoryMb);
+    }
+
     public long takeoverTimeoutNs() {
         return takeoverTimeoutMs * 1_000_000L;
     }

@@ -167,6 +167,16 @@ class VenueFileTest {
     }
 
     @Test
+    void aLaterReleasesKeyIsIgnoredOnlyIfTheFileCallsItOptional() throws IOException {
+        String text = TEXT.replace("[tuning]", "[tuning]\nlater_ms = 5");
+
+        assertThat(read("optional_keys = [\"Later_ms\"]\n" + text).tuning())
+                .isEqualTo(read(TEXT).tuning());
+        assertThatThrownBy(() -> read("optional_keys = [\"other\"]\n" + text))
+                .hasMessageContaining("'later_ms' is not a known key");
+    }
+
+    @Test
     void anEnginesArchiveIsAWholePathAndSurvivesRewriting() throws IOException {
         String text = TEXT.replace("name = \"s\"", "name = \"s\"\narchive = \"/mnt/slow\"");
 

@@ -98,9 +98,9 @@ public final class Batch {
     }
 
     /** One that has yet to be stamped. It fills its buffer. */
-    public static MutableDirectBuffer newStartRecord(int positionsInDoubt, boolean barsOrders) {
+    public static MutableDirectBuffer newStartRecord(int featureLevel, int positionsInDoubt, boolean barsOrders) {
         var record = new UnsafeBuffer(new byte[MAX_START_RECORD_LENGTH]);
-        record.putByte(HEADER_LENGTH, (byte) (FIRST_START_TAG + FeatureLevel.CURRENT - FeatureLevel.TRAILS));
+        record.putByte(HEADER_LENGTH, (byte) (FIRST_START_TAG + featureLevel - FeatureLevel.TRAILS));
         record.putInt(HEADER_LENGTH + 1, positionsInDoubt | (barsOrders ? BARS_ORDERS : 0));
         return record;
     }

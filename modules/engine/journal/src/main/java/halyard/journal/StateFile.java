@@ -1,5 +1,6 @@
 package halyard.journal;
 
+import halyard.orders.FeatureLevel;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileIdentity;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * leaves the previous facts.
  */
 public final class StateFile {
-    /** The version of everything in a replica's folder that has no version of its own. */
-    public static final int FORMAT_VERSION = 6;
+    /** The version of everything in a replica's folder that has no version of its own, once its shard has the highest level. */
+    public static final int FORMAT_VERSION = FeatureLevel.CURRENT;
 
     public static final int OLDEST_FORMAT = 3;
 
@@ -44,6 +45,7 @@ public final class StateFile {
     private final ByteBuffer slot;
     private final int[] orderCapacities = new int[SITES];
     private long writes;
+    private int format = FeatureLevel.OLDEST_PEER;
     private int segmentSize;
     private int promised;
     private int incarnation;
@@ -68,6 +70,16 @@ public final class StateFile {
         file = disk.openWriteThrough(NAME);
         file.sync(); // What was just read may so far be only in the page cache.
         disk.syncFolder();
+    }
+
+    /** It follows the shard's {@link FeatureLevel}, so that the release before can open the folder until that is raised. */
+    public int format() {
+        return format;
+    }
+
+    public void raiseFormat(int level) {
+        dirty |= level > format;
+        format = Math.max(format, level);
     }
 
     /** The highest epoch promised. It is on disk once {@link #isDurable}. */
@@ -263,7 +275,7 @@ public final class StateFile {
         if (!dirty) {
             return false;
         }
-        slot.clear().putLong(MAGIC).putInt(FORMAT_VERSION).putLong(identity.venueId());
+        slot.clear().putLong(MAGIC).putInt(format).putLong(identity.venueId());
         slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
         slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
         slot.putInt(flags)
@@ -348,6 +360,7 @@ public final class StateFile {
         if (!owner.equals(identity)) {
             throw new IllegalStateException("the data folder belongs to " + owner + ", not to " + identity);
         }
+        format = Math.max(format, slot.getInt(VERSION_AT));
         writes = slot.getLong();
         segmentSize = slot.getInt();
         promised = slot.getInt();

@@ -1,5 +1,6 @@
 package halyard.journal;
 
+import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
 import java.io.UncheckedIOException;
@@ -16,7 +17,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Witness {
     public static final long NO_LIFE = 0;
 
-    /** Changes with the layout. A failed write clears it. */
+    /** A failed write clears it. Neither it nor the layout may change, or an upgraded replica would need both peers. */
     private static final int SEAL = 0x57_49_54_01;
 
     private static final int SEAL_AT = 0;
@@ -30,6 +31,9 @@ public final class Witness {
     private static final int SLOT_SIZE = 16;
     private static final int PEER_LIVES_AT = SLOTS_AT + 2 * SLOT_SIZE;
 
+    /** A later release may use the bytes from here. Each start clears them, so that none outlasts a run that didn't keep it. */
+    private static final int SPARE_AT = PEER_LIVES_AT + Site.COUNT * Long.BYTES;
+
     /** Names the replica, whichever folder it runs on. */
     private static final int OWNER_AT = Disk.MACHINE_MEMORY_SIZE - Long.BYTES;
 
@@ -39,6 +43,7 @@ public final class Witness {
         long owner = replica.shardMark() * 4 + replica.site();
         memory = new UnsafeBuffer(open(loop, disk, owner));
         memory.putLong(OWNER_AT, owner);
+        memory.setMemory(SPARE_AT, OWNER_AT - SPARE_AT, (byte) 0);
         if (memory.getInt(SEAL_AT) != SEAL) {
             erase();
             memory.putIntOrdered(SEAL_AT, SEAL);

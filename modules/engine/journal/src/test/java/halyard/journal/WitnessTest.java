@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -31,6 +32,22 @@ final class WitnessTest {
 
             assertThat(own.journal.witness().life()).isEqualTo(LIFE);
         }
+    }
+
+    /** A rolling upgrade relies on these very offsets, in both directions. */
+    @Test
+    void itsLayoutIsFixedAndALaterReleasesBytesAreClearedAtEachStart() {
+        var memory = new UnsafeBuffer(disk.machineMemory());
+        own.journal.witness().setPeerLife(2, 77);
+        memory.putLong(80, -1);
+
+        own.restart();
+
+        assertThat(memory.getInt(0)).isEqualTo(0x57495401);
+        assertThat(memory.getLong(8)).isEqualTo(LIFE);
+        assertThat(memory.getLong(24 + 16 * memory.getInt(4))).isEqualTo(own.journal.end());
+        assertThat(memory.getLong(72)).isEqualTo(77);
+        assertThat(memory.getLong(80)).isZero();
     }
 
     @Test

@@ -13,6 +13,7 @@ public final class Census {
     private volatile long openOrders;
     private volatile long offset;
     private volatile int era;
+    private volatile int featureLevel;
     private volatile boolean barsOrders;
 
     public Census(MatchedState state) {
@@ -25,6 +26,7 @@ public final class Census {
         openOrders = state.books.openOrderCount();
         barsOrders = state.books.rules().definitions().cuts().barring() != null;
         era = Era.of(state.journalEpoch);
+        featureLevel = state.featureLevel();
         offset = state.journalOffset;
     }
 
@@ -39,6 +41,10 @@ public final class Census {
 
     public boolean barsOrders() {
         return barsOrders;
+    }
+
+    public int featureLevel() {
+        return featureLevel;
     }
 
     public long openOrders() {

@@ -10,6 +10,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.replication.Levels;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.shardprotocol.EventFanOut;
@@ -30,6 +31,7 @@ import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.LaterGenerationEncoder;
+import halyard.shardprotocol.sbe.LevelsEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
@@ -363,6 +365,14 @@ public final class Replies {
 
     public void commandInDoubt(String why) {
         answerCommand(false, true, why);
+    }
+
+    public void levels(Levels levels) {
+        link.commit(new LevelsEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .inForce(levels.inForce())
+                .oldestGateway(levels.oldestGateway())
+                .limit());
     }
 
     public void overrideState(int forcedEpoch, boolean pending) {

@@ -3,6 +3,7 @@ package halyard.engine;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Setting;
 import halyard.replication.sbe.PeerHelloDecoder;
@@ -29,13 +30,22 @@ public final class Request {
         return header.schemaId();
     }
 
-    /** Whether it is in a protocol of the venue's, but not in this release's version of that. */
-    public boolean isOfOtherRelease() {
-        return switch (header.schemaId()) {
-            case MessageHeaderDecoder.SCHEMA_ID -> header.version() != MessageHeaderDecoder.SCHEMA_VERSION;
-            case PeerHelloDecoder.SCHEMA_ID -> header.version() != PeerHelloDecoder.SCHEMA_VERSION;
-            default -> false;
-        };
+    /** The highest {@link FeatureLevel} that its sender knows. */
+    public int level() {
+        return header.version();
+    }
+
+    /** Whether it is in a protocol of the venue's, from a release that doesn't know a level. */
+    public boolean isOfReleaseBefore(int level) {
+        return (schemaId() == MessageHeaderDecoder.SCHEMA_ID || schemaId() == PeerHelloDecoder.SCHEMA_ID)
+                && level() < level;
+    }
+
+    /** For a message that this release doesn't have. A later one sends those only if they can be ignored. */
+    public void requireOfLaterRelease() {
+        if (level() <= FeatureLevel.CURRENT) {
+            throw new MalformedDataException("unknown message " + header.templateId());
+        }
     }
 
     public <T extends MessageDecoderFlyweight> T as(T decoder) {

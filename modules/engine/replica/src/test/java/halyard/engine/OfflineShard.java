@@ -12,6 +12,7 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.journal.Batch;
 import halyard.orders.ByteWriter;
+import halyard.orders.FeatureLevel;
 import halyard.runtime.DiskFile;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ final class OfflineShard {
                 listener.accept(event);
             }
         });
-        var start = Batch.newStartRecord(0, false);
+        var start = Batch.newStartRecord(FeatureLevel.CURRENT, 0, false);
         start.putInt(BATCH_LENGTH, start.capacity());
         matcher.match(state, start, 0);
     }

@@ -10,12 +10,15 @@ import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MassCancel;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.replication.sbe.PeerHelloEncoder;
+import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.venue.Tuning;
 import java.util.HashSet;
@@ -168,6 +171,31 @@ class ShardReplicaTest {
 
         assertThat(link.refusal).contains("different releases");
         assertThat(link.closed).isTrue();
+    }
+
+    @Test
+    void aNodeOfALaterReleaseIsServedThoughItsHelloIsLonger() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        var link = new ShardLink(shard, shard.primary(), frame -> {
+            var header = new MessageHeaderEncoder();
+            int length = new HelloEncoder()
+                    .wrapAndApplyHeader(frame, 0, header)
+                    .venueId(TestShard.VENUE.id())
+                    .shardCount(1)
+                    .shard(0)
+                    .limit();
+            header.version(FeatureLevel.CURRENT + 1).blockLength(HelloEncoder.BLOCK_LENGTH + Long.BYTES);
+            return length + Long.BYTES;
+        });
+        world.runFor(100 * MS);
+
+        assertThat(link.closed).isFalse();
+    }
+
+    @Test
+    void bothProtocolsHaveTheFeatureLevelForTheirVersion() {
+        assertThat(List.of(HelloEncoder.SCHEMA_VERSION, PeerHelloEncoder.SCHEMA_VERSION))
+                .containsOnly(FeatureLevel.CURRENT);
     }
 
     /** A control character, a byte above ASCII, a text that ends as a counter does, and a UUID of one byte. */

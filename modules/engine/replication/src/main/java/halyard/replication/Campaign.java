@@ -4,6 +4,7 @@ import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.orders.Era;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
@@ -287,8 +288,10 @@ final class Campaign {
     }
 
     private void appendStartRecord(int positionsInDoubt) {
+        // Only a new shard starts higher. Otherwise a takeover would leave the other sites' releases behind.
+        int level = journal.end() == 0 ? Levels.knownToAll(peers) : FeatureLevel.OLDEST_PEER;
         MutableDirectBuffer record =
-                Batch.newStartRecord(positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
+                Batch.newStartRecord(level, positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
         journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch));
         self.startRecordEnd = journal.end();
     }

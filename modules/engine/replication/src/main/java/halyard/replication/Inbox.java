@@ -1,10 +1,12 @@
 package halyard.replication;
 
 import halyard.journal.Journal;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.sbe.EntriesDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
+import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.Stream;
@@ -23,6 +25,10 @@ final class Inbox implements PeerLinks.Listener {
             StateMarks marks,
             Outbox outbox,
             Consumer<String> stop) {}
+
+    /** Where a status of {@link FeatureLevel#OLDEST_PEER} ends. */
+    private static final int SHORTEST_STATUS =
+            StatusDecoder.disputedEncodingOffset() + StatusDecoder.disputedEncodingLength();
 
     private final Standing self;
     private final Peer[] peers;
@@ -51,10 +57,15 @@ final class Inbox implements PeerLinks.Listener {
         int body = MessageHeaderDecoder.ENCODED_LENGTH;
         int template = frame.capacity() >= body ? header.wrap(frame, 0).templateId() : 0;
         long nowNs = loop.nanoTime();
-        if (template == StatusDecoder.TEMPLATE_ID && frame.capacity() >= body + StatusDecoder.BLOCK_LENGTH) {
+        if (template == StatusDecoder.TEMPLATE_ID
+                && header.blockLength() >= SHORTEST_STATUS
+                && frame.capacity() >= body + header.blockLength()) {
+            if (header.version() < journal.state().format()) {
+                throw new MalformedDataException("its release doesn't know the shard's feature level");
+            }
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
             if (isOfThisIncarnation(incomingStatus)) {
-                peer.remember(frame, body, nowNs);
+                peer.remember(frame, header, nowNs);
                 if (self.runs.isExposedBy(peer)) {
                     readers.stop.accept("it went on from a folder that it had left, as " + peer.site
                             + " knows; keep this one, and start it on the one that it last ran on");
@@ -68,9 +79,13 @@ final class Inbox implements PeerLinks.Listener {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
                 readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Replication.SET_IT_ASIDE);
             }
-        } else {
+        } else if (!isOnlyOfLaterRelease(template)) {
             throw new MalformedDataException("it sent a frame that no replica sends");
         }
+    }
+
+    private boolean isOnlyOfLaterRelease(int template) {
+        return template > PeerHelloDecoder.TEMPLATE_ID && header.version() > FeatureLevel.CURRENT;
     }
 
     @Override

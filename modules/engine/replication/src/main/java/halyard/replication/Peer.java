@@ -1,7 +1,9 @@
 package halyard.replication;
 
+import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
+import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.runtime.Link;
@@ -25,6 +27,9 @@ final class Peer {
     long parcelNs = -Timeouts.FOREVER_NS;
     boolean heard;
     long heardNs;
+
+    /** The highest {@link FeatureLevel} that it is sure to know. */
+    int level = FeatureLevel.OLDEST_PEER;
     /** See {@link Runs}. */
     boolean isOnFormerFolder;
     /** The highest offset that it has called final, kept while it is away so that the journal waits for it. */
@@ -42,8 +47,11 @@ final class Peer {
         said.wrap(saidBytes, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
     }
 
-    void remember(DirectBuffer status, int offset, long nowNs) {
-        saidBytes.putBytes(0, status, offset, StatusDecoder.BLOCK_LENGTH);
+    /** Fields that its release doesn't have stay 0. */
+    void remember(DirectBuffer status, MessageHeaderDecoder header, long nowNs) {
+        saidBytes.putBytes(
+                0, status, header.encodedLength(), Math.min(header.blockLength(), StatusDecoder.BLOCK_LENGTH));
+        level = header.version();
         heard = true;
         heardNs = nowNs;
         lastKnownFinal = said.knownFinal();
@@ -52,6 +60,7 @@ final class Peer {
     void forget() {
         saidBytes.setMemory(0, saidBytes.capacity(), (byte) 0);
         heard = false;
+        level = FeatureLevel.OLDEST_PEER;
         isOnFormerFolder = false;
         parcelsTaken = 0;
     }

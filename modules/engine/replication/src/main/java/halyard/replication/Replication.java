@@ -47,6 +47,7 @@ public final class Replication {
     private final Outbox outbox;
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;
+    private final Levels levels;
     private final StateMarks marks = new StateMarks();
     private final long startNs;
     private String divergence = "";
@@ -73,6 +74,7 @@ public final class Replication {
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
+        levels = new Levels(journal.state(), peers);
         var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::stop);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
@@ -120,6 +122,10 @@ public final class Replication {
     /** Such a replica would keep orders waiting, so it leads only while no peer can. */
     public void setUnfit(boolean unfit) {
         self.unfit = unfit;
+    }
+
+    public Levels levels() {
+        return levels;
     }
 
     public Capacities capacities() {
@@ -270,7 +276,7 @@ public final class Replication {
      *
      * @param leastEra 0 if the operator has no record of the eras that were used
      */
-    public @Nullable String waive(Site missing, int leastEra, long nowNs) {
+    public @Nullable String waive(Site missing, int leastEra, boolean barsOrders, long nowNs) {
         if (leastEra > Era.of(Integer.MAX_VALUE)) {
             return "the shard has used up its eras";
         }
@@ -290,6 +296,7 @@ public final class Replication {
         self.waiverUsed = false;
         self.waived = missing.ordinal();
         self.leastEra = leastEra;
+        self.waiverBarsOrders = barsOrders;
         self.promisedBeforeWaiver = self.promised();
         if (self.role != Role.BACKUP) {
             self.standDown(); // Even a campaign under way is for an epoch of the old era.

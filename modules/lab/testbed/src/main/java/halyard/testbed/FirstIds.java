@@ -136,6 +136,8 @@ final class FirstIds {
                 first.sequence(),
                 first.timeMicros(),
                 true,
-                first.fills());
+                first.fills(),
+                first.shard(),
+                first.position());
     }
 }

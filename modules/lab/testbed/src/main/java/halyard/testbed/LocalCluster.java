@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Three sites on this machine, and what can be done to them. Failures are {@link ClusterException}s. */
 public final class LocalCluster {
@@ -131,6 +132,15 @@ public final class LocalCluster {
         return started;
     }
 
+    /** Starts one stopped node, and waits only until it listens. */
+    void startOnly(String name) {
+        List<String> others = nodes.stream()
+                .map(Node::name)
+                .filter(other -> !other.equals(name))
+                .toList();
+        new Readiness(this, processes, startMissing(DEFAULT_PATIENCE, others)).awaitListening(DEFAULT_PATIENCE);
+    }
+
     private List<Node> startMissing(Duration patience, List<String> leftOut) {
         List<Node> missing = new ArrayList<>();
         paths.locked(() -> {
@@ -224,6 +234,11 @@ public final class LocalCluster {
     /** For the node's later starts by this object. */
     void addJvmFlag(String node, String flag) {
         processes.addJvmFlag(node, flag);
+    }
+
+    /** For the node's later starts by this object: a release's folder, or null for this program's own. */
+    void setBuild(String node, @Nullable Path release) {
+        processes.setBuild(node, release);
     }
 
     SiteLink link(Site one, Site other) {

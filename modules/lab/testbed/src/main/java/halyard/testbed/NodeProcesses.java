@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Starts, signals and finds a cluster's processes. It touches only those whose identity it wrote down. */
 final class NodeProcesses {
@@ -36,6 +37,7 @@ final class NodeProcesses {
 
     private final ClusterPaths paths;
     private final Map<String, List<String>> jvmFlagsByNode = new ConcurrentHashMap<>();
+    private final Map<String, String> classPathsByNode = new ConcurrentHashMap<>();
 
     NodeProcesses(ClusterPaths paths) {
         this.paths = paths;
@@ -70,6 +72,14 @@ final class NodeProcesses {
         jvmFlagsByNode.computeIfAbsent(name, unused -> new ArrayList<>()).add(flag);
     }
 
+    void setBuild(String name, @Nullable Path release) {
+        classPathsByNode.put(
+                name,
+                release == null
+                        ? classPath()
+                        : release.resolve("lib").resolve("*").toString());
+    }
+
     /** The node gets a session of its own, so that it outlives this command and its terminal. */
     void start(Node node, Machine machine, List<String> extraArguments) {
         List<String> command = new ArrayList<>(List.of(
@@ -81,7 +91,7 @@ final class NodeProcesses {
         Arrays.stream(ownFlags.split("\\s+")).filter(flag -> !flag.isEmpty()).forEach(command::add);
         command.addAll(List.of(
                 "-cp",
-                classPath(),
+                classPathsByNode.getOrDefault(node.name(), classPath()),
                 MAIN_CLASS,
                 "node",
                 "--venue",

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
@@ -145,6 +146,28 @@ final class Trial {
 
     LoadReport loadUnrecorded(FlowSource flow, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
         return send(prepare(Traffic.whole(flow), null, tuning), script);
+    }
+
+    /** The script leaves no venue to answer the load, so its unresolved actions are no problem. */
+    void loadUntilLost(FlowSource flow, Consumer<CheckedLoad> script) {
+        var load = new CheckedLoad(
+                scratch, Traffic.whole(flow), null, settings -> settings.patience(Duration.ofSeconds(2)), narrator);
+        var played = new AtomicBoolean();
+        var troubles = new ArrayList<String>();
+        loads++;
+        LoadReport report = load.send(
+                () -> {
+                    script.accept(load);
+                    played.set(true);
+                    load.stop();
+                },
+                progress -> watch(load, progress),
+                troubles);
+        if (!played.get()) {
+            throw new ClusterException(troubles.get(0));
+        }
+        plot.append(report.timeline());
+        card.show("actions before the loss", (double) report.acked());
     }
 
     /** From another load's script, on instruments that it leaves alone. This one is neither recorded nor plotted. */

@@ -19,11 +19,13 @@ import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
+import halyard.shardprotocol.sbe.LevelsDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
+import halyard.shardprotocol.sbe.QueryLevelsEncoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
@@ -75,6 +77,9 @@ public final class ReplicaLink implements AutoCloseable {
      * @param isPending an override may yet be used, or that epoch may not be on the disk yet
      */
     record OverrideState(int forcedEpoch, boolean isPending) {}
+
+    /** Feature levels: the shard's, and the highest that the engine knows, and that all its gateways do, or 0 with none. */
+    record Levels(int inForce, int engine, int gateways) {}
 
     record Reading(Rules rules, int lastRetiredInstrument) {}
 
@@ -161,6 +166,21 @@ public final class ReplicaLink implements AutoCloseable {
             DirectBuffer frame = link.receive(OverrideStateDecoder.TEMPLATE_ID, STATUS_LIMIT);
             var state = new OverrideStateDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
             return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES));
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
+    static Optional<Levels> askLevels(Venue venue, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.send(new QueryLevelsEncoder()
+                    .wrapAndApplyHeader(link.out, 0, link.header)
+                    .encodedLength());
+            var kind = new MessageHeaderDecoder();
+            var levels = new LevelsDecoder()
+                    .wrapAndApplyHeader(link.receive(LevelsDecoder.TEMPLATE_ID, STATUS_LIMIT), 0, kind);
+            return Optional.of(new Levels(levels.inForce(), kind.version(), levels.oldestGateway()));
         } catch (IOException e) {
             return Optional.empty();
         }

@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.orders.Control;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryChange;
+import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Reopening;
@@ -107,7 +108,8 @@ public final class ControlExport {
         if (setting instanceof DirectoryChange change) {
             return defined.add(change) && signed && shard == 0;
         }
-        if (setting instanceof Setting.Definition && !(setting instanceof Revocation || setting instanceof Reopening)) {
+        if (setting instanceof Setting.Definition
+                && !(setting instanceof Revocation || setting instanceof Reopening || setting instanceof LevelRaise)) {
             return !defined.directory().isInForce() && (signed || !seedHasBegun);
         }
         return true;
@@ -154,6 +156,9 @@ public final class ControlExport {
         }
         if (setting instanceof Reopening reopening) {
             return new Change("reopened", "", "era=" + reopening.era());
+        }
+        if (setting instanceof LevelRaise raise) {
+            return new Change("upgraded", "", "level=" + raise.level());
         }
         if (setting instanceof Revocation revocation) {
             return new Change("key_revoked", "", "key=" + revocation);

@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Notice;
@@ -84,6 +85,9 @@ final class ControlMatcher {
             disconnect(gone, state);
         } else if (control instanceof Control.RestoreTrail past) {
             state.books.restore(past);
+        } else if (control instanceof LevelRaise raise) {
+            rules.apply(raise);
+            state.raiseFeatureLevel(raise.level());
         } else if (control instanceof Control.TrailsRestored) {
             state.hasAllTrails = true;
         } else if (control instanceof Setting.DayEnd end) {

@@ -7,7 +7,6 @@ import halyard.engine.catchup.CheckpointSender;
 import halyard.engine.catchup.IndexSender;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.InboundLink;
-import halyard.orders.MalformedDataException;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
@@ -128,7 +127,7 @@ final class Follower {
                 CopyHistoryDecoder copy = request.as(new CopyHistoryDecoder());
                 events.copy(copy.historyOffset(), copy.upTo());
             }
-            default -> throw new MalformedDataException("unknown message " + templateId);
+            default -> request.requireOfLaterRelease();
         }
     }
 }

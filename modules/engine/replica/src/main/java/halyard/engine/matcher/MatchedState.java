@@ -59,6 +59,7 @@ public final class MatchedState {
 
     /** It never falls. */
     public void raiseFeatureLevel(int level) {
+        FeatureLevel.requireKnown(level);
         featureLevel = Math.max(featureLevel, level);
         if (level >= FeatureLevel.TRAILS) {
             books.keepTrails();

@@ -4,6 +4,7 @@ import halyard.orders.Definitions;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
 import halyard.orders.DirectoryFence;
+import halyard.orders.LevelRaise;
 import halyard.orders.Reopening;
 import halyard.orders.Setting;
 import halyard.venue.InvalidVenueException;
@@ -71,7 +72,7 @@ public final class SeedCheck {
         var news = new ArrayList<Setting>();
         boolean continuesCopy = false;
         for (Setting setting : offered) {
-            if (setting instanceof Reopening) {
+            if (setting instanceof Reopening || setting instanceof LevelRaise) {
                 continue; // That is for operators.
             }
             if (setting instanceof DirectoryFence fence

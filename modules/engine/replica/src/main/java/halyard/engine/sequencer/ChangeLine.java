@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
+import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.Reopening;
 import halyard.orders.Revocation;
@@ -63,6 +64,9 @@ final class ChangeLine {
         }
         if (setting instanceof Reopening reopening) {
             return "the opening of era " + reopening.era();
+        }
+        if (setting instanceof LevelRaise raise) {
+            return "feature level " + raise.level();
         }
         if (setting instanceof Revocation revocation) {
             return "revoked key " + revocation;

@@ -2,7 +2,9 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.engine.Request;
+import halyard.orders.LevelRaise;
 import halyard.orders.MalformedDataException;
+import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -21,6 +23,7 @@ import halyard.shardprotocol.sbe.HelloDecoder;
 import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
+import halyard.shardprotocol.sbe.QueryLevelsDecoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
@@ -82,6 +85,7 @@ public final class InboundLink implements LinkHandler {
     private @Nullable InboundChannel own;
     private Credits.@Nullable Account account;
     private boolean closed;
+    private int level = Integer.MAX_VALUE;
     private long heardNs;
     private long maxSilenceNs = MAX_SILENCE_NS;
     private boolean statusDue;
@@ -107,6 +111,11 @@ public final class InboundLink implements LinkHandler {
     /** Whether a gateway is keeping this link up. */
     boolean isLiveGateway() {
         return maxSilenceNs == MAX_SILENCE_AFTER_PING_NS && link.isFrom(Role.GATEWAY);
+    }
+
+    /** The highest feature level that the other end knows. */
+    int level() {
+        return level;
     }
 
     boolean isStatusDue() {
@@ -139,7 +148,9 @@ public final class InboundLink implements LinkHandler {
 
     void work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
-        if (nowNs - heardNs > maxSilenceNs || link.backlog() > MAX_BACKLOG) {
+        if (nowNs - heardNs > maxSilenceNs
+                || link.backlog() > MAX_BACKLOG
+                || level < desk.replication.levels().inForce()) {
             link.close();
         }
         for (int i = busyChannels.size() - 1; i >= 0; i--) {
@@ -246,8 +257,22 @@ public final class InboundLink implements LinkHandler {
         return Math.max(desk.sequencer.positionAt(ownNs), desk.timeline.positionAt(ownNs));
     }
 
+    private void onCommand(List<Setting> settings, OptionalLong rulesHash) {
+        for (Setting setting : settings) {
+            String objection = setting instanceof LevelRaise raise
+                    ? desk.replication.levels().objectionTo(raise.level())
+                    : null;
+            if (objection != null) {
+                replies.commandResult(objection);
+                return;
+            }
+        }
+        desk.controls.onCommand(link.memberName(), settings, rulesHash, replies);
+    }
+
     private void greet(DirectBuffer frame, int templateId) {
-        if (request.isOfOtherRelease()) {
+        level = request.level();
+        if (request.isOfReleaseBefore(desk.replication.levels().inForce())) {
             throw new MalformedDataException(ReplicaFrames.OTHER_RELEASE);
         }
         if (Replication.isPeerHello(frame)) {
@@ -301,14 +326,15 @@ public final class InboundLink implements LinkHandler {
                         request.as(new QueryOtherFilesDecoder()).fingerprint()));
             case ChangeRulesDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
-                desk.controls.onCommand(link.memberName(), request.settings(), OptionalLong.empty(), replies);
+                onCommand(request.settings(), OptionalLong.empty());
             }
             case ChangeRulesIfDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
                 var rulesHash =
                         OptionalLong.of(request.as(new ChangeRulesIfDecoder()).rulesHash());
-                desk.controls.onCommand(link.memberName(), request.settings(), rulesHash, replies);
+                onCommand(request.settings(), rulesHash);
             }
+            case QueryLevelsDecoder.TEMPLATE_ID -> replies.levels(desk.replication.levels());
             case HandoverDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
                 Site to = Site.at(request.as(new HandoverDecoder()).site());
@@ -317,8 +343,8 @@ public final class InboundLink implements LinkHandler {
             case ResumeDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
                 ResumeDecoder resume = request.as(new ResumeDecoder());
-                replies.commandResult(
-                        desk.replication.waive(Site.at(resume.missingSite()), resume.leastEra(), heardNs));
+                replies.commandResult(desk.replication.waive(
+                        Site.at(resume.missingSite()), resume.leastEra(), resume.barsOrders() == Bool.YES, heardNs));
             }
             case QueryOverrideDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);

@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.engine.Census;
+import halyard.replication.Levels;
 import halyard.replication.Timeouts;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -70,6 +71,7 @@ public final class InboundLinks {
         }
         desk.credits().release(backlog, announce);
         int gateways = 0;
+        int oldestGateway = Levels.NO_GATEWAY;
         for (int i = all.size() - 1; i >= 0; i--) {
             InboundLink inboundLink = all.get(i);
             if (inboundLink.isFinished()) {
@@ -80,9 +82,12 @@ public final class InboundLinks {
             if (announce || inboundLink.isStatusDue()) {
                 inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
             }
-            gateways += inboundLink.isLiveGateway() ? 1 : 0;
+            if (inboundLink.isLiveGateway()) {
+                oldestGateway = gateways++ == 0 ? inboundLink.level() : Math.min(oldestGateway, inboundLink.level());
+            }
         }
         desk.replication().setGateways(gateways);
+        desk.replication().levels().update(census.featureLevel(), oldestGateway);
         return nextStatusNs;
     }
 

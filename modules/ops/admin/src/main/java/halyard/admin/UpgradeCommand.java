@@ -1,0 +1,85 @@
+package halyard.admin;
+
+import halyard.orders.FeatureLevel;
+import halyard.orders.LevelRaise;
+import halyard.orders.Site;
+import halyard.venue.Venue;
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(name = "upgrade", description = "Shows how far a rolling upgrade has come, or finishes it.")
+public final class UpgradeCommand extends RulesCommand {
+    @Option(
+            names = "--finish",
+            description = "Raises the feature level to this release's. No node can go back after that.")
+    boolean finish;
+
+    @Override
+    void run(Venue venue, VenueOperator operator, PrintWriter out) {
+        var rows = new ArrayList<List<String>>();
+        var obstacles = new LinkedHashSet<String>();
+        var behind = new TreeSet<Integer>();
+        rows.add(List.of("shard", "site", "level in force", "its engine knows", "all its gateways know"));
+        for (int shard : operator.shards()) {
+            for (Site site : Site.values()) {
+                ReplicaLink.Levels levels =
+                        ReplicaLink.askLevels(venue, shard, site).orElseGet(() -> new ReplicaLink.Levels(0, 0, 0));
+                rows.add(List.of(
+                        Integer.toString(shard),
+                        site.toString(),
+                        cell(levels.inForce()),
+                        cell(levels.engine()),
+                        cell(levels.gateways())));
+                if (levels.inForce() < FeatureLevel.CURRENT) {
+                    behind.add(shard);
+                    noteObstacles(venue.engineOf(shard, site).name(), levels, obstacles);
+                }
+            }
+        }
+        String level = "feature level " + FeatureLevel.CURRENT;
+        String notReady = level + " must wait: " + String.join("; ", obstacles);
+        if (!finish) {
+            print(out, rows);
+            out.println(
+                    behind.isEmpty()
+                            ? "This release's " + level + " is in force."
+                            : obstacles.isEmpty()
+                                    ? "Every running node knows " + level + ". Add --finish to put it in force."
+                                    : "This release's " + notReady + ".");
+            return;
+        }
+        if (!obstacles.isEmpty()) {
+            throw new ClusterException(notReady + "; nothing was changed");
+        }
+        for (int shard : behind) {
+            new ShardRules(venue, shard, operator.effects())
+                    .change(rules -> List.of(new LevelRaise(FeatureLevel.CURRENT)));
+        }
+        out.println("Every shard has " + level + ".");
+    }
+
+    @Override
+    String adviceInDoubt() {
+        return "'halyard upgrade' tells, and --finish can be given again";
+    }
+
+    private static void noteObstacles(String engine, ReplicaLink.Levels levels, Set<String> obstacles) {
+        if (levels.engine() < FeatureLevel.CURRENT) {
+            obstacles.add(
+                    engine + (levels.engine() == 0 ? " doesn't answer this release" : " runs an earlier release"));
+        }
+        if (levels.gateways() != 0 && levels.gateways() < FeatureLevel.CURRENT) {
+            obstacles.add("a gateway runs an earlier release");
+        }
+    }
+
+    private static String cell(int level) {
+        return level == 0 ? "-" : Integer.toString(level);
+    }
+}
