@@ -126,6 +126,7 @@
     <field name="session" id="1" type="uint16" description="The session's durable name within the firm. With 0 there are no actions and no reports."/>
     <field name="startedMicros" id="9" type="int64" description="When this client started, by its own clock, or 0. Of two clients of one session, the one that started later keeps it. A block of 2 bytes leaves it out."/>
     <field name="defersStart" id="10" type="Bool" sinceVersion="4" description="The shards that have no cursor wait for a StartFrom."/>
+    <field name="listingDigest" id="25" type="int64" sinceVersion="4" description="Of the Listing frames of an earlier logon, or 0. If they still hold, none is sent."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -139,6 +140,8 @@
     <field name="generation" id="1" type="int64" description="1 to 2^62, and above that of each connection that the session has left."/>
   </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least once a second.">
+  </sbe:message>
+  <sbe:message name="Poll" id="12" sinceVersion="4" description="A Ping that gets one Heartbeat, and stops the others until any other frame.">
   </sbe:message>
   <sbe:message name="Submit" id="3" description="One attempt at an action. Fields that its kind doesn't use are ignored.">
     <field name="request" id="1" type="int64" description="Echoed in its answer."/>

@@ -125,7 +125,7 @@ public final class ClientCore implements Duty {
         requireOpen();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
         this.graceMs = (int) graceMs;
-        finder.hurry();
+        finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
         requestGuard();
     }
 
@@ -314,6 +314,11 @@ public final class ClientCore implements Duty {
         }
 
         @Override
+        public long longestPingIntervalNs() {
+            return feed == null ? Pings.longestIntervalNs(graceMs) : 0;
+        }
+
+        @Override
         public void onAccepted(Connection accepted) {
             boolean isDeferred = defersStart();
             Listing latest = accepted.listing();
@@ -398,12 +403,17 @@ public final class ClientCore implements Duty {
          */
         private boolean learnFrom(Connection from) {
             Listing latest = from.listing();
-            String changed = listing == null ? null : listing.symbolChangedIn(latest);
+            if (listing == null || listing.hasTheInstrumentsOf(latest)) {
+                listing = latest;
+                unconfirmed.clear();
+                return true;
+            }
+            String changed = listing.symbolChangedIn(latest);
             if (changed != null) {
                 from.end(Disconnect.Cause.REFUSED, "the listing of '" + changed + "' has changed");
                 return false;
             }
-            listing = listing == null ? latest : latest.with(listing.instrumentsBySymbol(), listing.termsBySymbol());
+            listing = latest.with(listing.instrumentsBySymbol(), listing.termsBySymbol());
             unconfirmed.clear();
             listing.symbolsByInstrument().keySet().stream()
                     .filter(instrument -> !latest.symbolsByInstrument().containsKey(instrument))

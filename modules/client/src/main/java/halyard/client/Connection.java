@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.EntitlementsDecoder;
 import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -11,6 +12,7 @@ import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.PingEncoder;
+import halyard.clientprotocol.sbe.PollEncoder;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.StartFromEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
@@ -20,11 +22,8 @@ import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
@@ -35,9 +34,14 @@ import org.jspecify.annotations.Nullable;
 final class Connection implements LinkHandler {
     /** Hears a connection. Nothing follows {@link #onEnded}. */
     interface Owner {
-        /** A probe has no use for the symbols. */
-        default boolean isProbe() {
-            return false;
+        /** What an earlier logon was told. The gateway leaves it out if it still holds. */
+        default ListedInstruments knownInstruments() {
+            return ListedInstruments.NONE;
+        }
+
+        /** See {@link Pings}. With 0 it never polls. */
+        default long longestPingIntervalNs() {
+            return 0;
         }
 
         /** When the client started, which tells it from a rival. A probe has no session, and gives 0. */
@@ -49,6 +53,13 @@ final class Connection implements LinkHandler {
         default boolean defersStart() {
             return false;
         }
+
+        /** A silence that is sat out even if the settings allow less. */
+        default long leastSilenceNs(long nowNs) {
+            return 0;
+        }
+
+        default void onOpen(Connection connection) {}
 
         default void onAccepted(Connection connection) {}
 
@@ -84,7 +95,6 @@ final class Connection implements LinkHandler {
     /** Two clocks drift apart by less than one part in this many. */
     private static final long DRIFT_PARTS = 1000;
 
-    private static final long PING_INTERVAL_NS = 250_000_000;
     /** A silence is believed only after one more look, in case it was this process that stood still. */
     private static final long SECOND_LOOK_NS = 5_000_000;
 
@@ -99,8 +109,10 @@ final class Connection implements LinkHandler {
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
     private final PingEncoder ping = new PingEncoder();
     private final SubmitEncoder submit = new SubmitEncoder();
-    private final Map<String, Integer> instruments = new LinkedHashMap<>();
-    private final Map<String, Listing.Terms> terms = new HashMap<>();
+    private final Pings pings;
+    private final List<byte[]> listingParts = new ArrayList<>();
+    private ListedInstruments instruments;
+    private boolean answersPolls;
     private Owner owner;
     private @Nullable Listing listing;
     private String firstLogon = "";
@@ -113,7 +125,6 @@ final class Connection implements LinkHandler {
     private boolean heard;
     private boolean suspected;
     private long deadlineNs;
-    private long nextPingNs;
     /** Since when every ping has been on time. A silence from before that may be this process's own. */
     private long punctualSinceNs;
 
@@ -134,13 +145,19 @@ final class Connection implements LinkHandler {
         this.owner = owner;
         dialledNs = loop.nanoTime();
         deadlineNs = loop.nanoTime() + Math.max(LOGON_TIMEOUT_NS, logon.silenceNs());
-        nextPingNs = loop.nanoTime() + PING_INTERVAL_NS;
+        pings = new Pings(loop.nanoTime());
+        instruments = owner.knownInstruments();
         punctualSinceNs = loop.nanoTime();
         link = loop.connect(gateway.address(), MAX_FRAME_LENGTH, this);
     }
 
     Listing listing() {
         return Objects.requireNonNull(listing);
+    }
+
+    /** As of the logon. */
+    ListedInstruments instruments() {
+        return instruments;
     }
 
     /** How many shards the gateway can send to, as of its last heartbeat, or -1 before the first. */
@@ -195,6 +212,10 @@ final class Connection implements LinkHandler {
     }
 
     MutableDirectBuffer claim(int variableLength) {
+        if (pings.isPolling()) {
+            expectFrame(loop.nanoTime());
+        }
+        pings.onRequest(loop.recentNanoTime());
         return link.claim(FIXED_ROOM + variableLength);
     }
 
@@ -246,13 +267,16 @@ final class Connection implements LinkHandler {
 
     long work(long nowNs) {
         if (heard && listing != null) {
-            if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS || unheardNs > PING_INTERVAL_NS + STALL_NS) {
+            if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS
+                    || unheardNs > Pings.INTERVAL_NS + STALL_NS) {
                 stalledAtNs = nowNs;
             }
             heardAtNs = nowNs;
             heard = false;
             suspected = false;
-            deadlineNs = nowNs + logon.silenceNs();
+            deadlineNs = pings.isPolling()
+                    ? Long.MAX_VALUE
+                    : nowNs + Math.max(logon.silenceNs(), owner.leastSilenceNs(nowNs));
         } else if (nowNs >= deadlineNs) {
             if (suspected) {
                 if (listing == null) {
@@ -265,19 +289,15 @@ final class Connection implements LinkHandler {
             suspected = true;
             deadlineNs = nowNs + SECOND_LOOK_NS;
         }
-        if (nowNs >= nextPingNs) {
-            punctualSinceNs = nowNs - nextPingNs > logon.silenceNs() / 2 ? nowNs : punctualSinceNs;
-            nextPingNs = nowNs + PING_INTERVAL_NS;
-            if (listing != null && link.backlog() == 0) {
-                commit(ping.wrapAndApplyHeader(claim(0), 0, header).limit());
-            }
+        if (nowNs >= pings.nextNs()) {
+            ping(nowNs);
         }
-        if (Math.min(unheardNs, nowNs - punctualSinceNs) > PING_INTERVAL_NS + logon.silenceNs()) {
+        if (Math.min(unheardNs, nowNs - punctualSinceNs) > Pings.INTERVAL_NS + logon.silenceNs()) {
             end(Disconnect.Cause.SILENT, "the gateway no longer hears this client");
             return nowNs;
         }
         unheardNs = 0;
-        return Math.min(deadlineNs, nextPingNs);
+        return Math.min(deadlineNs, pings.nextNs());
     }
 
     /** Closes without telling the owner. */
@@ -305,6 +325,7 @@ final class Connection implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, header)
                 .session(logon.session())
                 .startedMicros(owner.startedMicros())
+                .listingDigest(instruments.digest)
                 .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
@@ -318,6 +339,7 @@ final class Connection implements LinkHandler {
         }
         commit(out.key(logon.key()).limit());
         logonUnanswered = true;
+        owner.onOpen(this);
     }
 
     @Override
@@ -352,37 +374,48 @@ final class Connection implements LinkHandler {
             if (templateId == HeartbeatDecoder.TEMPLATE_ID) {
                 readHeartbeat(frame);
             } else if (templateId == ListingDecoder.TEMPLATE_ID) {
-                readListing(frame);
-                listing = withWhatWasRead(listing);
+                listing = ListedInstruments.add(listing, List.of(copyOf(frame, length)));
             }
             owner.onMessage(this, templateId, frame);
-        } else if (templateId == ListingDecoder.TEMPLATE_ID && !owner.isProbe()) {
-            readListing(frame);
+        } else if (templateId == ListingDecoder.TEMPLATE_ID) {
+            listingParts.add(copyOf(frame, length));
+        } else if (templateId == EntitlementsDecoder.TEMPLATE_ID) {
+            answersPolls = true; // Both came with version 4.
         } else if (templateId == LogonAcceptedDecoder.TEMPLATE_ID) {
             onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         }
     }
 
-    private void readListing(DirectBuffer frame) {
-        for (var entry :
-                new ListingDecoder().wrapAndApplyHeader(frame, 0, headerIn).instruments()) {
-            int instrument = entry.instrument();
-            var stated = new Listing.Terms(
-                    BigDecimal.valueOf(entry.tickDigits(), entry.tickScale()),
-                    BigDecimal.valueOf(entry.lotDigits(), entry.lotScale()));
-            String symbol = entry.symbol();
-            instruments.put(symbol, instrument);
-            if (stated.tick().signum() > 0 && stated.lot().signum() > 0) {
-                terms.put(symbol, stated); // Version 2 has neither.
-            }
+    private static byte[] copyOf(DirectBuffer frame, int length) {
+        var copy = new byte[length];
+        frame.getBytes(0, copy);
+        return copy;
+    }
+
+    private void ping(long nowNs) {
+        punctualSinceNs = nowNs - pings.nextNs() > logon.silenceNs() / 2 ? nowNs : punctualSinceNs;
+        if (pings.isPolling()) {
+            expectFrame(nowNs);
+        }
+        pings.onDue(nowNs, reachesAll() ? owner.longestPingIntervalNs() : 0, clockOffsetNs);
+        if (listing != null && link.backlog() == 0) {
+            MutableDirectBuffer frame = link.claim(FIXED_ROOM);
+            commit(
+                    pings.isPolling()
+                            ? new PollEncoder()
+                                    .wrapAndApplyHeader(frame, 0, header)
+                                    .limit()
+                            : ping.wrapAndApplyHeader(frame, 0, header).limit());
         }
     }
 
-    private Listing withWhatWasRead(Listing known) {
-        Listing more = known.with(instruments, terms);
-        instruments.clear();
-        terms.clear();
-        return more;
+    private void expectFrame(long nowNs) {
+        heardAtNs = nowNs;
+        deadlineNs = Math.min(deadlineNs, nowNs + logon.silenceNs());
+    }
+
+    private boolean reachesAll() {
+        return listing != null && reach >= listing.shardCount();
     }
 
     private void readHeartbeat(DirectBuffer frame) {
@@ -394,6 +427,9 @@ final class Connection implements LinkHandler {
         for (var shard : heartbeat.shards()) {
             reach += shard.reachableRaw() != 0 ? 1 : 0;
             cutOff |= shard.reachableRaw() == 0;
+        }
+        if (!reachesAll()) {
+            pings.onTrouble(heartbeatNs);
         }
     }
 
@@ -419,8 +455,9 @@ final class Connection implements LinkHandler {
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
         }
-        listing = withWhatWasRead(new Listing(
-                in.venueId(), in.shardCount(), in.firstAccount(), in.lastAccount(), Map.of(), Map.of(), Map.of()));
+        instruments = listingParts.isEmpty() ? instruments : ListedInstruments.ofLogon(listingParts);
+        listingParts.clear();
+        listing = instruments.at(in);
         owner.onAccepted(this);
     }
 

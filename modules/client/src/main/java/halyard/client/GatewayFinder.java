@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class GatewayFinder implements Connection.Owner {
     private static final long HEAD_START_NS = 50_000_000;
+    /** A client that leaves again within this may be part of what makes the gateways slow. */
+    private static final long CALM_AFTER_NS = 3_000_000_000L;
+
+    private static final long LONGEST_SILENCE_NS = 1_200_000_000;
     private static final long REST_NS = 200_000_000;
     private static final int SILENT_DIALS_IN_A_SITE = 2;
 
@@ -33,6 +37,10 @@ final class GatewayFinder implements Connection.Owner {
     private @Nullable String keyRefusal;
 
     private long nextDialNs;
+    private ListedInstruments instruments = ListedInstruments.NONE;
+    private @Nullable Site leftSite;
+    private long leftSilentNs;
+    private int silentInARow;
     private String lastProblem = "no gateway has answered yet";
 
     GatewayFinder(Loop loop, ClientSettings settings, Supplier<Cursors> cursors, Connection.Owner session) {
@@ -42,7 +50,7 @@ final class GatewayFinder implements Connection.Owner {
         this.session = session;
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
-        scout = new Scout(loop, settings, preferred);
+        scout = new Scout(loop, settings, preferred, this::knownInstruments);
         strays = new StrayLogons(loop);
         startedMicros = loop.wallMicros();
     }
@@ -69,8 +77,8 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     /** The session's orders are cancelled if it stays long at a gateway that is cut off. */
-    void hurry() {
-        scout.hurry();
+    void hurry(long graceNs) {
+        scout.hurry(graceNs);
     }
 
     long work(long nowNs) {
@@ -85,6 +93,16 @@ final class GatewayFinder implements Connection.Owner {
             current.abandon();
             current = null;
         }
+    }
+
+    @Override
+    public ListedInstruments knownInstruments() {
+        return instruments;
+    }
+
+    @Override
+    public long longestPingIntervalNs() {
+        return session.longestPingIntervalNs();
     }
 
     @Override
@@ -104,7 +122,25 @@ final class GatewayFinder implements Connection.Owner {
         keyRefusal = null;
         candidates.forEach(candidate -> candidate.failed = false);
         current = connection;
+        instruments = connection.instruments();
         session.onAccepted(connection);
+    }
+
+    @Override
+    public void onOpen(Connection dial) {
+        // That host is there, so a logon at the next would only add to the crowd. But a site that was left may be
+        // frozen.
+        if (leftSite != null && dial.gateway.site() != leftSite) {
+            nextDialNs = Math.max(
+                    nextDialNs, loop.nanoTime() + REST_NS + loop.random().nextLong(REST_NS));
+        }
+    }
+
+    @Override
+    public long leastSilenceNs(long nowNs) {
+        return nowNs - leftSilentNs < CALM_AFTER_NS
+                ? Math.min(LONGEST_SILENCE_NS, silentInARow * Math.min(LONGEST_SILENCE_NS, settings.silenceNs()))
+                : 0;
     }
 
     @Override
@@ -147,6 +183,12 @@ final class GatewayFinder implements Connection.Owner {
             nextDialNs = nowNs;
         }
         if (wasCurrent) {
+            leftSite = connection.gateway.site();
+            if (disconnect.cause() == Disconnect.Cause.SILENT) {
+                silentInARow = nowNs - leftSilentNs < CALM_AFTER_NS ? silentInARow + 1 : 1;
+                leftSilentNs = nowNs;
+            }
+
             current = null;
             scout.reset();
         }

@@ -43,6 +43,10 @@ public record Listing(
         return symbol == null ? "#" + instrument : symbol;
     }
 
+    boolean hasTheInstrumentsOf(Listing other) {
+        return instrumentsBySymbol.equals(other.instrumentsBySymbol) && termsBySymbol.equals(other.termsBySymbol);
+    }
+
     /** A symbol of this listing whose ID or terms the other gives differently, or whose ID it gives to another. */
     @Nullable
     String symbolChangedIn(Listing other) {

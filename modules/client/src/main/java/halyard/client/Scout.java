@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,9 @@ final class Scout {
     /** A client in a hurry keeps its probes open this long, since a gateway that is no better may soon be. */
     private static final long VIGIL_NS = 2_000_000_000L;
 
+    /** Ample for finding a better gateway and logging on there. */
+    private static final long MOVE_NS = 1_000_000_000L;
+
     private static final long ROUND_PAUSE_NS = 500_000_000;
     private static final long MIN_TRIAL_NS = 1_000_000_000L;
     private static final long MAX_TRIAL_NS = 8_000_000_000L;
@@ -31,11 +35,13 @@ final class Scout {
     private final Loop loop;
     private final ClientSettings settings;
     private final List<GatewayAddress> preferred;
+    private final Supplier<ListedInstruments> instruments;
     /** One for each site, the nearest first. */
     private final List<Probe> probes = new ArrayList<>();
 
     private @Nullable Site suggested;
     private boolean hurried;
+    private long cutOffPatienceNs;
     private boolean wasTroubled;
     private long shortSinceNs = NEVER;
     private long nextRoundNs;
@@ -51,7 +57,8 @@ final class Scout {
 
     private long lastReturnNs = -FORGIVEN_AFTER_NS;
 
-    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred) {
+    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Supplier<ListedInstruments> instruments) {
+        this.instruments = instruments;
         this.loop = loop;
         this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
                 .withSilenceNs(settings.silenceNs());
@@ -63,9 +70,10 @@ final class Scout {
         suggested = site;
     }
 
-    /** From now on, it doesn't wait to see whether trouble is a takeover. */
-    void hurry() {
+    /** A takeover troubles every session at once, so each sits out as much of one as its grace period allows. */
+    void hurry(long graceNs) {
         hurried = true;
+        cutOffPatienceNs = Math.max(0, graceNs - MOVE_NS) / 2;
     }
 
     void reset() {
@@ -136,7 +144,7 @@ final class Scout {
                 && (current.isCutOff() || nowNs - shortSinceNs >= startPatienceNs)
                 && (suggested != null
                         || current.reach() == 0
-                        || (hurried && current.isCutOff())
+                        || (hurried && current.isCutOff() && nowNs - shortSinceNs >= cutOffPatienceNs)
                         || nowNs - shortSinceNs >= TROUBLE_NS);
     }
 
@@ -178,8 +186,8 @@ final class Scout {
         }
 
         @Override
-        public boolean isProbe() {
-            return true;
+        public ListedInstruments knownInstruments() {
+            return instruments.get();
         }
 
         @Override

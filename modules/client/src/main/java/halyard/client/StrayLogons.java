@@ -80,11 +80,6 @@ final class StrayLogons {
         }
 
         @Override
-        public boolean isProbe() {
-            return true;
-        }
-
-        @Override
         public void onAccepted(Connection connection) {
             settle();
         }

@@ -28,6 +28,7 @@ import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
 import halyard.clientprotocol.sbe.OriginalDecoder;
 import halyard.clientprotocol.sbe.PingEncoder;
+import halyard.clientprotocol.sbe.PollEncoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.clientprotocol.sbe.SideCode;
@@ -97,6 +98,9 @@ final class RawClient implements LinkHandler {
     String firstLogon = "";
     int earlierReports;
     boolean pinging = true;
+    int heartbeats;
+    long listingDigest;
+    final List<byte[]> listingParts = new ArrayList<>();
     /** Of the last ack. */
     CancelCauseCode cancelCause = CancelCauseCode.NONE;
 
@@ -163,6 +167,7 @@ final class RawClient implements LinkHandler {
                     .session(session)
                     .startedMicros(startedMicros)
                     .defersStart(defersStart ? Bool.YES : Bool.NO);
+            logon.listingDigest(listingDigest);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()
@@ -244,6 +249,10 @@ final class RawClient implements LinkHandler {
         link.close();
     }
 
+    void poll() {
+        send(encode(frame -> new PollEncoder().wrapAndApplyHeader(frame, 0, out).limit()));
+    }
+
     void send(byte[] frame) {
         link.claim(frame.length).putBytes(0, frame);
         link.commit(frame.length);
@@ -259,11 +268,15 @@ final class RawClient implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         blockLengths.put(in.wrap(frame, 0).templateId(), in.blockLength());
         switch (in.templateId()) {
-            case ListingDecoder.TEMPLATE_ID ->
+            case ListingDecoder.TEMPLATE_ID -> {
+                var part = new byte[length];
+                frame.getBytes(0, part);
+                listingParts.add(part);
                 new ListingDecoder()
                         .wrapAndApplyHeader(frame, 0, in)
                         .instruments()
                         .forEach(instrument -> symbols.add(instrument.symbol()));
+            }
             case LogonAcceptedDecoder.TEMPLATE_ID -> {
                 accepted = true;
                 var answer = new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, in);
@@ -362,6 +375,7 @@ final class RawClient implements LinkHandler {
     }
 
     private void onHeartbeat(HeartbeatDecoder heartbeat) {
+        heartbeats++;
         clockNs = heartbeat.clockNs();
         for (var shard : heartbeat.shards()) {
             if (shard.shard() == 0) {

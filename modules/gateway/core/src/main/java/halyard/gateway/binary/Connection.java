@@ -3,7 +3,6 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
-import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
@@ -13,6 +12,7 @@ import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -173,6 +173,7 @@ final class Connection implements LinkHandler, Client {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
             session.onInput(link.inputSinceNs());
+            session.timer.onInput(requests.isPoll() && !session.hasFeed());
             requests.dispatch(session, this);
         }
     }
@@ -238,6 +239,7 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onAnswer(long request, EventReader event) {
         server.reports.ack(link, version, request, event, false);
+        Objects.requireNonNull(session).timer.onOutput();
     }
 
     @Override
@@ -396,7 +398,7 @@ final class Connection implements LinkHandler, Client {
         } else if (rival == LogonOrder.Rival.GONE || !Arrays.equals(eras, eras())) {
             close(CloseCode.UNAVAILABLE, "a connection took the session and ended; log on again with the cursors");
         } else if (!closed && nowNs >= nextBeatNs) {
-            nextBeatNs = nowNs + GatewayCore.SESSION_TICK_NS;
+            nextBeatNs = nowNs + SessionTicks.INTERVAL_NS;
             sendHeartbeat();
         }
         return closed;
@@ -468,7 +470,7 @@ final class Connection implements LinkHandler, Client {
 
     private void accept(Session opened) {
         if (moved == null) {
-            server.sessions.accept(link, server.core.venueMicros(opened), version, opened);
+            server.sessions.accept(link, server.core.venueMicros(opened), Objects.requireNonNull(logon), opened);
         } else {
             onListed(server.core.instruments().all());
         }

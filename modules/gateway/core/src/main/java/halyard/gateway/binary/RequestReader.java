@@ -12,6 +12,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
+import halyard.clientprotocol.sbe.PollDecoder;
 import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
@@ -40,6 +41,7 @@ final class RequestReader {
             long startedMicros,
             List<Cursor> cursors,
             boolean defersStart,
+            long listingDigest,
             String key,
             ClientVersion version) {}
 
@@ -55,6 +57,7 @@ final class RequestReader {
             1,
             LogonDecoder.keyHeaderLength());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout POLL = new Layout("Poll", PollDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
     private static final Layout SUBMIT_WITHOUT_TAG = submitLayout(SubmitDecoder.attemptTagEncodingOffset());
     private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
@@ -106,6 +109,7 @@ final class RequestReader {
             case SubmitDecoder.TEMPLATE_ID ->
                 hasTags() ? SUBMIT : hasDeadlines() ? SUBMIT_WITHOUT_TAG : SUBMIT_WITHOUT_DEADLINE;
             case PingDecoder.TEMPLATE_ID -> PING;
+            case PollDecoder.TEMPLATE_ID -> POLL;
             case LogonDecoder.TEMPLATE_ID -> LOGON;
             case OrderStatusRequestDecoder.TEMPLATE_ID -> ORDER_STATUS;
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> OPEN_ORDERS;
@@ -126,6 +130,10 @@ final class RequestReader {
         return header.templateId() == LogonDecoder.TEMPLATE_ID;
     }
 
+    boolean isPoll() {
+        return header.templateId() == PollDecoder.TEMPLATE_ID;
+    }
+
     Logon logon() {
         var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         var cursors = new ArrayList<Cursor>();
@@ -138,8 +146,17 @@ final class RequestReader {
                 : Math.max(0, logon.startedMicros());
         boolean defersStart = header.blockLength() > LogonDecoder.defersStartEncodingOffset()
                 && logon.defersStartRaw() == Bool.YES.value();
+        long listingDigest = header.blockLength() < LogonDecoder.listingDigestEncodingOffset() + Long.BYTES
+                ? 0
+                : logon.listingDigest();
         return new Logon(
-                logon.session(), startedMicros, cursors, defersStart, logon.key(), new ClientVersion(header.version()));
+                logon.session(),
+                startedMicros,
+                cursors,
+                defersStart,
+                listingDigest,
+                logon.key(),
+                new ClientVersion(header.version()));
     }
 
     void dispatch(Session session, Connection connection) {

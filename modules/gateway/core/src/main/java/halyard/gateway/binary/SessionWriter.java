@@ -1,5 +1,6 @@
 package halyard.gateway.binary;
 
+import halyard.clientprotocol.ListingDigest;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
 import halyard.clientprotocol.sbe.CutEncoder;
@@ -25,6 +26,7 @@ import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,10 +44,14 @@ final class SessionWriter {
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
     /** By whether they name shards. */
-    private final Map<Boolean, List<DirectBuffer>> listings = new HashMap<>();
+    private final Map<Boolean, Encoded> listings = new HashMap<>();
+
+    /** The latest additions, which go to every session. */
+    private final Map<Boolean, Encoded> additions = new HashMap<>();
 
     private final Instruments instruments;
-    private int listedVersion = -1;
+
+    private record Encoded(List<Instrument> instruments, List<DirectBuffer> frames, long digest) {}
 
     SessionWriter(Venue venue, Site site, Instruments instruments, Loop loop) {
         this.loop = loop;
@@ -54,15 +60,14 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, long venueMicros, ClientVersion version, Session session) {
+    void accept(Link link, long venueMicros, RequestReader.Logon logon, Session session) {
+        ClientVersion version = logon.version();
         Login login = session.login;
         Firm firm = login.firm();
-        if (listedVersion != instruments.version()) {
-            listedVersion = instruments.version();
-            listings.clear();
+        Encoded listing = encoded(listings, instruments.all(), version);
+        if (listing.digest != logon.listingDigest()) {
+            send(link, listing);
         }
-        listings.computeIfAbsent(version.knowsShards(), unused -> inParts(instruments.all(), version))
-                .forEach(listing -> Frames.copy(link, listing, listing.capacity()));
         if (version.knowsEntitlements()) {
             entitlements(link, login);
         }
@@ -92,7 +97,9 @@ final class SessionWriter {
     }
 
     void listed(Link link, ClientVersion version, List<Instrument> listed) {
-        inParts(listed, version).forEach(listing -> Frames.copy(link, listing, listing.capacity()));
+        if (!listed.isEmpty()) {
+            send(link, encoded(additions, listed, version));
+        }
     }
 
     void heartbeat(Link link, Session session, GatewayCore core, long silenceNs) {
@@ -149,15 +156,27 @@ final class SessionWriter {
                 .limit());
     }
 
-    private List<DirectBuffer> inParts(List<Instrument> all, ClientVersion version) {
-        var parts = new ArrayList<DirectBuffer>();
-        for (int from = 0; from < all.size(); from += INSTRUMENTS_PER_LISTING) {
-            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING)), version));
-        }
-        return parts;
+    private static void send(Link link, Encoded listing) {
+        listing.frames.forEach(frame -> Frames.copy(link, frame, frame.capacity()));
     }
 
-    private DirectBuffer listing(List<Instrument> part, ClientVersion version) {
+    private Encoded encoded(Map<Boolean, Encoded> kept, List<Instrument> wanted, ClientVersion version) {
+        return kept.compute(
+                version.knowsShards(),
+                (unused, old) -> old != null && old.instruments.equals(wanted) ? old : inParts(wanted, version));
+    }
+
+    /** Even an empty listing has a part, since none at all means that it is unchanged. */
+    private Encoded inParts(List<Instrument> all, ClientVersion version) {
+        var parts = new ArrayList<byte[]>();
+        for (int from = 0; from == 0 || from < all.size(); from += INSTRUMENTS_PER_LISTING) {
+            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING)), version));
+        }
+        return new Encoded(
+                all, parts.stream().<DirectBuffer>map(UnsafeBuffer::new).toList(), ListingDigest.of(parts));
+    }
+
+    private byte[] listing(List<Instrument> part, ClientVersion version) {
         var frame = new ExpandableArrayBuffer();
         var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
         var group = listing.instrumentsCount(part.size());
@@ -177,6 +196,6 @@ final class SessionWriter {
             }
             group.symbol(instrument.symbol());
         }
-        return new UnsafeBuffer(frame, 0, listing.limit());
+        return Arrays.copyOf(frame.byteArray(), listing.limit());
     }
 }

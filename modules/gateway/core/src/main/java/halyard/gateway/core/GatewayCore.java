@@ -12,6 +12,7 @@ import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.NumberClaim;
 import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.HeldLogons;
@@ -29,15 +30,14 @@ import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
 public final class GatewayCore implements Duty {
-    public static final long SESSION_TICK_NS = 100_000_000;
-    // Each heartbeat is a system call, and acks must not wait behind thousands. Only overdue ones go past this.
-    private static final int SESSION_TICKS_PER_TURN = 16;
 
     private static final String INTERNAL_ERROR = "the gateway had an internal error; log on again with the cursors";
 
@@ -46,12 +46,13 @@ public final class GatewayCore implements Duty {
     public final Presence presence;
     public final HeldLogons heldLogons;
     public final Repeats repeats;
+    public final SessionTicks ticks;
     private final DirectoryCopies directory;
 
     private final Logins logins;
     private final Instruments instruments;
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
-    private final ArrayDeque<Session> byNextTick = new ArrayDeque<>();
+    private final Set<Session> openSessions = new LinkedHashSet<>();
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
     private final FeedUpdate update = new FeedUpdate();
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
@@ -87,6 +88,7 @@ public final class GatewayCore implements Duty {
                 instruments,
                 new CoreLimits(limits, meters),
                 new RateLimits(loop, limits));
+        ticks = new SessionTicks(clock);
         repeats = new Repeats(clock);
         heldLogons = new HeldLogons(context);
         this.logins = logins;
@@ -197,7 +199,7 @@ public final class GatewayCore implements Duty {
             named.put(key, session);
         }
         context.limits().onSessionOpened(session.firmId());
-        scheduleTick(session);
+        openSessions.add(session);
         return session;
     }
 
@@ -293,7 +295,7 @@ public final class GatewayCore implements Duty {
         waitNs = Math.min(waitNs, repeats.work());
         directory.work();
 
-        return nowNs + (tickSessions() ? 0 : waitNs);
+        return nowNs + (ticks.work() ? 0 : waitNs);
     }
 
     public boolean isListed(int instrument) {
@@ -336,6 +338,7 @@ public final class GatewayCore implements Duty {
 
     public void onClosed(Session session) {
         named.remove(session.key);
+        openSessions.remove(session);
         presence.onClosed(session);
         context.limits().onSessionClosed(session.firmId());
     }
@@ -361,7 +364,7 @@ public final class GatewayCore implements Duty {
             return;
         }
         reviewedLogins = logins.version();
-        for (Session session : List.copyOf(byNextTick)) {
+        for (Session session : List.copyOf(openSessions)) {
             Login now = session.isOpen() ? logins.renew(session.login) : session.login;
             if (now == null) {
                 session.end(EndCause.REVOKED, "the session's key was revoked");
@@ -374,10 +377,10 @@ public final class GatewayCore implements Duty {
     /** Trusts nothing that the failure may have left half changed. A gateway stores nothing, so nothing is lost. */
     private void restart(RuntimeException failure) {
         context.loop().survive("ends its sessions and starts anew", failure);
-        List<Session> ended = byNextTick.stream().filter(Session::isOpen).toList();
+        List<Session> ended = List.copyOf(openSessions);
         ended.forEach(Session::forsake);
         ended.forEach(presence::onClosed);
-        byNextTick.clear();
+        openSessions.clear();
         named.clear();
         claims.clear();
         repeats.clear();
@@ -395,7 +398,7 @@ public final class GatewayCore implements Duty {
         Instrument first = listed.get(0);
         String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
         context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
-        for (Session session : byNextTick) {
+        for (Session session : List.copyOf(openSessions)) {
             if (session.isOpen()) {
                 session.client.onListed(listed);
             }
@@ -406,7 +409,7 @@ public final class GatewayCore implements Duty {
     private void startAfresh(Shard outdated) {
         outdated.log("starts afresh in era " + outdated.latestEra() + ", because an operator resumed it");
         String reason = "an operator resumed shard " + outdated.index + "; log on again with the cursors";
-        for (Session session : byNextTick) {
+        for (Session session : List.copyOf(openSessions)) {
             if (session.isOpen()) {
                 session.end(EndCause.OUTDATED, reason);
             }
@@ -419,28 +422,5 @@ public final class GatewayCore implements Duty {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
         shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update, this::onRules);
-    }
-
-    /** Returns whether more may be due. */
-    private boolean tickSessions() {
-        for (int ticked = 0; ; ticked++) {
-            Session session = byNextTick.peek();
-            if (session == null || session.nextTickNs > awakeNs()) {
-                return false;
-            }
-            if (ticked >= SESSION_TICKS_PER_TURN && awakeNs() - session.nextTickNs < SESSION_TICK_NS / 2) {
-                return true;
-            }
-            byNextTick.remove();
-            if (session.isOpen()) {
-                scheduleTick(session);
-                session.tick();
-            }
-        }
-    }
-
-    private void scheduleTick(Session session) {
-        session.nextTickNs = awakeNs() + SESSION_TICK_NS;
-        byNextTick.add(session);
     }
 }

@@ -59,6 +59,7 @@ public final class Session {
     public final LivenessProof livenessProof;
     public final SessionGenerations generations;
     public final Outflow outflow;
+    public final SessionTicks.Timer timer;
     public final SessionStart start;
     public final Set<StatusWatch> watches = new LinkedHashSet<>();
 
@@ -68,8 +69,6 @@ public final class Session {
     public int graceMs;
     /** Until its rate limit lets another order pass. */
     public int rateWaitMs;
-
-    public long nextTickNs;
 
     private final GatewayCore core;
     private final Firm firm;
@@ -90,6 +89,7 @@ public final class Session {
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         outflow = new Outflow(core, this.client, firm.id());
         generations = new SessionGenerations(core, this);
+        timer = core.ticks.start(this);
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];
@@ -322,6 +322,10 @@ public final class Session {
         return !isNamed() && subscription == null && pendingQueries == 0 && pendingMassCancels == 0;
     }
 
+    public boolean hasFeed() {
+        return subscription != null;
+    }
+
     public void unsubscribe() {
         if (subscription != null) {
             subscription.end();
@@ -428,7 +432,7 @@ public final class Session {
         }
     }
 
-    public void tick() {
+    void tick() {
         outflow.count();
         if (outflow.isTooSlow()) {
             end(EndCause.TOO_SLOW, "the client is not reading; resume from its cursors");
