@@ -71,6 +71,12 @@
     <field name="position" id="2" type="int64" description="The page starts at or shortly before this position's first event, and not inside a group."/>
     <field name="historyOffset" id="3" type="int64" description="If not -1, the page starts at this block instead."/>
   </sbe:message>
+  <sbe:message name="ReadExcerpts" id="185" description="Like ReadHistory, but the page has only these topics, and stands for up to 1 MiB of the history. One excerpt may stand for several blocks that have none of them.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="historyOffset" id="3" type="int64"/>
+    <data name="topics" id="4" type="Bytes" description="Up to 65,536 int32s"/>
+  </sbe:message>
   <sbe:message name="QueryOrder" id="7" description="Answered by OrderState. With names, FirstId comes before that, or in its place if there is no first ID.">
     <field name="request" id="1" type="int64"/>
     <field name="account" id="2" type="int32"/>

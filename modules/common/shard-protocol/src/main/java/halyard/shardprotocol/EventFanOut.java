@@ -1,7 +1,6 @@
 package halyard.shardprotocol;
 
 import halyard.events.EventBlock;
-import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.events.ExcerptWriter;
 import halyard.orders.Action;
@@ -9,6 +8,7 @@ import halyard.orders.Fill;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Long2LongHashMap;
@@ -43,6 +43,8 @@ public final class EventFanOut {
     /** Of the block that the matcher is making. */
     private final GroupSeats noted = new GroupSeats();
 
+    private final IntConsumer addEventSeats = this::addEventSeats;
+    private long eventSeats;
     private int fillsToCome;
     private boolean hasMixedGroup;
     private boolean wasDealt;
@@ -220,15 +222,19 @@ public final class EventFanOut {
     }
 
     private long seatsOfEvent() {
-        if (event.kind == EventKind.ACTION) {
-            return seatsOf(event.action);
+        eventSeats = 0;
+        Topic.forEachOf(event, addEventSeats);
+        return eventSeats;
+    }
+
+    private void addEventSeats(int topic) {
+        if (topic == Topic.EVERYTHING) {
+            eventSeats = ALL_SEATS;
+        } else if (topic > 0) {
+            eventSeats |= seatsOfSession(topic);
+        } else if (wideTopics > 0) {
+            eventSeats |= seatsByTopic.get(topic);
         }
-        if (event.kind == EventKind.CUT) {
-            return seatsOfSession(event.cut.order.session);
-        }
-        return event.kind == EventKind.FILL
-                ? seatsOfSession(event.fill.makerSession) | seatsOfOwner(event.owner)
-                : ALL_SEATS;
     }
 
     private long seatsOfOwner(int owner) {

@@ -242,6 +242,15 @@ public final class Replies {
         commitBlocks(page, offset, blocks, length);
     }
 
+    public void excerpts(long request, long offset, DirectBuffer blocks, int length) {
+        link.commit(new HistoryPageEncoder()
+                .wrapAndApplyHeader(claim(length), 0, header)
+                .request(request)
+                .historyOffset(offset)
+                .putBlocks(blocks, 0, length)
+                .limit());
+    }
+
     public void firstId(long request, long position, Resolution resolution, ClientId id) {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);

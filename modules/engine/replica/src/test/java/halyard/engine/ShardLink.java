@@ -52,6 +52,7 @@ import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
@@ -192,6 +193,17 @@ public final class ShardLink implements LinkHandler {
         send(frame -> new FollowEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .historyOffset(0)
+                .limit());
+    }
+
+    void readExcerpts(int topic) {
+        byte[] topics = EncodedLists.<Integer>encode(List.of(topic), (each, to) -> to.writeWord(each, Integer.BYTES));
+        send(frame -> new ReadExcerptsEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .position(1)
+                .historyOffset(-1)
+                .putTopics(topics, 0, topics.length)
                 .limit());
     }
 
@@ -499,7 +511,7 @@ public final class ShardLink implements LinkHandler {
 
     private void read(DirectBuffer blocks) {
         for (int block = 0; block < blocks.capacity(); block += EventBlock.length(blocks, block)) {
-            for (events.wrapBlock(blocks, block); events.next(); ) {
+            for (events.wrapBlock(blocks, block).skipOmitted(); events.next(); events.skipOmitted()) {
                 if (events.kind == EventKind.ACTION) {
                     matched.add(events.action.clientId.toString());
                     stamps.put(events.action.clientId.toString(), new Stamp(events.epoch, events.timeMicros));

@@ -56,6 +56,7 @@ import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
+import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
@@ -265,7 +266,9 @@ final class ScriptedReplica implements Duty {
                             + new SubmitMassCancelDecoder()
                                     .wrapAndApplyHeader(frame, 0, in)
                                     .epoch());
-                case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in));
+                // Their blocks are alike. A whole page is an excerpt too.
+                case ReadHistoryDecoder.TEMPLATE_ID, ReadExcerptsDecoder.TEMPLATE_ID ->
+                    read(new ReadHistoryDecoder().wrap(frame, in.encodedLength(), in.blockLength(), in.version()));
                 case QueryFreshDecoder.TEMPLATE_ID ->
                     confirm(new QueryFreshDecoder()
                             .wrapAndApplyHeader(frame, 0, in)

@@ -30,6 +30,7 @@ import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
+import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
@@ -107,6 +108,13 @@ class ReplicaPortFuzzTest {
                         .request(1)
                         .epoch(3)
                         .putValues(new byte[] {1, 1, 1, 1, 'a'}, 0, 5)
+                        .limit()),
+                Frames.encode(frame -> new ReadExcerptsEncoder()
+                        .wrapAndApplyHeader(frame, 0, header)
+                        .request(1)
+                        .position(1)
+                        .historyOffset(-1)
+                        .putTopics(new byte[] {1, 0, 1, 0}, 0, Integer.BYTES)
                         .limit()),
                 Frames.encode(frame -> new QueryPastStampsEncoder()
                         .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())

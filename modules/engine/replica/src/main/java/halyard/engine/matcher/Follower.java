@@ -19,6 +19,7 @@ import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
+import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
@@ -38,12 +39,17 @@ final class Follower {
     private final Request request = new Request();
     private boolean copiesCheckpoint;
 
-    Follower(MatcherParts parts, Checkpoints checkpoints, EventFanOut eventFanOut, RelayedLink link) {
+    Follower(
+            MatcherParts parts,
+            Checkpoints checkpoints,
+            EventFanOut eventFanOut,
+            ExcerptReads excerptReads,
+            RelayedLink link) {
         this.parts = parts;
         this.eventFanOut = eventFanOut;
         this.link = link;
         replies = new Replies(link);
-        queries = new Queries(parts, replies);
+        queries = new Queries(parts, excerptReads, replies);
         events = new EventStream(parts.history(), link, replies, queries);
         checkpoint = new CheckpointSender(parts, checkpoints, replies);
         index = new IndexSender(parts, replies);
@@ -109,6 +115,8 @@ final class Follower {
             case QuerySessionsDecoder.TEMPLATE_ID ->
                 queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));
+            case ReadExcerptsDecoder.TEMPLATE_ID ->
+                queries.readExcerpts(request.as(new ReadExcerptsDecoder()), request.rest());
             case QueryOrdersDecoder.TEMPLATE_ID -> queries.openView(request.as(new QueryOrdersDecoder()));
             case NextPageDecoder.TEMPLATE_ID ->
                 queries.nextPage(request.as(new NextPageDecoder()).request());

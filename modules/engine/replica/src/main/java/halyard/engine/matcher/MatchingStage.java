@@ -33,6 +33,7 @@ public final class MatchingStage implements Duty {
     private final SequencerView sequencer;
     private final Mailbox.Receiver requests;
     private final Lookups lookups;
+    private final ExcerptReads excerptReads;
     private final Sweeper sweeper;
     private final TrailRestorer trailRestorer;
     private final Ticker ticker;
@@ -57,6 +58,7 @@ public final class MatchingStage implements Duty {
         sequencer = parts.sequencer();
         requests = crossing.requests.receiver;
         lookups = new Lookups(parts, this::repliesOf);
+        excerptReads = new ExcerptReads(parts);
         sweeper = new Sweeper(matcher, sequencer);
         trailRestorer = new TrailRestorer(parts, sweeper);
         ticker = new Ticker(parts, sweeper);
@@ -80,7 +82,8 @@ public final class MatchingStage implements Duty {
     }
 
     public void onOpened(RelayedLink link) {
-        var follower = new Follower(parts, checkpoints, link.isChannel() ? catchUpFanOut : matcher.eventFanOut(), link);
+        var follower = new Follower(
+                parts, checkpoints, link.isChannel() ? catchUpFanOut : matcher.eventFanOut(), excerptReads, link);
         followersByLink.put(link.id, follower);
     }
 
@@ -125,6 +128,7 @@ public final class MatchingStage implements Duty {
         boolean more = writes && match();
         more |= readRequests();
         more |= lookups.work();
+        excerptReads.work(nowNs);
         long deadline = publish();
         for (int i = busyFollowers.size() - 1; i >= 0; i--) {
             more |= busyFollowers.get(i).work(nowNs);

@@ -12,7 +12,9 @@ import halyard.orders.Rules;
 import halyard.orders.SessionRecord;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Topic;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -26,6 +28,7 @@ final class Queries {
     private static final int MAX_PAGE = 256 << 10;
 
     private final MatcherParts parts;
+    private final ExcerptReads excerptReads;
     private final Replies replies;
     private final MatchedNames names;
     private final ArrayDeque<PagedView> views = new ArrayDeque<>();
@@ -42,7 +45,8 @@ final class Queries {
     private int sentDefinitions;
     private long explainedEnd;
 
-    Queries(MatcherParts parts, Replies replies) {
+    Queries(MatcherParts parts, ExcerptReads excerptReads, Replies replies) {
+        this.excerptReads = excerptReads;
         this.parts = parts;
         this.replies = replies;
         names = new MatchedNames(parts.matcher(), parts.history());
@@ -77,6 +81,29 @@ final class Queries {
         } else {
             parts.history().readFrom(Math.max(1, message.position()), MAX_PAGE, answer);
         }
+    }
+
+    void readExcerpts(ReadExcerptsDecoder message, ByteReader topicsIn) {
+        long request = message.request();
+        int[] topics =
+                EncodedLists.readAll(topicsIn, Topic.MAX_IN_A_READ, in -> (int) in.readWord(Integer.BYTES)).stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray();
+        if (reads == MAX_READS || !parts.isServing()) {
+            replies.queryFailed(request);
+            return;
+        }
+        reads++;
+        publishRules();
+        var start = new ExcerptReads.Start(message.position(), message.historyOffset());
+        excerptReads.start(new ExcerptReads.Read(start, explainedEnd(), topics, (offset, blocks, length) -> {
+            reads--;
+            if (length < 0) {
+                replies.queryFailed(request);
+            } else {
+                replies.excerpts(request, offset, blocks, length);
+            }
+        }));
     }
 
     void queryOrder(long request, int account, int instrument, ByteReader idAndNames) {

@@ -36,7 +36,12 @@ public final class Reader {
     /** Its session's record has been asked for, which may show that it has nothing to replay. */
     boolean hasAskedForRecord;
 
-    boolean awaitsRecord;
+    /** Until its place has passed that record's last report. */
+    @Nullable
+    SessionRecord record;
+    /** The one that it is in. */
+    @Nullable
+    Replay replay;
 
     public long reportNumber;
     /** Its cursor's report number, until a report has been sent. */
@@ -127,11 +132,6 @@ public final class Reader {
     boolean hasAllIn(SessionRecord record) {
         boolean hasLast = !isCopy && reportNumber == record.reportNumber();
         return record.lastReportPosition() - (hasLast ? 1 : 0) <= place().position();
-    }
-
-    /** Whether the history that it lacks next has failed to come. */
-    boolean isStuck() {
-        return unreadPosition == place().position() + 1;
     }
 
     /** A read that it waits for has failed. When that goes on, its client must not take the silence for no news. */

@@ -5,19 +5,24 @@ import org.agrona.DirectBuffer;
 
 /** Consecutive blocks of history in the gateway's memory, from {@code first} to {@code end} in the buffer. */
 record Stretch(Place start, DirectBuffer blocks, int first, int end) {
-    /** Leaves out the blocks before a place, if that says how to go on from there. */
+    /** Leaves out the blocks that end by a place's offset. */
     Stretch from(Place place) {
         int block = first;
         long offset = start.offset();
-        for (; block < end && offset < place.offset(); block += EventBlock.length(blocks, block)) {
+        while (block < end && offset + EventBlock.span(blocks, block) <= place.offset()) {
             offset += EventBlock.span(blocks, block);
+            block += EventBlock.length(blocks, block);
         }
-        if (block == first || block == end || offset != place.offset()) {
+        if (block == first) {
             return this;
         }
-        boolean continues = EventBlock.continuesGroup(blocks, block);
-        var there = new Place(EventBlock.position(blocks, block) - 1, offset, continues ? place.group() : null);
-        return continues && place.group() == null ? this : new Stretch(there, blocks, block, end);
+        Place there = block == end
+                ? place
+                : new Place(
+                        EventBlock.position(blocks, block) - 1,
+                        offset,
+                        EventBlock.continuesGroup(blocks, block) ? place.group() : null);
+        return new Stretch(there, blocks, block, end);
     }
 
     /** Leaves out the blocks from an offset on. */
@@ -29,14 +34,11 @@ record Stretch(Place start, DirectBuffer blocks, int first, int end) {
         return new Stretch(start, blocks, first, block);
     }
 
-    /** The position and offset after its last block, with no group. */
-    Place finish() {
-        long position = start.position();
+    long endOffset() {
         long offset = start.offset();
         for (int block = first; block < end; block += EventBlock.length(blocks, block)) {
-            position = EventBlock.lastCompletePosition(blocks, block);
             offset += EventBlock.span(blocks, block);
         }
-        return new Place(position, offset, null);
+        return offset;
     }
 }

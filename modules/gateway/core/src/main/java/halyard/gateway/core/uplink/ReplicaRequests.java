@@ -22,8 +22,10 @@ import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
+import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.List;
 import org.agrona.MutableDirectBuffer;
@@ -182,6 +184,18 @@ public final class ReplicaRequests extends LinkRequests {
                 .request(request)
                 .position(position)
                 .historyOffset(historyOffset)
+                .limit());
+    }
+
+    public void readExcerpts(long request, long position, long historyOffset, int[] topics) {
+        ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * topics.length).order(ByteOrder.LITTLE_ENDIAN);
+        bytes.asIntBuffer().put(topics);
+        commit(new ReadExcerptsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.capacity()), 0, header)
+                .request(request)
+                .position(position)
+                .historyOffset(historyOffset)
+                .putTopics(bytes.array(), 0, bytes.capacity())
                 .limit());
     }
 
