@@ -197,6 +197,8 @@
     <field name="timeMicros" id="40" type="int64" description="The replica's time of day."/>
     <field name="unorderedIds" id="150" type="int64" description="History.unorderedIds."/>
     <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
+    <field name="provenEpoch" id="185" type="int32" description="With the next, a stamp. No batch up to it will be sequenced from now on."/>
+    <field name="provenMicros" id="186" type="int64"/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

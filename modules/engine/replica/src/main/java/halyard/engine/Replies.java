@@ -16,6 +16,7 @@ import halyard.runtime.Link;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
@@ -212,6 +213,7 @@ public final class Replies {
             long heardNs,
             long nowNs,
             long wallMicros,
+            Stamp proven,
             String note) {
         status.wrapAndApplyHeader(claim(ReplicaStatusEncoder.BLOCK_LENGTH + note.length() * 3), 0, header)
                 .phase(phase)
@@ -227,6 +229,8 @@ public final class Replies {
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
+                .provenEpoch(proven.epoch())
+                .provenMicros(proven.micros())
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)

@@ -238,7 +238,7 @@ class FromNowTest {
         venue.run(200);
         assertThat(client.reportCursor.position()).isNegative();
         client.startFrom(firstLogon, clockNs);
-        venue.run(500);
+        venue.run(1000);
         return client;
     }
 

@@ -358,6 +358,8 @@ final class ScriptedReplica implements Duty {
                     .directoryVersion(
                             shard.books.rules().definitions().directory().version())
                     .timeMicros(loop.wallMicros())
+                    .provenEpoch(timeline.reachedBy(loop.nanoTime()).epoch())
+                    .provenMicros(timeline.reachedBy(loop.nanoTime()).micros())
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());

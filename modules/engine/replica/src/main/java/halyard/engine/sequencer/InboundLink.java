@@ -13,6 +13,7 @@ import halyard.runtime.Loop;
 import halyard.runtime.Role;
 import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
@@ -136,8 +137,9 @@ public final class InboundLink implements LinkHandler {
         }
         Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
         long micros = desk.loop.wallMicros();
-        Consumer<Replies> status = to ->
-                to.status(shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, note);
+        Stamp proven = desk.pastStamps.reachedBy(nowNs);
+        Consumer<Replies> status = to -> to.status(
+                shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, proven, note);
         if (identified) {
             forEachChannel(channel -> channel.tellFences(nowNs));
         }

@@ -93,6 +93,10 @@ public final class PastStamps {
         }
     }
 
+    Stamp reachedBy(long clockNs) {
+        return timeline.reachedBy(clockNs);
+    }
+
     private Stamp reachedBy(Moment moment) {
         if (moment.clockId() == loop.clockId()) {
             return timeline.reachedBy(moment.clockNs());

@@ -144,6 +144,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             streams.start(replica.position, replica.historyOffset);
             sequences.start(replica.position);
         }
+        cursors.starts.past.onStatus(replica.proven);
         if (replica.hasHandedOver) {
             router.onHandover(replica.epoch);
         }

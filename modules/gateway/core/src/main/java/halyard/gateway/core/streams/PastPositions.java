@@ -10,6 +10,7 @@ import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
+import halyard.orders.Site;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.Stamp;
@@ -28,13 +29,22 @@ public final class PastPositions {
     /** Of any two replicas, one had all that was final. */
     private static final int QUORUM = 2;
 
+    /** After a heal, the third may be the only one that remembers, and may have yet to hear the first gateway's clock. */
+    private static final long PATIENCE_NS = 500_000_000;
+
+    private static final long RETRY_NS = 100_000_000;
+
     private static final class Sought {
         final Reader reader;
         final Moment moment;
         final long freshPosition;
+        final long settlesNs;
         Stamp proven;
+        /** Of the latest answers, those that knew the moment. */
+        int proofs;
 
-        Sought(Reader reader, Moment moment, Stamp proven, long freshPosition) {
+        Sought(Reader reader, Moment moment, Stamp proven, long freshPosition, long settlesNs) {
+            this.settlesNs = settlesNs;
             this.freshPosition = freshPosition;
             this.reader = reader;
             this.moment = moment;
@@ -50,6 +60,7 @@ public final class PastPositions {
     private final List<Sought> asked = new ArrayList<>();
     private int unanswered;
     private int answers;
+    private long nextRoundNs;
 
     PastPositions(Context context, Shard shard, ObjLongConsumer<Reader> onFound) {
         loop = context.loop();
@@ -61,7 +72,11 @@ public final class PastPositions {
         timeline.note(EventBlock.epoch(buffer, block), EventBlock.timeMicros(buffer, block), loop.nanoTime());
     }
 
-    /** What this gateway's own stream proves. */
+    public void onStatus(Stamp proven) {
+        timeline.note(proven.epoch(), proven.micros(), loop.nanoTime());
+    }
+
+    /** What this gateway can prove by itself. */
     Stamp seenBy(Moment moment) {
         return moment.clockId() == loop.clockId() ? timeline.reachedBy(moment.clockNs()) : Stamp.NONE;
     }
@@ -69,12 +84,13 @@ public final class PastPositions {
     /** {@code proven} is known to lie before the moment. */
     void find(Reader reader, Moment moment, Stamp proven) {
         Stamp known = proven.orLater(seenBy(moment));
-        shard.fresh.await(reader, fresh -> waiting.add(new Sought(reader, moment, known, fresh)));
+        shard.fresh.await(
+                reader, fresh -> waiting.add(new Sought(reader, moment, known, fresh, loop.nanoTime() + PATIENCE_NS)));
     }
 
     void work() {
         search.work();
-        if (waiting.isEmpty() || unanswered > 0) {
+        if (waiting.isEmpty() || unanswered > 0 || loop.nanoTime() < nextRoundNs) {
             return;
         }
         List<ReplicaLink> heard = shard.replicas.heard();
@@ -92,10 +108,15 @@ public final class PastPositions {
         if (--unanswered > 0) {
             return;
         }
-        if (answers < QUORUM) {
-            waiting.addAll(asked);
-        } else {
-            asked.forEach(each -> search.add(each.reader, each.proven, each.freshPosition));
+        long nowNs = loop.nanoTime();
+        for (Sought each : asked) {
+            if (each.proofs == Site.COUNT || (answers >= QUORUM && nowNs >= each.settlesNs)) {
+                search.add(each.reader, each.proven, each.freshPosition);
+            } else if (!each.reader.ended) {
+                each.proofs = 0;
+                waiting.add(each);
+                nextRoundNs = nowNs + RETRY_NS;
+            }
         }
         asked.clear();
     }
@@ -131,6 +152,7 @@ public final class PastPositions {
             finish();
             for (int i = 0; i < stamps.size(); i++) {
                 asked.get(i).proven = asked.get(i).proven.orLater(stamps.get(i));
+                asked.get(i).proofs += stamps.get(i).equals(Stamp.NONE) ? 0 : 1;
             }
             answers++;
             onQuestionEnded();

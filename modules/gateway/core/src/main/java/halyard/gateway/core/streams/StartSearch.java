@@ -27,7 +27,7 @@ final class StartSearch {
             this.stamp = stamp;
             low = reader.place().position();
 
-            this.high = stamp.equals(Stamp.NONE) ? low : high;
+            this.high = stamp.epoch() == Stamp.NONE.epoch() ? low : high;
         }
 
         void narrow(DirectBuffer buffer, int first, int end) {

@@ -8,6 +8,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -43,6 +44,9 @@ public final class ReplicaLink {
     public int epoch;
     public long position;
     public long historyOffset;
+    /** How far the shard had surely come by its last status, whatever its phase. */
+    public Stamp proven = Stamp.NONE;
+
     long statusNs;
     int directoryVersion;
     /** Of the {@link EventFilter} that its events now obey. */
@@ -252,6 +256,7 @@ public final class ReplicaLink {
         epoch = status.epoch();
         position = status.position();
         historyOffset = status.historyOffset();
+        proven = new Stamp(status.provenEpoch(), status.provenMicros());
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * SharedLink.pingIntervalNs(clock);
         answeredNs = isUnheard ? answeredNs : statusNs;
