@@ -10,6 +10,11 @@
   <artifactId>halyard-cli</artifactId>
   <description>The halyard command.</description>
 
+  <properties>
+    <!-- One test cluster for each 16 cores. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

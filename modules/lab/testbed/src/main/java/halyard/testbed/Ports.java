@@ -6,9 +6,11 @@ import halyard.runtime.Address;
 import halyard.venue.Service;
 import halyard.venue.VenueFile;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,6 +31,12 @@ record Ports(int base, int shards) {
     /** From here up the kernel gives ports to outgoing connections, which could take a dead node's. */
     private static final int FIRST_EPHEMERAL = 32_768;
 
+    /** No node uses it. A process that has picked a base listens here, so that no other picks it while the cluster is down. */
+    private static final int CLAIM = 9;
+
+    private static final int MOST_CLAIMS = 4;
+    private static final ArrayDeque<ServerSocket> CLAIMS = new ArrayDeque<>();
+
     Ports {
         if (shards < 1 || shards > VenueFile.MAX_SHARDS) {
             throw new ClusterException("--shards must be from 1 to " + VenueFile.MAX_SHARDS);
@@ -44,11 +52,23 @@ record Ports(int base, int shards) {
         SplittableRandom random = new SplittableRandom();
         for (int attempt = 0; attempt < 100; attempt++) {
             int base = FIRST_PICKED + BLOCK * random.nextInt((FIRST_EPHEMERAL - FIRST_PICKED - count(shards)) / BLOCK);
-            if (new Ports(base, shards).areFree()) {
+            if (new Ports(base, shards).areFree() && claim(base)) {
                 return base;
             }
         }
         throw new ClusterException("found no " + count(shards) + " free ports in a row");
+    }
+
+    private static synchronized boolean claim(int base) {
+        try {
+            CLAIMS.add(new ServerSocket(base + CLAIM, 1, InetAddress.getLoopbackAddress()));
+            if (CLAIMS.size() > MOST_CLAIMS) {
+                CLAIMS.remove().close();
+            }
+            return true;
+        } catch (IOException taken) {
+            return false;
+        }
     }
 
     static boolean isFree(Address address) {
