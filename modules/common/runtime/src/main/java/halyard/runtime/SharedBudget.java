@@ -1,6 +1,7 @@
 package halyard.runtime;
 
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A limit on what several threads hold together. One may use all of it while the others hold nothing. */
@@ -10,7 +11,7 @@ public final class SharedBudget {
 
     private final long limit;
     private final AtomicLong told = new AtomicLong();
-    private final AtomicInteger parts = new AtomicInteger();
+    private final List<Part> parts = new CopyOnWriteArrayList<>();
 
     public SharedBudget(long limit) {
         this.limit = limit;
@@ -18,13 +19,14 @@ public final class SharedBudget {
 
     /** For one thread. */
     public Part newPart() {
-        parts.incrementAndGet();
-        return new Part();
+        var part = new Part();
+        parts.add(part);
+        return part;
     }
 
     public final class Part {
         private long own;
-        private long ownTold;
+        private volatile long ownTold;
 
         private Part() {}
 
@@ -52,7 +54,12 @@ public final class SharedBudget {
 
         /** Whether this thread must give some up: the limit is passed, and it has more than an equal share. */
         public boolean isOver() {
-            return free() < 0 && own > limit / parts.get();
+            return free() < 0 && own > limit / parts.size();
+        }
+
+        /** The same, if no other has more. For threads that all ask often, whether or not they take more. */
+        public boolean isLargestOver() {
+            return free() < 0 && own > 0 && parts.stream().allMatch(part -> part.ownTold <= ownTold);
         }
     }
 }

@@ -202,6 +202,7 @@ public class ChainsTest extends SharedVenue {
                 owner.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
             }
             venue.restartEnginesWith(List.of(0));
+            venue.restartGateway(SOUTH);
             try (var client = venue.trader(SOUTH)) {
                 client.send(replace("r", "a", "s2", "6"));
                 client.next().has("35=j|20020=UNREACHABLE").says("whether the symbol is listed");

@@ -114,16 +114,27 @@ public final class TestVenue implements AutoCloseable {
                 : Security.NONE;
         for (Site site : Site.values()) {
             startEngine(site);
-            var watch = new VenueWatch(file);
-            watches.put(site, watch);
-            var host = new Host(site + "-gateway", site, watch, failures::add).withWorkers(2);
-            expectKeys(host);
-            var loop = new NettyLoop(site + "-fix", 0, failures::add);
-            loop.secureWith(security);
-            FixAdapter.serve(host, loop, address(site));
-            gateways.put(site, loop);
+            startGateway(site);
         }
         keysKnown.forEach(known -> known.orTimeout(60, TimeUnit.SECONDS).join());
+    }
+
+    /** It then knows only what the shards that are up can tell it. */
+    void restartGateway(Site site) {
+        Objects.requireNonNull(gateways.get(site)).close();
+        startGateway(site);
+        keysKnown.forEach(known -> known.orTimeout(60, TimeUnit.SECONDS).join());
+    }
+
+    private void startGateway(Site site) {
+        var watch = new VenueWatch(folder.resolve("venue.toml"));
+        watches.put(site, watch);
+        var host = new Host(site + "-gateway", site, watch, failures::add).withWorkers(2);
+        expectKeys(host);
+        var loop = new NettyLoop(site + "-fix", 0, failures::add);
+        loop.secureWith(security);
+        FixAdapter.serve(host, loop, address(site));
+        gateways.put(site, loop);
     }
 
     private GatewayCore newCore(Loop loop) {

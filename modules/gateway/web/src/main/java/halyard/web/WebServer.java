@@ -33,7 +33,7 @@ public final class WebServer implements Duty {
         this.host = host;
         requestCore = new TextCore(host, thread.meters(), loop);
         socketCore = new TextCore(host, thread.meters(), loop);
-        peers = new Peers(loop, limits, this::recoverFrom);
+        peers = new Peers(loop, limits, host.limits(), this::recoverFrom);
         host.logins()
                 .listen(() ->
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));

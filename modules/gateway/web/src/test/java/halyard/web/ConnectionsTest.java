@@ -21,7 +21,7 @@ class ConnectionsTest extends VenueTest {
 
     @Override
     Peers.Limits limits() {
-        return new Peers.Limits(LIMIT, LIMIT, 100);
+        return new Peers.Limits(LIMIT, LIMIT);
     }
 
     @Test

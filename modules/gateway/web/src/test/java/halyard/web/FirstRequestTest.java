@@ -25,8 +25,8 @@ class FirstRequestTest extends VenueTest {
 
     @Test
     void aGatewayThatHasHeardNoShardAsksACallerToTryAgain() throws IOException {
-        Address started = venue.newServerOnThisFile(Site.SOUTH);
         venue.freeze(Site.values());
+        Address started = venue.newServerOnThisFile(Site.SOUTH);
         try {
             for (int connections = 0; connections < 2; connections++) {
                 try (var socket = new RawSocket(started)) {

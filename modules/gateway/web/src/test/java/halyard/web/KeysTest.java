@@ -25,7 +25,7 @@ class KeysTest extends VenueTest {
 
     @Override
     Peers.Limits limits() {
-        return new Peers.Limits(100, LIMIT, 100);
+        return new Peers.Limits(100, LIMIT);
     }
 
     @BeforeAll

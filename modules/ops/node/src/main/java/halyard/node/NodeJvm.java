@@ -25,7 +25,7 @@ public final class NodeJvm {
                 kind,
                 machine,
                 1,
-                share(machine.memoryMb() / 8, 256, 16_384),
+                share(machine.memoryMb() / 8, 256, 8192),
                 share(MemoryBudget.leastMb(shards), halfMb / enginesOnHost, halfMb));
     }
 
@@ -64,7 +64,7 @@ public final class NodeJvm {
                 kind,
                 machine,
                 8,
-                share(machine.memoryMb() / 32, 256, 4096),
+                share(machine.memoryMb() / 32, 256, 2048),
                 (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
         if (machine.cores() < 4) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.

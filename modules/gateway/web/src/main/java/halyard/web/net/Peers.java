@@ -1,8 +1,10 @@
 package halyard.web.net;
 
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.runtime.ChannelLoop;
+import halyard.runtime.SharedBudget;
 import io.netty.channel.socket.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -17,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 
-/** All the sockets of one port, and their common limits. */
+/** All the sockets on one thread of a port, and their common limits. */
 public final class Peers {
 
     static final long NEVER = Long.MAX_VALUE;
@@ -26,9 +28,9 @@ public final class Peers {
     private static final long TOTAL_BACKLOG =
             Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4);
 
-    /** How many connections may be open: without a key, with one firm's keys, and with any. */
-    public record Limits(int strangers, int perFirm, int members) {
-        public static final Limits DEFAULT = new Limits(4096, 8192, 20_000);
+    /** How many connections may be open: without a key, and with one firm's keys. The gateway limits their sum. */
+    public record Limits(int strangers, int perFirm) {
+        public static final Limits DEFAULT = new Limits(4096, 65_536);
     }
 
     private final ChannelLoop loop;
@@ -46,13 +48,14 @@ public final class Peers {
     private final TreeSet<Peer> bySweep =
             new TreeSet<>(Comparator.<Peer>comparingLong(peer -> peer.sweepNs).thenComparingLong(peer -> peer.serial));
     private final ArrayDeque<Peer> due = new ArrayDeque<>();
-    private long backlog;
+    private final SharedBudget.Part backlog;
     private long lastSerial;
 
     /** {@code onFailure} hears the exception for which a connection is closed. */
-    public Peers(ChannelLoop loop, Limits limits, Consumer<RuntimeException> onFailure) {
+    public Peers(ChannelLoop loop, Limits limits, SharedLimits shared, Consumer<RuntimeException> onFailure) {
         this.onFailure = onFailure;
-        places = new FairPlaces(limits.members());
+        places = shared.connections;
+        backlog = shared.partOf("unsent web bytes", TOTAL_BACKLOG);
         this.loop = loop;
         this.limits = limits;
     }
@@ -149,7 +152,7 @@ public final class Peers {
 
     void addBacklog(Peer peer, long bytes) {
         if (bytes != 0) {
-            backlog += bytes;
+            backlog.add(bytes);
             backlogByFirm.merge(peer.firm(), bytes, Long::sum);
         }
     }
@@ -159,7 +162,7 @@ public final class Peers {
         if (grown.countedBacklog() > PEER_BACKLOG) {
             grown.abort();
         }
-        while (backlog > TOTAL_BACKLOG) {
+        while (backlog.isLargestOver()) {
             int firm = Collections.max(backlogByFirm.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
             (firm == 0 ? strangers : members)

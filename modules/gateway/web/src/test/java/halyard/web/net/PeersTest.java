@@ -3,6 +3,8 @@ package halyard.web.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FreePorts;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.KeyRole;
 import halyard.runtime.Address;
@@ -83,7 +85,11 @@ class PeersTest {
     void start() {
         port = FreePorts.one().port();
         loop.start(started -> {
-            var peers = new Peers(loop, Peers.Limits.DEFAULT, failure -> events.add(failure.toString()));
+            var peers = new Peers(
+                    loop,
+                    Peers.Limits.DEFAULT,
+                    new SharedLimits(GatewaySettings.DEFAULT),
+                    failure -> events.add(failure.toString()));
             loop.sockets().listenForText(new Address("127.0.0.1", port), channel -> {
                 Peer peer = peers.accept(channel);
                 peer.speak(new Script(peer));
