@@ -397,7 +397,7 @@ final class Connection implements LinkHandler {
         if (pings.isPolling()) {
             expectFrame(nowNs);
         }
-        pings.onDue(nowNs, reachesAll() ? owner.longestPingIntervalNs() : 0, clockOffsetNs);
+        pings.onDue(nowNs, answersPolls && reachesAll() ? owner.longestPingIntervalNs() : 0, clockOffsetNs);
         if (listing != null && link.backlog() == 0) {
             MutableDirectBuffer frame = link.claim(FIXED_ROOM);
             commit(
