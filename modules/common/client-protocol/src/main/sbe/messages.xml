@@ -68,6 +68,7 @@
       <validValue name="REFUSED_BLOCKED">11</validValue>
       <validValue name="REFUSED_TOO_LARGE">12</validValue>
       <validValue name="REFUSED_PRICE_BAND">13</validValue>
+      <validValue name="REFUSED_PHASE" sinceVersion="4">15</validValue>
     </enum>
     <enum name="CauseCode" encodingType="uint8">
       <validValue name="OVERLOAD">0</validValue>

@@ -141,7 +141,7 @@
     <field name="startsAnew" id="3" type="Bool" description="Voids the earlier ones. It is set on the first for each link and epoch."/>
     <data name="changes" id="1" type="Bytes" description="PresenceEntry.write, up to 1,024 times"/>
   </sbe:message>
-  <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings. Answered by CommandResult, once they are final.">
+  <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings or market controls. Answered by CommandResult, once they are final.">
     <data name="settings" id="1" type="Bytes" description="Setting.encode"/>
   </sbe:message>
   <sbe:message name="ChangeRulesIf" id="90" description="A ChangeRules that is refused if the rules have changed since the operator read them.">
@@ -149,6 +149,12 @@
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
   <sbe:message name="QueryRules" id="18" description="Answered by ShardRules with all of an operator's settings, or by QueryFailed.">
+  </sbe:message>
+  <sbe:message name="QueryMarkets" id="210" description="Answered by Markets, or by QueryFailed.">
+    <data name="instruments" id="1" type="Bytes" description="Up to 256, as varints"/>
+  </sbe:message>
+  <sbe:message name="Markets" id="211">
+    <data name="statuses" id="1" type="Bytes" description="MarketStatus.write, for each instrument of the request"/>
   </sbe:message>
   <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events and HistoryPages are excerpts with only the groups of its topics. Answered by Filtered.">
     <field name="version" id="1" type="int64" description="Echoed. It is 0 in all but the last message of a long change."/>

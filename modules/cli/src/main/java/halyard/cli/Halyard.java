@@ -1,5 +1,6 @@
 package halyard.cli;
 
+import halyard.admin.AuctionCommand;
 import halyard.admin.CredentialsCommand;
 import halyard.admin.EndOfDayCommand;
 import halyard.admin.FirmCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.TypeConversionException;
             RecoverCommand.class,
             UpgradeCommand.class,
             InstrumentCommand.class,
+            AuctionCommand.class,
             FirmCommand.class,
             EndOfDayCommand.class,
             FlowCommand.class,
@@ -79,10 +81,10 @@ public final class Halyard {
     private static final Set<String> TIMED = Set.of("node", "load", "floor", "demo", "chaos", "scenario", "bench");
 
     /** The operator's commands that change a venue, for which exit status 1 says that they have not. */
-    private static final Set<String> CHANGING =
-            Set.of("init", "credentials", "key", "venue", "handover", "resume", "instrument", "firm", "end-of-day");
+    private static final Set<String> CHANGING = Set.of(
+            "init", "credentials", "key", "venue", "handover", "resume", "instrument", "auction", "firm", "end-of-day");
 
-    private static final Set<String> READING = Set.of("key list", "instrument show", "firm show");
+    private static final Set<String> READING = Set.of("key list", "instrument show", "auction show", "firm show");
 
     public static void main(String[] args) {
         int status = CommandLine.ExitCode.SOFTWARE;

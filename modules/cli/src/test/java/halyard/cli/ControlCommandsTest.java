@@ -3,9 +3,12 @@ package halyard.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.client.BookSnapshot;
 import halyard.client.Cancellation;
 import halyard.client.ClientBuilder;
 import halyard.client.Cursors;
+import halyard.client.Execution;
+import halyard.client.FeedEventKind;
 import halyard.client.HalyardClient;
 import halyard.client.Listing;
 import halyard.client.MarketListener;
@@ -37,9 +40,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -248,6 +253,87 @@ class ControlCommandsTest {
             }
             assertThat(run("end-of-day --shard 1").succeeds().strip())
                     .isEqualTo("Shard 1 has ended its day 2. Day orders cancelled: 0.");
+        }
+    }
+
+    @Test
+    @Order(5)
+    void aBreakerStopsASweepAndAClosingCallUncrossesThousandsOfOrders() throws InterruptedException {
+        var fills = new LinkedBlockingQueue<Execution>();
+        var feed = new LinkedBlockingQueue<Object>();
+        var notices = new CopyOnWriteArrayList<String>();
+        try (HalyardClient seller = builder(3, 2).onFill(fills::add).connect();
+                HalyardClient buyer =
+                        builder(8, 1).onFill(fills::add).onNotice(notices::add).connect()) {
+            run("auction corridors I0100 --dynamic 0.001").failsWith("not a multiple of 0.01");
+            assertThat(run("auction corridors I0100 --dynamic 5% --reference 1").succeeds())
+                    .containsPattern("open +continuous +none +1.00 +1.00 .* 5% +none +none +120");
+            IntStream.range(0, 3001)
+                    .mapToObj(i -> seller.submit(Request.limit(
+                            seller.listing().firstAccount(), "I0100", "s" + i, Side.SELL, 1, i == 0 ? 105 : 106)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            Request sweep = Request.market(buyer.listing().firstAccount(), "I0100", "sweep", Side.BUY, 50);
+            assertThat(List.of(buyer.submit(sweep).join(), buyer.submit(sweep).join()))
+                    .allMatch(
+                            receipt -> receipt.fills().size() == 1 && receipt.outcome() == Outcome.CANCELLED_UNFILLED);
+            assertThat(run("auction show i0100").succeeds()).containsPattern("open +volatility +none +1.05");
+            assertThat(buyer.submit(Request.market(sweep.account(), "I0100", "again", Side.BUY, 1))
+                            .join()
+                            .outcome())
+                    .isEqualTo(Outcome.REFUSED_PHASE);
+            IntStream.range(0, 1000)
+                    .mapToObj(i -> buyer.submit(
+                            Request.limit(sweep.account(), "I0100", "b" + i, Side.BUY, i == 0 ? 2002 : 1, 107)))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+            buyer.subscribe(List.of("I0100"), new MarketListener() {
+                @Override
+                public void onSnapshot(String symbol, BookSnapshot book) {
+                    feed.add(book);
+                }
+
+                @Override
+                public void onStatusChange(String symbol, StatusChange change) {
+                    feed.add(change.setting());
+                }
+
+                @Override
+                public void onUpdate(MarketUpdate update) {
+                    feed.add(update);
+                }
+            });
+            assertThat(feed.take()).isInstanceOf(BookSnapshot.class);
+
+            assertThat(run("auction call I0100 --kind closing --seconds 600").succeeds())
+                    .containsPattern("open +closing +3000@1.07");
+            run("instrument halt I0100").succeeds();
+            assertThat(run("auction uncross I0100").err()).contains("stays in its call, since it is halted");
+            run("instrument open I0100").succeeds();
+            assertThat(run("auction uncross I0100").succeeds())
+                    .containsPattern("cancel-only +continuous +none +1.07 +1.07 +none +none +3000@1.07");
+
+            assertThat(List.of(feed.take(), feed.take()))
+                    .containsExactly(
+                            new Setting.Trading(100, TradingState.HALTED), new Setting.Trading(100, TradingState.OPEN));
+            long traded = 0;
+            for (int i = 0; i < 999; i++) {
+                var update = (MarketUpdate) feed.take();
+                assertThat(update.sequence()).isEqualTo(4004 + i);
+                assertThat(update.events().get(0).kind()).isEqualTo(FeedEventKind.REMOVE);
+                traded += update.events().stream()
+                        .filter(event -> event.kind() == FeedEventKind.TRADE && event.price() == 107)
+                        .count();
+            }
+            assertThat(traded).isEqualTo(3000);
+            assertThat(feed.take()).isEqualTo(new Setting.Trading(100, TradingState.CANCEL_ONLY));
+            var sides = new HashSet<List<Object>>();
+            for (int i = 0; i < 6002; i++) {
+                Execution fill = fills.take();
+                sides.add(List.of(fill.sequence(), fill.fillIndex(), fill.maker()));
+            }
+            assertThat(sides).hasSize(6002);
+            assertThat(notices).noneMatch(notice -> notice.contains("went from"));
         }
     }
 

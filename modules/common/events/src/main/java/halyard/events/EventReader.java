@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader {
     public static final int NO_OWNER = 0;
 
+    /** The {@link #reportNumber} of a step that has no ack. */
+    public static final long NO_REPORT = 0;
+
     private static final StepKind[] STEP_KINDS = StepKind.values();
 
     public final Action action = new Action();

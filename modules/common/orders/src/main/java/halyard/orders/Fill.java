@@ -29,6 +29,11 @@ public final class Fill {
     /** The maker's, just after this fill. */
     public final OrderDetails makerDetails = new OrderDetails();
 
+    /** The maker's own limit. Only in an uncross is it not the trade's price. */
+    public long makerPrice() {
+        return makerDetails.exists ? makerDetails.price : price;
+    }
+
     public void write(ByteWriter out) {
         if (makerTrail.exists) {
             out.writeByte(HAS_TRAIL);

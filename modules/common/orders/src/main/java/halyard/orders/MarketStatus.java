@@ -22,6 +22,8 @@ public record MarketStatus(
         List<Long> basisPoints,
         Notice.Indicative indicative,
         List<Notice.OfficialPrice> officialPrices) {
+    public static final int MAX_IN_A_MESSAGE = 256;
+
     public void write(ByteWriter out) {
         ControlCodec.write(
                 out,

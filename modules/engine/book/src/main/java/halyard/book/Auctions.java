@@ -32,7 +32,6 @@ final class Auctions {
     private final Phases phases;
     private final Consequences consequences;
     private final AuctionPrice auction;
-    private final SweepPrefetcher prefetcher;
 
     Auctions(Parts parts, Consequences consequences) {
         this.consequences = consequences;
@@ -44,7 +43,6 @@ final class Auctions {
         fills = parts.fills();
         phases = parts.phases();
         auction = new AuctionPrice(resting.ladders());
-        prefetcher = new SweepPrefetcher(resting);
     }
 
     void tick(Market market, long book) {
@@ -144,14 +142,13 @@ final class Auctions {
         long offers = Book.opposite(bids);
         Result result = steps.result;
         int sell = resting.firstThrough(offers, price);
-        int buys = 0;
-        int sells = 0;
-        int prefetchedBuys = 0;
-        int prefetchedSells = 0;
+        var buys = new UncrossPrefetcher(resting, bids, price);
+        var sells = new UncrossPrefetcher(resting, offers, price);
+        sells.beforeOrder();
         for (int buy = resting.firstThrough(bids, price);
                 buy != NONE && sell != NONE;
                 buy = resting.firstThrough(bids, price)) {
-            prefetchedBuys = prefetch(bids, price, buys++, prefetchedBuys);
+            buys.beforeOrder();
             long at = orders.at(buy);
             steps.beginFor(book, at, ActionKind.REPLACE);
             resting.readDetails(at, result.details);
@@ -161,7 +158,7 @@ final class Auctions {
                 long quantity = Math.min(result.openQuantity, Order.openQuantity(orders.at(sell)));
                 result.openQuantity -= quantity;
                 if (!fills.trade(market, book, offers, sell, price, quantity, result)) {
-                    prefetchedSells = prefetch(offers, price, sells++, prefetchedSells);
+                    sells.beforeOrder();
                     sell = resting.firstThrough(offers, price);
                 }
             }
@@ -189,18 +186,6 @@ final class Auctions {
         }
         result.outcome = isOpen ? Outcome.RESTED : Outcome.TRADED;
         steps.end(StepKind.UNCROSS);
-    }
-
-    /** Returns how many of the side's orders have been loaded. */
-    private int prefetch(long ladder, long price, int done, int prefetched) {
-        return done < prefetched
-                ? prefetched
-                : done
-                        + prefetcher.prefetch(
-                                ladder,
-                                Ladder.rankOf(ladder, price),
-                                Long.MAX_VALUE,
-                                done + SweepPrefetcher.FIRST_FILLS);
     }
 
     private void cancelLeftovers(Market market, long book) {

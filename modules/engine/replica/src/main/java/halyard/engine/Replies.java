@@ -33,6 +33,7 @@ import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.LaterGenerationEncoder;
 import halyard.shardprotocol.sbe.LevelsEncoder;
+import halyard.shardprotocol.sbe.MarketsEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
@@ -323,6 +324,13 @@ public final class Replies {
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
                 .position(position)
+                .limit());
+    }
+
+    public void markets(byte[] statuses) {
+        link.commit(new MarketsEncoder()
+                .wrapAndApplyHeader(claim(statuses.length), 0, header)
+                .putStatuses(statuses, 0, statuses.length)
                 .limit());
     }
 

@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Gives each input to the reference book, and as a journal entry to the engine, and asserts that their steps agree. */
 final class ComparedShard {
@@ -108,23 +109,30 @@ final class ComparedShard {
     }
 
     private void write(Input input, ByteWriter out) {
+        Action action = actionOf(input);
+        if (action != null) {
+            assertThat(action.problem()).isNull();
+            action.write(out);
+        } else {
+            controlOf(input).write(out);
+        }
+        if (input instanceof Input.EndOfDay) {
+            new Control.EndSweep(engine.state.position + 1).write(out);
+        }
+    }
+
+    /** Null if it is a control. */
+    static @Nullable Action actionOf(Input input) {
         var action = new Action();
         if (input instanceof Input.Order order) {
             action.set(order.action());
             action.setTerms(order.terms());
         } else if (input instanceof Input.Quote quote) {
             setQuote(quote, action);
-        } else if (input instanceof Input.EndOfDay) {
-            engine.state.books.rules().lastDayEnd().next().write(out);
-            new Control.EndSweep(engine.state.position + 1).write(out);
-            return;
         } else {
-            (input instanceof Input.OfInstrument named ? controlOf(named.instrument(), named) : controlOf(input))
-                    .write(out);
-            return;
+            return null;
         }
-        assertThat(action.problem()).isNull();
-        action.write(out);
+        return action;
     }
 
     private static void setQuote(Input.Quote quote, Action action) {
@@ -142,8 +150,12 @@ final class ComparedShard {
         action.setTerms(terms);
     }
 
-    private static Control controlOf(Input input) {
-        if (input instanceof Input.LimitRisk row) {
+    Control controlOf(Input input) {
+        if (input instanceof Input.OfInstrument named) {
+            return controlOf(named.instrument(), named);
+        } else if (input instanceof Input.EndOfDay) {
+            return engine.state.books.rules().lastDayEnd().next();
+        } else if (input instanceof Input.LimitRisk row) {
             Input.RiskLimit limit = row.limit();
             return new MarketControl.LimitRisk(
                     MarketControl.Authority.valueOf(row.by().name()),

@@ -146,7 +146,7 @@ final class StepTexts {
             case CANCEL ->
                 switch (event.cancelCause) {
                     case END_OF_AUCTION -> Cause.UNCROSS;
-                    case BLOCK -> Cause.OPERATOR;
+                    case BLOCK, DELISTING -> Cause.OPERATOR;
                     default -> Cause.valueOf(event.cancelCause.name());
                 };
         };

@@ -11,16 +11,22 @@ import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
-import halyard.web.json.Names;
 import halyard.web.socket.Closing;
+import java.util.Collection;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DescriptionTest {
     @Test
     void everyValueOfAnEnumIsListed() {
-        // The later ones come of order terms and market controls, which no client can send.
-        assertListedThrough("Outcome", Outcome.REFUSED_PRICE_BAND);
-        assertListedThrough("Ack/properties/cancel_cause", CancelCause.END_OF_DAY);
+        // The others come of order terms and controls that nobody can send.
+        Set<Outcome> outcomes = EnumSet.range(Outcome.RESTED, Outcome.REFUSED_PRICE_BAND);
+        outcomes.add(Outcome.REFUSED_PHASE);
+        assertListed("Outcome", outcomes);
+        assertListed("Ack/properties/cancel_cause", EnumSet.range(CancelCause.NONE, CancelCause.END_OF_DAY));
         assertListed("TradingState", TradingState.class);
         assertListed("Cause", RejectCause.class);
         assertListed("Ack/properties/kind", ActionKind.class);
@@ -58,13 +64,14 @@ class DescriptionTest {
     }
 
     private static void assertListed(String schema, Class<? extends Enum<?>> type) {
-        assertListedThrough(schema, type.getEnumConstants()[type.getEnumConstants().length - 1]);
+        assertListed(schema, List.of(type.getEnumConstants()));
     }
 
-    private static void assertListedThrough(String schema, Enum<?> last) {
+    private static void assertListed(String schema, Collection<? extends Enum<?>> values) {
         JsonNode listed = Description.DOCUMENT.at("/components/schemas/" + schema + "/enum");
         assertThat(listed.valueStream().map(JsonNode::asText))
-                .containsExactlyInAnyOrderElementsOf(
-                        Names.all(last.getDeclaringClass()).subList(0, last.ordinal() + 1));
+                .containsExactlyInAnyOrderElementsOf(values.stream()
+                        .map(value -> value.name().toLowerCase(Locale.ROOT))
+                        .toList());
     }
 }

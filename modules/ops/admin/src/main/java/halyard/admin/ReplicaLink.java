@@ -4,6 +4,9 @@ import halyard.events.EventBlock;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.ByteReader;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
+import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
@@ -20,12 +23,14 @@ import halyard.shardprotocol.sbe.HandoverEncoder;
 import halyard.shardprotocol.sbe.HelloEncoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.LevelsDecoder;
+import halyard.shardprotocol.sbe.MarketsDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryLevelsEncoder;
+import halyard.shardprotocol.sbe.QueryMarketsEncoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
@@ -40,6 +45,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -213,8 +219,8 @@ public final class ReplicaLink implements AutoCloseable {
     }
 
     /** Is accepted once the settings are final. */
-    static Answer changeRules(Venue venue, int shard, Site primary, List<Setting> settings) {
-        byte[] bytes = Setting.encode(settings);
+    static Answer changeRules(Venue venue, int shard, Site primary, List<? extends Control> settings) {
+        byte[] bytes = EncodedLists.encode(settings, Control::write);
         return command(
                 venue,
                 shard,
@@ -291,6 +297,22 @@ public final class ReplicaLink implements AutoCloseable {
         }
     }
 
+    /** As of all that was final before the call. Empty if the replica doesn't answer, or can't be sure of that. */
+    static Optional<List<MarketStatus>> markets(Venue venue, int shard, Site site, List<Integer> instruments) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            link.greet(venue, shard, site);
+            link.awaitFresh();
+            var statuses = new ArrayList<MarketStatus>();
+            for (int from = 0; from < instruments.size(); from += MarketStatus.MAX_IN_A_MESSAGE) {
+                statuses.addAll(link.askMarkets(
+                        instruments.subList(from, Math.min(instruments.size(), from + MarketStatus.MAX_IN_A_MESSAGE))));
+            }
+            return Optional.of(statuses);
+        } catch (IOException e) {
+            return Optional.empty();
+        }
+    }
+
     @Override
     public void close() {
         connection.close();
@@ -319,6 +341,20 @@ public final class ReplicaLink implements AutoCloseable {
                 .shard(shard)
                 .encodedLength());
         return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
+    }
+
+    private List<MarketStatus> askMarkets(List<Integer> instruments) throws IOException {
+        byte[] asked = EncodedLists.encode(instruments, (instrument, to) -> to.writeVarLong(instrument));
+        send(new QueryMarketsEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .putInstruments(asked, 0, asked.length)
+                .encodedLength());
+        var bytes = new UnsafeBuffer();
+        new MarketsDecoder()
+                .wrapAndApplyHeader(receive(MarketsDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                .wrapStatuses(bytes);
+        return EncodedLists.readAll(
+                new ByteReader().wrap(bytes, 0, bytes.capacity()), instruments.size(), MarketStatus::read);
     }
 
     private long awaitFresh() throws IOException {

@@ -4,6 +4,8 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
 import halyard.orders.Era;
+import halyard.orders.MarketControl;
+import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
@@ -80,6 +82,27 @@ record ShardRules(Venue venue, int shard, Effects effects) {
         return settings;
     }
 
+    /** Returns once they are final. After a takeover it gives them again, so each must be safe to repeat. */
+    void journal(List<MarketControl> controls) {
+        for (int from = 0; from < controls.size(); from += SETTINGS_A_COMMAND) {
+            List<MarketControl> some = controls.subList(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND));
+            ReplicaLink.Answer answer =
+                    Wait.poll(PRIMARY_LIMIT, () -> tryToJournal(some), ReplicaLink.Answer::accepted);
+            if (!answer.accepted()) {
+                throw new ClusterException("shard " + shard + " did not confirm the change: " + answer.message());
+            }
+        }
+    }
+
+    List<MarketStatus> markets(List<Integer> instruments) {
+        return Wait.poll(
+                        PRIMARY_LIMIT,
+                        () -> Optional.ofNullable(state().primary())
+                                .flatMap(site -> ReplicaLink.markets(venue, shard, site, instruments)),
+                        Optional::isPresent)
+                .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
+    }
+
     /** Cancels the Day orders that rest now, and returns once they are gone. An end that is under way finishes first. */
     Setting.DayEnd endDay() {
         Setting.DayEnd next = awaitDayEnd(0).next();
@@ -103,6 +126,14 @@ record ShardRules(Venue venue, int shard, Effects effects) {
                 SPREAD_LIMIT,
                 () -> probe().replicas().stream()
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
+    }
+
+    private ReplicaLink.Answer tryToJournal(List<MarketControl> controls) {
+        ShardState state = state();
+        Site primary = state.primary();
+        return primary == null
+                ? ReplicaLink.Answer.refused(state.toString())
+                : effects.note(ReplicaLink.changeRules(venue, shard, primary, controls));
     }
 
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {

@@ -1,6 +1,8 @@
 package halyard.admin;
 
 import halyard.orders.Directory;
+import halyard.orders.MarketControl;
+import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
@@ -266,6 +268,26 @@ public final class VenueOperator {
                 .toList();
     }
 
+    /** Returns once every shard concerned has made them final. */
+    public void journal(List<MarketControl.OfInstrument> controls) {
+        Map<Integer, List<MarketControl>> byShard = new TreeMap<>();
+        controls.forEach(control -> byShard.computeIfAbsent(shardOf(control.instrument()), first -> new ArrayList<>())
+                .add(control));
+        changeShards(byShard.keySet(), shard -> {
+            rules(shard); // It throws if the venue file means other instruments by these IDs.
+            shard(shard).journal(byShard.getOrDefault(shard, List.of()));
+        });
+    }
+
+    /** By instrument. */
+    Map<Integer, MarketStatus> markets(List<Instrument> instruments) {
+        Map<Integer, List<Integer>> byShard =
+                instruments.stream().map(Instrument::id).distinct().collect(Collectors.groupingBy(this::shardOf));
+        return byShard.entrySet().stream()
+                .flatMap(each -> shard(each.getKey()).markets(each.getValue()).stream())
+                .collect(Collectors.toMap(MarketStatus::instrument, status -> status));
+    }
+
     /** Ends the day on some shards, all at once. {@code onEnded} hears of each on a thread of its own. Returns the failures. */
     SortedMap<Integer, String> endDay(Collection<Integer> shards, BiConsumer<Integer, Setting.DayEnd> onEnded) {
         return ShardJobs.run(shards, shard -> onEnded.accept(shard, shard(shard).endDay()));
@@ -274,8 +296,14 @@ public final class VenueOperator {
     /** Each shard is read and changed by itself, so that those in reach obey at once. */
     private List<Setting> change(Collection<Integer> shards, BiFunction<Integer, Rules, List<Setting>> plan) {
         var journaled = new ConcurrentLinkedQueue<Setting>();
+        changeShards(
+                shards, shard -> journaled.addAll(shard(shard).change(rules -> plan.apply(shard, agreeing(rules)))));
+        return List.copyOf(journaled);
+    }
+
+    private void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
-            journaled.addAll(shard(shard).change(rules -> plan.apply(shard, agreeing(rules))));
+            change.accept(shard);
             rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
@@ -284,7 +312,6 @@ public final class VenueOperator {
                     .formatted(failures.size(), shards.size(), others);
             throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
-        return List.copyOf(journaled);
     }
 
     private Rules agreeing(Rules rules) {

@@ -83,7 +83,7 @@ final class EventOrder {
         while (events.next()) {
             if (events.kind == EventKind.FILL) {
                 fills++;
-            } else if (events.kind == EventKind.ACTION) {
+            } else if (events.kind == EventKind.ACTION || events.kind == EventKind.BUST) {
                 actions++;
                 checkSequence(events.action.instrument, events.result.sequence);
             }

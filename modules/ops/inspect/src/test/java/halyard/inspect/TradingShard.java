@@ -10,6 +10,8 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.journal.CommitLog;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -171,7 +173,7 @@ final class TradingShard implements LinkHandler {
     }
 
     /** As an operator would. */
-    TradingShard change(Setting setting) {
+    TradingShard change(Control setting) {
         trade(List.of());
         sendChange(List.of(setting));
         return rest();
@@ -186,8 +188,8 @@ final class TradingShard implements LinkHandler {
         return rest();
     }
 
-    private void sendChange(List<Setting> settings) {
-        byte[] bytes = Setting.encode(settings);
+    private void sendChange(List<? extends Control> settings) {
+        byte[] bytes = EncodedLists.encode(settings, Control::write);
         link().commit(new ChangeRulesEncoder()
                 .wrapAndApplyHeader(link().claim(256 + bytes.length), 0, header)
                 .putSettings(bytes, 0, bytes.length)

@@ -15,6 +15,7 @@ import halyard.shardprotocol.sbe.EndQueryDecoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
+import halyard.shardprotocol.sbe.QueryMarketsDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
@@ -112,6 +113,7 @@ final class Follower {
             case FilterDecoder.TEMPLATE_ID -> replies.filter(eventFanOut, request.as(new FilterDecoder()));
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
 
+            case QueryMarketsDecoder.TEMPLATE_ID -> queries.queryMarkets(request.rest());
             case QuerySessionsDecoder.TEMPLATE_ID ->
                 queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));

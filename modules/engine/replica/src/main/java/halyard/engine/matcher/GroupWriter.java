@@ -88,7 +88,9 @@ final class GroupWriter implements StepListener {
     public void onStep(StepKind kind, CancelCause cause, Action action, Result result) {
         joinGroup();
         awaitsOffer = kind == StepKind.BID;
-        long report = sessions.nextReportNumber(action.session, position);
+        // An uncross has no ack, since its fills say all. Every client already takes fills without one.
+        long report =
+                kind == StepKind.UNCROSS ? EventReader.NO_REPORT : sessions.nextReportNumber(action.session, position);
         boolean isEntry = kind == StepKind.ACTION || kind == StepKind.BID;
         int start = isEntry
                 ? events.action(entries, from, to, result, report)

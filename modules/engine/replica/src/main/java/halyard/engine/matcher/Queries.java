@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import halyard.book.Books;
 import halyard.engine.Replies;
 import halyard.history.OrderEnding;
 import halyard.history.PageCallback;
@@ -7,6 +8,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.Definitions;
 import halyard.orders.EncodedLists;
+import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
 import halyard.orders.SessionRecord;
@@ -131,6 +133,17 @@ final class Queries {
             replies.sessions(request, parts.matcher().state().recordsOf(sessions));
         } else {
             replies.queryFailed(request);
+        }
+    }
+
+    void queryMarkets(ByteReader asked) {
+        List<Integer> instruments = EncodedLists.readAll(asked, MarketStatus.MAX_IN_A_MESSAGE, ByteReader::readVarInt);
+        Books books = parts.matcher().state().books;
+        if (parts.isServing()) {
+            replies.markets(EncodedLists.encode(
+                    instruments, (instrument, out) -> books.statusOf(instrument).write(out)));
+        } else {
+            replies.queryFailed(0);
         }
     }
 

@@ -31,7 +31,9 @@ final class Ticker {
     /** Returns the next deadline. */
     long work(long nowNs) {
         MatchedState state = matcher.state();
-        if (!leads || !state.books.needsTicks() || state.ticksInFlight > 0) {
+        // Nothing may trade in a recovered era until an operator has opened it.
+        boolean isBarred = state.books.rules().definitions().cuts().barring() != null;
+        if (!leads || isBarred || !state.books.needsTicks() || state.ticksInFlight > 0) {
             return Long.MAX_VALUE;
         }
         if (nowNs < nextLookNs) {

@@ -2,9 +2,9 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.engine.Request;
+import halyard.orders.Control;
 import halyard.orders.LevelRaise;
 import halyard.orders.MalformedDataException;
-import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -259,9 +259,9 @@ public final class InboundLink implements LinkHandler {
         return Math.max(desk.sequencer.positionAt(ownNs), desk.timeline.positionAt(ownNs));
     }
 
-    private void onCommand(List<Setting> settings, OptionalLong rulesHash) {
-        for (Setting setting : settings) {
-            String objection = setting instanceof LevelRaise raise
+    private void onCommand(List<Control> controls, OptionalLong rulesHash) {
+        for (Control control : controls) {
+            String objection = control instanceof LevelRaise raise
                     ? desk.replication.levels().objectionTo(raise.level())
                     : null;
             if (objection != null) {
@@ -269,7 +269,7 @@ public final class InboundLink implements LinkHandler {
                 return;
             }
         }
-        desk.controls.onCommand(link.memberName(), settings, rulesHash, replies);
+        desk.controls.onCommand(link.memberName(), controls, rulesHash, replies);
     }
 
     private void greet(DirectBuffer frame, int templateId) {
@@ -328,13 +328,13 @@ public final class InboundLink implements LinkHandler {
                         request.as(new QueryOtherFilesDecoder()).fingerprint()));
             case ChangeRulesDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
-                onCommand(request.settings(), OptionalLong.empty());
+                onCommand(request.controls(), OptionalLong.empty());
             }
             case ChangeRulesIfDecoder.TEMPLATE_ID -> {
                 require(link, Role.OPERATOR);
                 var rulesHash =
                         OptionalLong.of(request.as(new ChangeRulesIfDecoder()).rulesHash());
-                onCommand(request.settings(), rulesHash);
+                onCommand(request.controls(), rulesHash);
             }
             case QueryLevelsDecoder.TEMPLATE_ID -> replies.levels(desk.replication.levels());
             case HandoverDecoder.TEMPLATE_ID -> {

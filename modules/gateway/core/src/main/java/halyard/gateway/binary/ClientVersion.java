@@ -1,6 +1,7 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import java.nio.ByteOrder;
 import org.agrona.MutableDirectBuffer;
@@ -28,6 +29,10 @@ record ClientVersion(int number) {
 
     boolean knowsShards() {
         return number > BEFORE_SHARDS;
+    }
+
+    Outcome nearestTo(Outcome outcome) {
+        return outcome == Outcome.REFUSED_PHASE && !knowsShards() ? Outcome.REFUSED_CANCEL_ONLY : outcome;
     }
 
     boolean knowsEntitlements() {

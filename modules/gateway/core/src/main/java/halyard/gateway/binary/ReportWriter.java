@@ -75,7 +75,8 @@ final class ReportWriter {
                 .instrument(action.instrument)
                 .fillCount(result.fillCount)
                 .kind(KindCode.get((short) action.kind.ordinal()))
-                .outcome(OutcomeCode.get((short) result.outcome.ordinal()))
+                .outcome(OutcomeCode.get(
+                        (short) version.nearestTo(result.outcome).ordinal()))
                 .repeat(Frames.bool(repeat))
                 .cancelCause(CancelCauseCode.get((short) cause.ordinal()))
                 .request(request)

@@ -7,21 +7,23 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
 import halyard.orders.Result;
+import halyard.orders.StepKind;
 import org.agrona.concurrent.UnsafeBuffer;
 
-/** Reads events, and keeps the running totals that the fills of a group need. */
+/** Reads events, and keeps the running totals that the fills of a step need. */
 public final class GroupReader {
     /** All that a reader must know to go on in the middle of a group. */
     public static final class Progress {
-        private final UnsafeBuffer actionAndResult =
-                new UnsafeBuffer(new byte[Action.MAX_ENCODED_LENGTH + Result.MAX_ENCODED_LENGTH]);
+        private final Action action = new Action();
+        private final UnsafeBuffer result = new UnsafeBuffer(new byte[Result.MAX_ENCODED_LENGTH]);
+        private final StepKind stepKind;
         private final int fillsRead;
         private final long takerOpenQuantity;
 
         private Progress(GroupReader reader) {
-            var out = new ByteWriter().wrap(actionAndResult, 0);
-            reader.event.action.write(out);
-            reader.event.result.write(out);
+            action.set(reader.event.action);
+            reader.event.result.write(new ByteWriter().wrap(result, 0));
+            stepKind = reader.event.stepKind;
             fillsRead = reader.fillsRead;
             takerOpenQuantity = reader.takerOpenQuantity;
         }
@@ -90,9 +92,9 @@ public final class GroupReader {
     }
 
     public void restore(Progress progress) {
-        var in = new ByteReader().wrap(progress.actionAndResult, 0, progress.actionAndResult.capacity());
-        event.action.read(in);
-        event.result.read(in);
+        event.action.set(progress.action);
+        event.result.read(new ByteReader().wrap(progress.result, 0, progress.result.capacity()));
+        event.stepKind = progress.stepKind;
         fillsRead = progress.fillsRead;
         takerOpenQuantity = progress.takerOpenQuantity;
     }

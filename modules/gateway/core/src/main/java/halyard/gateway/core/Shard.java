@@ -276,7 +276,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             return;
         }
         acks.onEvent(event, buffer, start, streams);
-        if (event.endsGroup) {
+        if (event.endsStep) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);
         }
     }

@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
+import halyard.orders.StepKind;
 import java.util.Arrays;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -16,6 +17,8 @@ public final class PackedEvent {
 
     private final byte[] bytes;
     private final CancelCause cancelCause;
+    private final StepKind stepKind;
+    private final boolean isByVenue;
     private final int epoch;
     private final long timeMicros;
     private final long reportNumber;
@@ -24,6 +27,8 @@ public final class PackedEvent {
         var buffer = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(buffer, 0);
         cancelCause = event.cancelCause;
+        stepKind = event.stepKind;
+        isByVenue = event.action.isByVenue();
         Action action = new Action();
         action.set(event.action);
         if (action.isByVenue()) {
@@ -46,7 +51,7 @@ public final class PackedEvent {
         var event = new EventReader();
         var in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
         event.action.read(in);
-        if (cancelCause != CancelCause.NONE) {
+        if (isByVenue) {
             event.action.clientId.clear();
         }
         event.result.read(in);
@@ -54,6 +59,7 @@ public final class PackedEvent {
             event.fill.read(in);
         }
         event.cancelCause = cancelCause;
+        event.stepKind = stepKind;
         event.position = position;
         event.epoch = epoch;
         event.timeMicros = timeMicros;

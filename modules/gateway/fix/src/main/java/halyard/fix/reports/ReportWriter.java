@@ -18,6 +18,7 @@ import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import halyard.orders.StepKind;
 import halyard.venue.Instrument;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -105,9 +106,12 @@ public final class ReportWriter {
         CharSequence execId = execId(event).append(own.maker ? "-M" : "-T").append(own.index);
         Draft out = execution(order, order, TRADE, execId, order.latestId, "")
                 .put(Tag.LAST_QTY, instrument.lot(), event.fill.quantity)
-                .put(Tag.LAST_PX, instrument.tick(), event.fill.price)
-                .put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2)
-                .put(Tag.FILL_INDEX, own.index);
+                .put(Tag.LAST_PX, instrument.tick(), event.fill.price);
+        // FIX 4.4 has no value for an auction.
+        if (event.stepKind != StepKind.UNCROSS) {
+            out.put(Tag.LAST_LIQUIDITY_IND, own.maker ? 1 : 2);
+        }
+        out.put(Tag.FILL_INDEX, own.index);
         send(out, event, own.session, own.reportNumber);
     }
 
@@ -315,6 +319,7 @@ public final class ReportWriter {
             case REFUSED_BLOCKED -> "the firm is blocked";
             case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
             case REFUSED_PRICE_BAND -> "the price, or the best on the other side, is outside the band";
+            case REFUSED_PHASE -> "the instrument is in a call, and takes only orders that can rest";
             default -> outcome.name();
         };
     }

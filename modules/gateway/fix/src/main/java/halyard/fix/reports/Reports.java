@@ -101,9 +101,9 @@ public final class Reports {
         } else if (own.index == 0 && event.action.hasRef()) {
             // The order's own session has had no ack, if the replace was another's.
             order.follow(event.result.trail, event.result.filledBefore);
-            order.latestId = event.action.clientId.copy();
+            order.latestId = event.action.isByVenue() ? order.latestId : event.action.clientId.copy();
         }
-        order.price = own.maker ? event.fill.price : event.action.price;
+        order.price = own.maker ? event.fill.makerPrice() : event.action.price;
         order.setQuantities(
                 own.maker ? event.fill.makerFilledQuantity : event.action.quantity - own.openQuantity,
                 own.openQuantity);

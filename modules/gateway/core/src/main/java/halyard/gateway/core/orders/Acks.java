@@ -56,14 +56,14 @@ public final class Acks {
 
     /** Hears each action and fill of the live stream, which lies in the buffer from {@code start}. */
     public void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
-        if (event.kind == EventKind.ACTION) {
+        if (event.kind == EventKind.ACTION && !event.action.isByVenue()) {
             Session session = sessions.get(event.action.session);
             boolean awaited = session != null && settle(session, event, streams);
             if (!awaited && event.action.kind != ActionKind.CANCEL) {
                 noteForeign(session, event.action);
             }
         }
-        if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.offset() - start)) {
+        if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.endOfEvent() - start)) {
             for (int i = 0; i < awaitingCopy.size(); i++) {
                 Attempt attempt = table.find(awaitingCopy.getLong(i));
                 if (attempt != null) {

@@ -55,7 +55,7 @@ public final class FeedUpdate {
         } else if (result.change == BookChange.RESIZED) {
             add(Kind.RESIZE, result.orderId, result.side, 0, result.openQuantity);
         }
-        if (reader.endsGroup && (result.change == BookChange.ADDED || result.change == BookChange.MOVED)) {
+        if (reader.endsStep && (result.change == BookChange.ADDED || result.change == BookChange.MOVED)) {
             add(Kind.ADD, result.orderId, result.side, reader.action.price, result.openQuantity);
         }
     }
@@ -67,7 +67,7 @@ public final class FeedUpdate {
         timeMicros = reader.timeMicros;
         epoch = reader.epoch;
         instrument = reader.action.instrument;
-        last = reader.endsGroup;
+        last = reader.endsStep;
     }
 
     private void add(Kind kind, long orderId, Side side, long price, long quantity) {

@@ -7,8 +7,11 @@ import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Control;
+import halyard.orders.Notice;
 import halyard.orders.Setting;
 import halyard.orders.StatusChange;
+import halyard.orders.StepKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -114,7 +117,7 @@ public final class Scan {
             if (event.kind == EventKind.CONTROL) {
                 observer.onEvent(event, buffer, start);
                 publishStatus();
-            } else if (event.kind != EventKind.EPOCH_START) {
+            } else if (event.kind == EventKind.ACTION || event.kind == EventKind.FILL) {
                 report();
                 observer.onEvent(event, buffer, start);
                 feed(event.offset() == block + EventBlock.length(buffer, block));
@@ -138,7 +141,9 @@ public final class Scan {
     }
 
     private void report() {
-        if (event.kind == EventKind.ACTION) {
+        if (event.kind == EventKind.ACTION && event.stepKind == StepKind.UNCROSS) {
+            sentAck = false;
+        } else if (event.kind == EventKind.ACTION) {
             Reader reader = audience.reportsOf(event.action.session);
             sentAck = reader != null && takes(reader, event.reportNumber);
             if (reader != null && sentAck) {
@@ -211,7 +216,7 @@ public final class Scan {
             return;
         }
         update.add(event);
-        if (event.endsGroup || endsBlock) {
+        if (event.endsStep || endsBlock) {
             update.seal(event);
             publish(audience.wholeFeeds());
             publish(filtered);
@@ -231,7 +236,10 @@ public final class Scan {
     }
 
     private void publishStatus() {
-        if (!(event.control instanceof Setting setting) || !rules.isNews(setting)) {
+        Control news = event.control instanceof Notice.StateChange told
+                ? new Setting.Trading(told.instrument(), told.state())
+                : event.control;
+        if (!(news instanceof Setting setting) || !rules.isNews(setting)) {
             return;
         }
         var change = new StatusChange(event.position, event.epoch, event.timeMicros, setting);
