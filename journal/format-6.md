@@ -20,11 +20,11 @@ The room that decides where a block of events ends was computed from `Action.MAX
 
 | for | where |
 | --- | --- |
-| order terms | An action's prefix starts with the bits 110. With 111, a length, a bitmap and the terms will follow the action. |
+| order terms | An action's prefix starts with the bits 110. With 111, a bitmap and the terms follow the action. |
 | more outcomes; further steps of a group | A result's first byte with the low bits 0xE, which no outcome has, and the event tags 0x46 to 0x4F. |
 | raising the level; splitting a shard; the market's controls | Control tags 0x6D; 0x6E; 0x70 to 0x7F. |
 
-Readers refuse all of these until they are built.
+The [market](market-engine.md) has since taken its part. Readers refuse the rest until it is built.
 
 ## Protocol 4
 

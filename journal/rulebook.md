@@ -1,8 +1,7 @@
 # The rulebook
 
 Halyard couldn't open a market, stop a runaway price or limit an account's risk. Each of these must act between two fills, so it belongs in the matcher,
-where a rule that is changed later makes old journals replay otherwise. So the rules were settled first in `lab/reference-book`. **The engine, the gateways and the
-clients don't have them yet.** Only `halyard match --reference` runs them.
+where a rule that is changed later makes old journals replay otherwise. So the rules were settled first in `lab/reference-book`. The [engine](market-engine.md) now has them all.
 
 They follow a draft drawn from the documents of Xetra, T7, London, Nasdaq, CME, Binance and Deribit. The code's comments cite the numbers below.
 
@@ -13,7 +12,7 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 
 ### G. General
 
-1. Time is the highest stamp that the shard has had. The primary journals ticks, random draws and sweeps' cancels.
+1. Time is the highest stamp that the shard has had, unless a later one is over a minute behind. The primary journals ticks, random draws and sweeps' cancels.
 2. Triggers, expiries, protection's cancels, busts and each buy of an uncross are steps. An order keeps its first order ID.
 3. After an incoming order's match, or a whole uncross: the last price moves, tripped quotes are cancelled, and triggered stops run. All that ends before the next input.
 4. At each resting order, an incoming one tests its limit, the band, self-trade and the corridors, in that order.
@@ -41,7 +40,7 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 ### R. Risk limits
 
 1. A limit is for an account in an instrument. Of the firm's and the operator's, the lower holds.
-2. Long use is today's bought less sold, plus open buys, with reserves, parked stops and quotes. Short use is its mirror.
+2. Long use is today's bought less sold, plus open buys, with reserves, parked stops and quotes. Short use is its mirror. A firm's trades count from its first limit on.
 3. A new, replace or quote that raises its side's use above the limit is refused whole. Nothing else is tested.
 4. Lowering a limit cancels nothing. The end of a day zeroes bought and sold.
 
@@ -130,7 +129,7 @@ changes nothing. An uncross has no prevention.
 The checker asks what an action would do, so the rules only read the book. A second matcher for the new rules would have left that path alone, but stated price and time priority twice,
 and the checker will need the new rules too. So `Match` walks the book without changing it, and keeps refilled peaks in a queue of its own. A `fok`'s dry run is then that same walk.
 
-The new outcomes and causes are `Decision` and `Cause`, in the reference book, because `Outcome` and `CancelCause` are stored and sent. `gtd` and `auction` are a `gtc` with a term, for the same reason.
+The reference book has its own `Decision` and `Cause`, in the order of the rules. `gtd` and `auction` are a `gtc` with a term, because the time in force is stored and sent.
 
 Plain flow is no slower. On 4 million actions of `spike`, with old and new run alternately on an idle 32-core EPYC, as median (range):
 
@@ -145,7 +144,7 @@ The first parser looked for the operator's words before the usual ones, and `mat
 
 ## Flow files
 
-`halyard match --reference` takes [further columns and rows](../docs/flow.md#rows-for-the-reference-book). The engine's `match` and `load` stop at the first such row. Skipping it, as a malformed
+`halyard match` takes [further columns and rows](../docs/flow.md#auctions-and-order-terms). `load` stops at the first such row. Skipping it, as a malformed
 one is, was rejected: after a skipped `call`, every order meant for the auction would trade at once.
 
 ## Evidence
@@ -156,11 +155,4 @@ one is, was rejected: after a skipped `call`, every order meant for the auction 
 - `src/test/cases` has 55 cases of our own. `RulebookPropertyTest` rebuilds the books from the steps alone, on random inputs that mix every feature.
 - Some 340 one-line changes were tried on the rules. Eighteen showed a missing test, such as for A3's least surplus, and got one. Those that remain change no result, or are in the call that only the engine's comparison uses.
 
-## For the engine
 
-`random/RandomInputs` takes a set of features, so the engine can be compared one part at a time. These are left to it:
-
-- `Action.problem` refuses a replace with no price, which a stop with no limit needs.
-- An auction's fill may exceed an iceberg's shown part, be at another price than the maker's, or have a maker that the feed never showed. Today's feed has no event for these.
-- The reference keeps every trade for busts. A primary should find the trade in the history, and journal its particulars.
-- Nothing here bounds a book's stops or one input's expiries.
