@@ -132,6 +132,34 @@ final class ReconnectOrderTest extends PlainScenario {
         theNewConnectionIsNotShedForTheOldOnesFence();
     }
 
+    /** The old connection's last action is final only after the move, since North never syncs it. */
+    @Test
+    void aSessionThatMovesDuringATakeoverIsNotHeldUpByItsOwnLastAction() {
+        PlainClient old = logOnWithOrder(Site.NORTH);
+        run(200);
+        Scenario.slowSyncs(venue.replica(Site.NORTH, 0), SimulatedVenue.SECOND);
+        long end = venue.replica(Site.SOUTH, 0).replica().journal().end();
+        old.replace("first", "order");
+        venue.await(
+                "its batch",
+                SimulatedVenue.SECOND,
+                () -> venue.replica(Site.SOUTH, 0).replica().journal().end() > end);
+        network.cut(NORTH, Site.SOUTH.ordinal());
+        network.cut(NORTH, WEST);
+        venue.replica(Site.NORTH, 0).loop().pause();
+        old.close();
+        run(50);
+        PlainClient next = logOnAtOnce(Site.SOUTH);
+        assertThat(next.heard).isEmpty();
+        next.awaitAnswer("first");
+        run(150);
+
+        next.replace("second", "order");
+        run(90);
+
+        assertThat(next.heard).endsWith("second RESTED");
+    }
+
     @Test
     void norIsItsMassCancel() {
         logOnWithOrder(Site.SOUTH).close();
