@@ -7,9 +7,11 @@ import halyard.orders.HistoryCut;
 import halyard.orders.Reopening;
 import halyard.orders.Site;
 import halyard.venue.Venue;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings a venue back on the one site that is left and an empty stand-in. Every step can be run again. */
 public final class SiteRecovery {
+    /** For the stand-in to copy the books. Giving up sooner would invite a second run, which starts that copy again. */
+    private static final Duration COPY_LIMIT = Duration.ofMinutes(10);
+
     private final Venue venue;
     private final Effects effects = new Effects();
     private final List<Integer> shards;
@@ -40,9 +45,12 @@ public final class SiteRecovery {
         var all = new ArrayList<Remains>();
         for (ShardState state : ReplicaLink.probeAll(venue, venue.credentials().ofOperator())) {
             ReplicaState survivor = state.replica(from);
-            if (state.primary() == null
-                    && (survivor.phase() == Standing.UNREACHABLE || survivor.phase() == Standing.DIVERGED)) {
+            if (state.primary() == null && isOut(survivor)) {
                 throw new ClusterException("shard " + state.id() + " can't be recovered, since " + survivor);
+            }
+            if (state.primary() == null && survivor.position() == 0 && survivor.epoch() == 0) {
+                throw new ClusterException(from + " has nothing of shard " + state.id()
+                        + "; name the site that is left, or restore a backup");
             }
             all.add(new Remains(state, survivor, ReplicaLink.timeOf(venue, state.id(), from, survivor.position())));
         }
@@ -109,6 +117,15 @@ public final class SiteRecovery {
             effects.note();
             throw new ClusterException("it is not known whether its new era has begun");
         }
+        Wait.poll(
+                COPY_LIMIT,
+                () -> ReplicaLink.probe(venue, remains.state.id(), Set.of()).join(),
+                state -> state.primary() != null
+                        || state.replicas().stream().filter(SiteRecovery::isOut).count() > 1);
+    }
+
+    private static boolean isOut(ReplicaState replica) {
+        return replica.phase() == Standing.UNREACHABLE || replica.phase() == Standing.DIVERGED;
     }
 
     private static Site siteToLeaveOut(Remains remains) {
