@@ -3,10 +3,6 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
-import halyard.runtime.Link;
-import halyard.runtime.LinkHandler;
-import halyard.venue.Service;
-import org.agrona.DirectBuffer;
 import org.junit.jupiter.api.Test;
 
 final class HttpPipeliningTest extends PlainScenario {
@@ -15,8 +11,8 @@ final class HttpPipeliningTest extends PlainScenario {
     @Test
     void aCancelThatWaitedBehindAMassCancelIsNotKeptByAnotherConnectionsLaterOne() {
         venue.gateway(Site.WEST).serveText();
-        var pipeliner = new Caller();
-        var other = new Caller();
+        var pipeliner = new TextCaller(venue, Site.WEST);
+        var other = new TextCaller(venue, Site.WEST);
         network.isolate(WEST);
         run(500);
 
@@ -36,7 +32,7 @@ final class HttpPipeliningTest extends PlainScenario {
         venue.losePower(Site.WEST);
         venue.gateway(Site.WEST).startIfDown();
         venue.gateway(Site.WEST).serveText();
-        var pipeliner = new Caller();
+        var pipeliner = new TextCaller(venue, Site.WEST);
         run(10);
 
         for (int i = 0; i < 20; i++) {
@@ -54,7 +50,7 @@ final class HttpPipeliningTest extends PlainScenario {
         venue.gateway(Site.WEST).loop().kill();
         venue.gateway(Site.WEST).startIfDown();
         venue.gateway(Site.WEST).serveText();
-        var caller = new Caller();
+        var caller = new TextCaller(venue, Site.WEST);
         run(1);
 
         caller.post("/cancel", BOOK + "'client_id': 'c', 'ref_id': 'a'");
@@ -63,26 +59,5 @@ final class HttpPipeliningTest extends PlainScenario {
         run(1200);
 
         assertThat(caller.heard).contains("HTTP/1.1 50");
-    }
-
-    private final class Caller implements LinkHandler {
-        final StringBuilder heard = new StringBuilder();
-        private final Link link = world.newLoop("caller", WEST)
-                .connect(venue.gateway(Site.WEST).port(Service.HTTP).address(), Integer.MAX_VALUE, this);
-
-        void post(String path, String fields) {
-            String body = "{" + fields.replace('\'', '"') + "}";
-            String request = "POST /v1/orders" + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY
-                    + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
-            link.commit(link.claim(request.length()).putStringWithoutLengthAscii(0, request));
-        }
-
-        @Override
-        public void onFrame(Link from, DirectBuffer frame, int length) {
-            heard.append(frame.getStringWithoutLengthAscii(0, length));
-        }
-
-        @Override
-        public void onClosed(Link closed) {}
     }
 }

@@ -1,0 +1,55 @@
+package halyard.simulator;
+
+import halyard.orders.Site;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.venue.Service;
+import java.nio.charset.StandardCharsets;
+import org.agrona.DirectBuffer;
+
+/** One connection to a gateway's HTTP port, from its own site. Its JSON is written with single quotes. */
+final class TextCaller implements LinkHandler {
+    final StringBuilder heard = new StringBuilder();
+
+    private final Link link;
+
+    TextCaller(SimulatedVenue venue, Site site) {
+        link = venue.world
+                .newLoop("caller", site.ordinal())
+                .connect(venue.gateway(site).port(Service.HTTP).address(), Integer.MAX_VALUE, this);
+    }
+
+    void post(String path, String fields) {
+        String body = objectOf(fields);
+        write("POST /v1/orders" + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY
+                + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+    }
+
+    void becomeWebSocket() {
+        write("GET /v1/stream HTTP/1.1\r\nHost: venue\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n");
+    }
+
+    /** One text frame, with a two-byte length and a mask of zeros. */
+    void sendMessage(String fields) {
+        String padded = "%-256s".formatted(objectOf(fields));
+        write("\u0081\u00fe\1\0\0\0\0\0" + padded);
+    }
+
+    @Override
+    public void onFrame(Link from, DirectBuffer frame, int length) {
+        heard.append(frame.getStringWithoutLengthAscii(0, length));
+    }
+
+    @Override
+    public void onClosed(Link closed) {}
+
+    private static String objectOf(String fields) {
+        return "{" + fields.replace('\'', '"') + "}";
+    }
+
+    private void write(String bytes) {
+        link.claim(bytes.length()).putBytes(0, bytes.getBytes(StandardCharsets.ISO_8859_1));
+        link.commit(bytes.length());
+    }
+}
