@@ -6,6 +6,13 @@ import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.events.EventWriter;
+import halyard.gateway.binary.BinaryServer;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Meters;
+import halyard.gateway.core.SharedLimits;
+import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.uplink.Uplink;
+import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
 import halyard.orders.BookChange;
 import halyard.orders.Definitions;
@@ -63,7 +70,9 @@ final class GatewayBenchmark implements Loop {
 
     private final int foreignPerOwn;
     private final int credit;
-    private final Gateway gateway;
+    /** The first has all the clients, and runs the uplink. */
+    private final List<Duty> workers = new ArrayList<>();
+
     private final List<Sink> replicas = new ArrayList<>();
     private final List<Sink> sessions = new ArrayList<>();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -93,7 +102,7 @@ final class GatewayBenchmark implements Loop {
     private long framesToClients;
 
     /** With less {@code credit} than a batch, the rest of each waits in the gateway's queue. */
-    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds, int credit) {
+    GatewayBenchmark(int sessionCount, int foreignPerOwn, int wholeFeeds, int credit, int idleWorkers) {
         this.credit = credit;
         this.foreignPerOwn = foreignPerOwn;
         var address = new Address("nowhere", 1);
@@ -107,11 +116,18 @@ final class GatewayBenchmark implements Loop {
                 .toList();
         var firm = new Firm(1, "firm", 1, 100, List.of(Firm.digestOf(TestVenue.KEY)));
         var venue = new Venue(1, 1, engines, List.of(node), instruments, List.of(firm), Map.of(), Tuning.DEFAULT);
-        gateway = new Gateway(venue, node, this, GatewaySettings.DEFAULT.withCredit(credit));
-        gateway.work(0);
+        var uplink = Uplink.ofOneCore(venue, Site.NORTH, GatewaySettings.DEFAULT.withCredit(credit));
+        var server = new BinaryServer(PoolThread.alone(this, new Meters()), newCore(venue, uplink), null);
+        server.listen(address);
+        workers.add(server);
+        for (int i = 0; i < idleWorkers; i++) {
+            workers.add(newCore(venue, uplink));
+        }
+        takeTurns();
+        takeTurns();
         Sink primary = replicas.get(0);
         primary.handler.onOpen(primary);
-        gateway.work(0);
+        takeTurns();
         hearOnChannel(new ReplicaStatusEncoder()
                 .wrapAndApplyHeader(frame, 0, shardHeader)
                 .phase(Phase.PRIMARY)
@@ -153,7 +169,7 @@ final class GatewayBenchmark implements Loop {
                 client.hear(frame, subscribe.limit());
             }
         }
-        gateway.work(0);
+        takeTurns();
         // The first version had no topics, and the second has all of these.
         echoFilter(2);
         // With that, it has reached the shared stream.
@@ -167,13 +183,16 @@ final class GatewayBenchmark implements Loop {
     }
 
     public static void main(String[] arguments) {
-        for (int[] shape : new int[][] {{10, 0, 0}, {1000, 0, 0}, {5000, 0, 0}, {1000, 1, 1}, {1000, 1, 10}}) {
-            var benchmark = new GatewayBenchmark(shape[0], shape[1], shape[2], GatewaySettings.DEFAULT.credit());
+        for (int[] shape : new int[][] {
+            {10, 0, 0, 0}, {1000, 0, 0, 0}, {1000, 0, 0, 3}, {5000, 0, 0, 0}, {1000, 1, 1, 0}, {1000, 1, 10, 0}
+        }) {
+            var benchmark =
+                    new GatewayBenchmark(shape[0], shape[1], shape[2], GatewaySettings.DEFAULT.credit(), shape[3]);
             benchmark.run(10_000);
             Cost cost = benchmark.run(20_000);
             System.out.printf(
-                    "%d sessions, %d other events to each own, %d whole feeds: %.0f ns and %.2f bytes an own action%n",
-                    shape[0], shape[1], shape[2], cost.nanosPerAction(), cost.bytesPerAction());
+                    "%d sessions, %d other events to each own, %d whole feeds, %d more workers: %.0f ns and %.2f bytes an own action%n",
+                    shape[0], shape[1], shape[2], shape[3], cost.nanosPerAction(), cost.bytesPerAction());
         }
     }
 
@@ -191,11 +210,11 @@ final class GatewayBenchmark implements Loop {
             }
             for (long released = first + credit; released < actions; released += credit) {
                 releaseThrough(released);
-                gateway.work(0);
+                takeTurns();
             }
             releaseThrough(actions);
             replicas.get(0).hear(frame, eventsLength);
-            gateway.work(0);
+            takeTurns();
             nanos += System.nanoTime() - start;
         }
         double count = (double) turns * BATCH;
@@ -213,10 +232,23 @@ final class GatewayBenchmark implements Loop {
 
     private void hearOnChannel(int length) {
         var wrapped = new UnsafeBuffer(new byte[ChannelLink.PREFIX_LENGTH + length]);
-        new OnChannelEncoder().wrapAndApplyHeader(wrapped, 0, shardHeader).channel(1);
         wrapped.putBytes(ChannelLink.PREFIX_LENGTH, frame, 0, length);
-        replicas.get(0).hear(wrapped, wrapped.capacity());
-        gateway.work(0);
+        for (int channel = 1; channel <= workers.size(); channel++) {
+            new OnChannelEncoder().wrapAndApplyHeader(wrapped, 0, shardHeader).channel(channel);
+            replicas.get(0).hear(wrapped, wrapped.capacity());
+        }
+        takeTurns();
+        takeTurns(); // For the uplink to carry what the later workers have sent.
+    }
+
+    private GatewayCore newCore(Venue venue, Uplink uplink) {
+        return new GatewayCore(venue, uplink, new Logins(), new SharedLimits(uplink.settings), this, new Meters());
+    }
+
+    private void takeTurns() {
+        for (int i = 0; i < workers.size(); i++) {
+            workers.get(i).work(0);
+        }
     }
 
     private void releaseThrough(long orders) {

@@ -397,7 +397,9 @@ public final class GatewayCore implements Duty {
     private void announce(List<Instrument> listed) {
         Instrument first = listed.get(0);
         String others = listed.size() == 1 ? "" : ", and " + (listed.size() - 1) + " more";
-        context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
+        if (context.uplink().isFirst) {
+            context.loop().log("lists " + first.symbol() + " as instrument " + first.id() + others);
+        }
         for (Session session : List.copyOf(openSessions)) {
             if (session.isOpen()) {
                 session.client.onListed(listed);

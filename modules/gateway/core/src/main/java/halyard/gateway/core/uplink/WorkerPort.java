@@ -15,7 +15,7 @@ public final class WorkerPort {
     private static final int BYTES_A_TURN = 1 << 20;
 
     /** It alone logs what all the workers see alike. */
-    final boolean isFirst;
+    public final boolean isFirst;
 
     private final Loop loop;
     private final List<UplinkThread> threads;
