@@ -68,12 +68,16 @@ class DirectoryTest {
     void backInTouchItSendsNothingUntilItHasHeardWhatWasRevoked() {
         Session session = logOn(KEY);
         become(Phase.SEEKING, first, second);
-        session.submit(1, TestVenue.cancel("held", sell("a", 1, 100)), false, Long.MAX_VALUE);
+        session.submit(
+                1,
+                TestVenue.cancel("held", sell("a", 1, 100)),
+                false,
+                session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
         first.books.rules().apply(REVOCATION);
 
         first.in(Site.NORTH).become(Phase.PRIMARY, first.epoch);
         venue.run(50);
-        session.submit(2, sell("b", 1, 100), false, Long.MAX_VALUE);
+        session.submit(2, sell("b", 1, 100), false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
         venue.run(50);
         journal(first);
 
@@ -106,7 +110,8 @@ class DirectoryTest {
         become(Phase.SEEKING, second);
         venue.apply(venue.withFirms(new Firm(1, "first", 1, 50, List.of(Firm.digestOf(KEY)))));
         become(Phase.SEEKING, first);
-        logOn(KEY).massCancel(1, MassCancel.ofFirm(2, sell("all", 1, 1).clientId));
+        Session canceller = logOn(KEY);
+        canceller.massCancel(1, MassCancel.ofFirm(2, sell("all", 1, 1).clientId), canceller.deadlineFromNow());
 
         second.replicas.forEach(replica -> replica.ignoresDefinitions = true);
         second.lead(Site.NORTH);
@@ -131,8 +136,8 @@ class DirectoryTest {
 
         for (String key : List.of("reads", "watches")) {
             Session session = logOn(key, 0);
-            session.massCancel(1, MassCancel.ofFirm(0, sell("all", 1, 1).clientId));
-            session.queryOpenOrders(2, 0, 1);
+            session.massCancel(1, MassCancel.ofFirm(0, sell("all", 1, 1).clientId), session.deadlineFromNow());
+            session.queryOpenOrders(2, 0, 1, session.deadlineFromNow());
             venue.run(200);
         }
 
@@ -277,7 +282,7 @@ class DirectoryTest {
         Action order = sell("a", 1, 100);
         order.account = account;
         order.instrument = instrument;
-        session.submit(account, order, false, Long.MAX_VALUE);
+        session.submit(account, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
         venue.run(200);
     }
 

@@ -68,7 +68,7 @@ class LookedUpCancelTest {
     }
 
     private static void submit(Session session, Action action) {
-        session.submit(0, action, false, Long.MAX_VALUE);
+        session.submit(0, action, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
     }
 
     private Session open(String key) {

@@ -24,7 +24,11 @@ class PresenceTest {
         assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(1000);
 
         primary.swallowing = true;
-        session.submit(1, TestVenue.cancel("c", TestVenue.sell("a", 1, 100)), false, Long.MAX_VALUE);
+        session.submit(
+                1,
+                TestVenue.cancel("c", TestVenue.sell("a", 1, 100)),
+                false,
+                session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
         session.close();
         venue.run(50);
 

@@ -54,7 +54,7 @@ final class TextClient {
 
     void send(Action action, RequestNote note) {
         sent.add(action.clientId.toString());
-        session.submit(sent.size() - 1, action, false, Long.MAX_VALUE, note);
+        session.submit(sent.size() - 1, action, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2), note);
     }
 
     private void hear(String call, Object[] arguments) {

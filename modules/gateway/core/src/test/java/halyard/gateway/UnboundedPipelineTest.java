@@ -74,6 +74,17 @@ class UnboundedPipelineTest {
         assertThat(client.answers).hasSizeLessThan(orders / 10);
     }
 
+    @Test
+    void aWaitInTheSocketAndOneForASilentPrimaryDoNotAddUp() {
+        venue.shard.in(Site.NORTH).swallowing = true;
+        int cancels = 8000;
+        IntStream.range(0, cancels).forEach(i -> client.submit(cancel("id-" + i, resting)));
+
+        venue.run(2000);
+
+        assertThat(client.answers.size()).isEqualTo(cancels);
+    }
+
     private void assertAnsweredOrClosedWithinTwoSeconds(int orders) {
         pipeline(orders);
         venue.world.runUntil(() -> client.answers.size() >= orders, 2000 * MS);

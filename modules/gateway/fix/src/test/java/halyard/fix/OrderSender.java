@@ -28,7 +28,7 @@ final class OrderSender extends QuietClient {
 
     @Override
     public void onTick() {
-        session.submit(1, order, false, Long.MAX_VALUE / 2);
+        session.submit(1, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
     }
 
     @Override

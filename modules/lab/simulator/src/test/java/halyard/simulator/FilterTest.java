@@ -148,7 +148,11 @@ final class FilterTest {
 
     private void sell(Session session, String stem, int instrument, int count) {
         for (int i = 0; i < count; i++) {
-            session.submit(i, order(stem + i, instrument, Side.SELL, 1), false, Long.MAX_VALUE);
+            session.submit(
+                    i,
+                    order(stem + i, instrument, Side.SELL, 1),
+                    false,
+                    session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
             if (i % 50 == 49 || i == count - 1) {
                 world.runFor(70 * MS);
             }

@@ -163,7 +163,7 @@ final class UplinkTest {
         order.timeInForce = TimeInForce.IOC;
         order.quantity = 1;
         order.price = 100;
-        session.submit(ids, order, false, Long.MAX_VALUE);
+        session.submit(ids, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
     }
 
     private final class Worker implements Duty {

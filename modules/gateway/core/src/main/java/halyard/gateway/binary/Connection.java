@@ -6,9 +6,9 @@ import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
@@ -108,8 +108,8 @@ final class Connection implements LinkHandler, Client {
         }
     }
 
-    long defaultExpiryNs() {
-        return Expiry.ofInputSince(link.inputSinceNs());
+    Deadline stamp(Deadline deadline, boolean isShed) {
+        return deadline.stamp(link.inputSinceNs(), server.loop.recentNanoTime(), isShed);
     }
 
     /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */

@@ -17,7 +17,7 @@ import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
-import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
@@ -89,6 +89,7 @@ final class RequestReader {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final Action action = new Action();
+    private final Deadline deadline = new Deadline();
     private DirectBuffer frame = new UnsafeBuffer();
 
     /** Returns why the frame is malformed, or null if it is safe to decode. */
@@ -165,11 +166,17 @@ final class RequestReader {
             case OrderStatusRequestDecoder.TEMPLATE_ID -> {
                 var query = new OrderStatusRequestDecoder().wrapAndApplyHeader(frame, 0, header);
                 readId(query.limit(), action.clientId);
-                session.queryOrder(query.request(), query.account(), query.instrument(), action.clientId);
+                session.queryOrder(
+                        query.request(),
+                        query.account(),
+                        query.instrument(),
+                        action.clientId,
+                        connection.stamp(deadline, false));
             }
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> {
                 var query = new OpenOrdersRequestDecoder().wrapAndApplyHeader(frame, 0, header);
-                session.queryOpenOrders(query.request(), query.account(), query.instrument());
+                session.queryOpenOrders(
+                        query.request(), query.account(), query.instrument(), connection.stamp(deadline, false));
             }
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
@@ -228,8 +235,9 @@ final class RequestReader {
         if (!isNew) {
             readId(refId, action.refId);
         }
-        long expiresNs = deadlineNs == 0 ? connection.defaultExpiryNs() : Math.max(0, deadlineNs);
-        session.submit(submit.request(), action, resubmission, sheds ? Expiry.shed(expiresNs) : expiresNs);
+        connection.stamp(deadline, sheds);
+        session.submit(
+                submit.request(), action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
     }
 
     private void massCancel(Session session, Connection connection) {
@@ -241,7 +249,8 @@ final class RequestReader {
         readId(message.limit(), action.clientId);
         session.massCancel(
                 message.request(),
-                new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId));
+                new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId),
+                connection.stamp(deadline, false));
     }
 
     private @Nullable String codeProblem() {

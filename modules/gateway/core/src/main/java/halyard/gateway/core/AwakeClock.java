@@ -27,12 +27,9 @@ public final class AwakeClock {
         return busyNs;
     }
 
-    /**
-     * What {@link #busyNs} showed when something came that has waited so long by {@code loopNs}. The next turn will count the
-     * end of that wait, so it is left out here.
-     */
-    public long busyNsBefore(long waitedNs, long loopNs) {
-        return busyNs - Math.max(0, waitedNs - busyNsSinceTurn(loopNs));
+    /** A time of the loop's clock as {@link #busyNs} will show it. A pause that has just ended is counted already. */
+    public long busyNsAt(long loopNs, long loopNowNs) {
+        return busyNs + busyNsSinceTurn(loopNowNs) + (loopNs - loopNowNs);
     }
 
     /** When this turn began, on the loop's own clock. */

@@ -3,6 +3,7 @@ package halyard.gateway.core;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.orders.RateLimits;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.uplink.WorkerPort;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
@@ -19,4 +20,9 @@ public record Context(
         Meters meters,
         Instruments instruments,
         CoreLimits limits,
-        RateLimits rates) {}
+        RateLimits rates) {
+    /** On the {@linkplain AwakeClock#busyNs busy clock}, so that what piles up in a long pause is read before anything is called late. */
+    public long answerByNs(Deadline deadline) {
+        return clock.busyNsAt(deadline.answerByNs(), loop.recentNanoTime());
+    }
+}

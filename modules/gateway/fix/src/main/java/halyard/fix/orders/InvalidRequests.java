@@ -58,11 +58,11 @@ final class InvalidRequests {
 
     private void repeat(Request request, Action first) {
         requests.take(request.number);
-        var again = new Request(request.number, request.type);
+        var again = new Request(request.number, request.type, request.deadline);
         again.action.set(first);
         again.action.reservation = false;
         again.resubmission = true;
-        again.expiresNs = request.expiresNs;
+
         requests.add(again, request.arrivedNs);
     }
 

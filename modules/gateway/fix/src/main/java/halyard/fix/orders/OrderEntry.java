@@ -21,8 +21,11 @@ import halyard.fix.wire.Tag;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.orders.Name;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.SessionTicks;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -42,6 +45,7 @@ public final class OrderEntry extends QuietClient {
     public final Marks marks;
     public final Requests requests;
     public final SecurityLists lists;
+    public final SessionTicks.Timer timer;
 
     private final SessionContext context;
     private final Runnable onTick;
@@ -73,6 +77,7 @@ public final class OrderEntry extends QuietClient {
         if (context.logon().graceMs() > 0) {
             session.cancelOnDisconnect(context.logon().graceMs());
         }
+        timer = session.timer;
         refusals = new Refusals(context);
         orders = new Orders(context);
         marks = new Marks(context, session, orders);
@@ -91,15 +96,15 @@ public final class OrderEntry extends QuietClient {
         statuses = new SecurityStatuses(context, session, refusals);
     }
 
-    public void onRequest(FIXMessage message, long number, long expiresNs) {
+    public void onRequest(FIXMessage message, long number, Deadline deadline) {
         switch (MsgType.of(message)) {
             case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number);
             case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number);
-            default -> onOrderRequest(message, number, expiresNs);
+            default -> onOrderRequest(message, number, deadline);
         }
     }
 
-    private void onOrderRequest(FIXMessage message, long number, long expiresNs) {
+    private void onOrderRequest(FIXMessage message, long number, Deadline deadline) {
         if (context.logon().dropCopy()) {
             refusals.unsupported(message, number, "a drop copy takes no requests about orders");
             return;
@@ -108,15 +113,17 @@ public final class OrderEntry extends QuietClient {
             reportedIds.onResendsOver();
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
-        if (context.server().loop.nanoTime() >= expiresNs && mayBeShed(message)) {
-            noteShed(message, number);
+        if (context.server().loop.nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
+            noteShed(message, number, deadline);
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
         }
         try {
             switch (MsgType.of(message)) {
                 case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
-                    add(reader.read(message, number), expiresNs);
+                    requests.add(
+                            reader.read(message, number, deadline),
+                            context.core().awakeNs());
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
@@ -300,11 +307,6 @@ public final class OrderEntry extends QuietClient {
         return !context.logon().dropCopy() || context.login().firm().owns(account);
     }
 
-    private void add(Request request, long expiresNs) {
-        request.expiresNs = expiresNs;
-        requests.add(request, context.core().awakeNs());
-    }
-
     private void addInvalid(Request request) {
         invalidRequests.add(request);
     }
@@ -349,10 +351,10 @@ public final class OrderEntry extends QuietClient {
                 && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
     }
 
-    private void noteShed(FIXMessage message, long number) {
+    private void noteShed(FIXMessage message, long number, Deadline deadline) {
         if (MsgType.of(message) == MsgType.REPLACE) {
             try {
-                notes.note(reader.read(message, number)).onUnsent(context.core());
+                notes.note(reader.read(message, number, deadline)).onUnsent(context.core());
             } catch (Refusals.Invalid e) {
                 notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             } catch (Malformed e) {

@@ -2,6 +2,7 @@ package halyard.fix.orders;
 
 import halyard.fix.wire.MsgType;
 import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.Deadline;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -48,8 +49,7 @@ public final class Request {
 
     boolean resubmission;
     long arrivedNs;
-    /** On the loop's own clock. */
-    long expiresNs;
+    final Deadline deadline;
 
     /** Null for a mass cancel. */
     @Nullable
@@ -82,17 +82,18 @@ public final class Request {
     @Nullable
     RejectCause failure;
 
-    Request(long number, char type) {
+    Request(long number, char type, Deadline deadline) {
+        this.deadline = deadline;
         this.number = number;
         this.type = type;
     }
 
     Request asInvalid(Flaw found) {
-        var invalid = new Request(number, type);
+        var invalid = new Request(number, type, deadline);
         invalid.action.set(action);
         invalid.namedId = namedId;
         invalid.note = note;
-        invalid.expiresNs = expiresNs;
+
         invalid.flaw = found;
         return invalid;
     }

@@ -8,6 +8,7 @@ import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.names.SpelledId;
+import halyard.gateway.core.session.Deadline;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -53,8 +54,8 @@ public final class RequestReader {
         return Fields.flag(message, Tag.POSS_DUP_FLAG) || Fields.flag(message, Tag.POSS_RESEND);
     }
 
-    Request read(FIXMessage message, long number) {
-        var request = new Request(number, MsgType.of(message));
+    Request read(FIXMessage message, long number, Deadline deadline) {
+        var request = new Request(number, MsgType.of(message), deadline);
         AllowedTags.check(message, request.type);
         if (request.type == MsgType.MASS_CANCEL) {
             request.massCancel = readMassCancel(message, request.action);

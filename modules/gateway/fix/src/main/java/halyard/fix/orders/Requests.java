@@ -7,7 +7,6 @@ import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
 import halyard.gateway.core.names.RequestNote;
-import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
@@ -25,13 +24,9 @@ public final class Requests {
     private static final int MAX_UNANSWERED = 131_072;
     private static final long WAIT_LIMIT_NS = 400_000_000;
 
-    /** Long enough for a takeover, as in the core. */
-    private static final long CANCEL_WAIT_LIMIT_NS = 1_400_000_000;
+    /** A held cancel is rejected this long before its deadline, at which it would be called in doubt. */
+    private static final long LAST_CALL_NS = 100_000_000;
 
-    /** The core's own 1.5 s start only when a wait here is over. */
-    private static final long ANSWER_LIMIT_NS = 1_600_000_000;
-
-    private static final long NOTABLE_WAIT_NS = 100_000_000;
     private static final long LOOK_AGAIN_NS = 20_000_000;
 
     private final SessionContext context;
@@ -57,7 +52,7 @@ public final class Requests {
 
     private final ArrayDeque<Request> leftToReplay = new ArrayDeque<>();
 
-    /** Sent on after a wait. */
+    /** Those that the core will not answer by their deadlines, since it has not got them or is done with them. */
     private final List<Request> delayed = new ArrayList<>();
 
     private int waitingCount;
@@ -169,7 +164,7 @@ public final class Requests {
             unresolvedCancels.removeIf(cancel -> cancel.released || !cancel.isUnresolved());
             unresolvedCancels.stream().filter(cancel -> cancel.failure != null).forEach(this::lookUpOwnId);
         }
-        for (int shard = 0; shard < aside.size(); shard++) {
+        for (int shard = 0; shard < aside.size() && waitingCount > waiting.size() + questions.size(); shard++) {
             release(aside.get(shard));
         }
         release(waiting);
@@ -178,10 +173,9 @@ public final class Requests {
         return waitingCount > 0 || !leftToReplay.isEmpty();
     }
 
-    /** Keeps the promise of an answer within 2 s for requests that spent part of that here. */
     public void answerOverdue() {
         delayed.removeIf(request -> {
-            boolean overdue = context.core().awakeNs() - request.arrivedNs > ANSWER_LIMIT_NS;
+            boolean overdue = context.server().loop.nanoTime() > request.deadline.answerByNs();
             if (overdue && take(request.number) != null) {
                 refusals.inDoubt(request);
             }
@@ -331,7 +325,7 @@ public final class Requests {
         Request follows = request.follows;
         boolean held = request.isCancel()
                 && (unresolved || !shard.isStarted() || (follows != null && !follows.released))
-                && waitedNs < CANCEL_WAIT_LIMIT_NS;
+                && context.server().loop.nanoTime() < request.deadline.answerByNs() - LAST_CALL_NS;
         if (held || (!ready && !hopeless && waitedNs < WAIT_LIMIT_NS)) {
             return true;
         }
@@ -339,7 +333,7 @@ public final class Requests {
         if (unresolved && shard.isStarted() && request.resubmission && !request.isCancel()) {
             // The core never sequences it now, and still looks for its first outcome.
             request.failure = null;
-            request.expiresNs = Expiry.PAST;
+            request.deadline.expire();
         } else if (unresolved || !shard.isStarted() || (early && request.isQuestion())) {
             // Only the primary can end these waits, and it answers lookups under overload too.
             request.failure =
@@ -364,15 +358,13 @@ public final class Requests {
             }
             leftToReplay.remove();
             if (unanswered) {
-                session.submit(request.number, request.action, true, request.expiresNs);
+                session.submit(request.number, request.action, true, request.deadline);
             }
         }
     }
 
     private void send(Request request) {
-        if (context.core().awakeNs() - request.arrivedNs > NOTABLE_WAIT_NS) {
-            delayed.add(request);
-        }
+
         if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
@@ -396,11 +388,11 @@ public final class Requests {
             session.queryOrder(request.number, action.account, action.instrument, note);
         } else if (!action.hasRef() && marks.of(action.instrument).isReplaying()) {
             // It would be live and unreported for as long as the replay takes. A resubmission still gets its outcome.
-            session.submit(request.number, action, request.resubmission, Expiry.PAST, note);
+            session.submit(request.number, action, request.resubmission, request.deadline.expire(), note);
         } else if (isFromBeforeLogon(request)) {
-            session.submit(request.number, action, request.resubmission, request.expiresNs); // It is a repeat.
+            session.submit(request.number, action, request.resubmission, request.deadline); // It is a repeat.
         } else {
-            session.submit(request.number, action, request.resubmission, request.expiresNs, note);
+            session.submit(request.number, action, request.resubmission, request.deadline, note);
         }
     }
 }

@@ -51,7 +51,10 @@ public final class OrderQueries {
     /** The same for the order that a request means, in an action's account and instrument. The state has its first ID. */
     public void ask(
             Action scope, RequestNote note, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
-        add(new Query(number -> session.queryOrder(number, scope.account, scope.instrument, note), isWanted, listener));
+        add(new Query(
+                number -> session.queryOrder(number, scope.account, scope.instrument, note, session.deadlineFromNow()),
+                isWanted,
+                listener));
     }
 
     /** Returns whether any are still to be asked. */

@@ -11,7 +11,7 @@ import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
@@ -66,7 +66,7 @@ public final class Connection extends ByteToMessageDecoder {
         gate = ReadGate.of(channel);
         senderClock = new SenderClock(server.loop);
         acceptedNs = server.loop.nanoTime();
-        outbox = new Outbox(channel, server::flushSoon);
+        outbox = new Outbox(channel, this::onOutput);
         Sockets.limitReadsPerTurn(channel);
         channel.pipeline().addLast(this);
     }
@@ -85,10 +85,11 @@ public final class Connection extends ByteToMessageDecoder {
         return logonSinceNs;
     }
 
-    /** Until when an order in the message that is being read now may be sequenced. */
-    long expiryNs(FIXMessage message) {
-        long expiresNs = Math.max(0, Math.min(Expiry.ofInputSince(inputSinceNs()), senderClock.expiryNs(message)));
-        return queue.sheds(inputClock.sinceNs(), server.loop.awakeNs()) ? Expiry.shed(expiresNs) : expiresNs;
+    /** For the message that is being read now. */
+    Deadline newDeadline(FIXMessage message) {
+        boolean isShed = queue.sheds(inputClock.sinceNs(), server.loop.awakeNs());
+        var deadline = new Deadline().stamp(inputSinceNs(), server.loop.recentNanoTime(), isShed);
+        return deadline.expireAt(Math.min(deadline.expiresNs(), senderClock.expiryNs(message)));
     }
 
     /** For an order that has just been shed. One that was sent a moment ago shows that the queue is short. */
@@ -199,6 +200,13 @@ public final class Connection extends ByteToMessageDecoder {
                     origin instanceof RuntimeException failure ? failure : new IllegalStateException(origin));
         }
         close();
+    }
+
+    private void onOutput(Outbox filled) {
+        server.flushSoon(filled);
+        if (session != null) {
+            session.wake();
+        }
     }
 
     private boolean isLoggingOn() {

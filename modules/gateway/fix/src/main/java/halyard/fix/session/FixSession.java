@@ -15,7 +15,7 @@ import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.Deadline;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -34,6 +34,9 @@ public final class FixSession implements Sequencing.Listener {
     private static final long MAX_FIRST_NUMBER = 2_000_000_000;
 
     private static final long LOGOUT_LIMIT_NS = 1_000_000_000;
+
+    /** A quiet session's marks still go stale. */
+    private static final long MAX_REST_NS = 5_000_000_000L;
 
     private enum State {
         LOGGING_ON,
@@ -91,7 +94,13 @@ public final class FixSession implements Sequencing.Listener {
         return state != State.LOGGING_ON;
     }
 
+    /** A quiet session has no ticks until a message goes either way. */
+    void wake() {
+        orderEntry.timer.wake();
+    }
+
     void onMessage(FIXMessage message) {
+        wake();
         heardNs = core.awakeNs();
         orderEntry.onInput(connection.inputSinceNs());
         testing = false;
@@ -110,12 +119,12 @@ public final class FixSession implements Sequencing.Listener {
                 Logon again = Logon.read(message, logon.key());
                 connection.startAgain(message, again.withSession(logon.session()), core);
             } else if (sequencing.admits(message, number, heardNs)) {
-                long expiresNs = connection.expiryNs(message);
-                dispatch(message, number, expiresNs);
+                Deadline deadline = connection.newDeadline(message);
+                dispatch(message, number, deadline);
                 int type = MsgType.of(message);
                 if (number < logon.number()) {
                     connection.excuseResend();
-                } else if (Expiry.isShed(expiresNs) && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
+                } else if (deadline.isShed() && (type == MsgType.NEW_ORDER || type == MsgType.REPLACE)) {
                     connection.logOutIfOverrun(message);
                 }
             }
@@ -227,7 +236,7 @@ public final class FixSession implements Sequencing.Listener {
             FIXMessage message = Objects.requireNonNull(server.reader.next(Unpooled.wrappedBuffer(held.frame())));
             try {
                 if (sequencing.admitsHeld(message)) {
-                    dispatch(message, held.number(), held.expiresNs());
+                    dispatch(message, held.number(), held.deadline());
                 }
             } catch (Malformed e) {
                 orderEntry.refusals.malformed(message, held.number(), e);
@@ -235,16 +244,16 @@ public final class FixSession implements Sequencing.Listener {
         }
     }
 
-    private void dispatch(FIXMessage message, long number, long expiresNs) {
+    private void dispatch(FIXMessage message, long number, Deadline deadline) {
         try {
-            serve(message, number, expiresNs);
+            serve(message, number, deadline);
         } catch (Malformed e) {
             orderEntry.onMalformed(message);
             throw e;
         }
     }
 
-    private void serve(FIXMessage message, long number, long expiresNs) {
+    private void serve(FIXMessage message, long number, Deadline deadline) {
         Malformed flaw = server.reader.flaw();
         if (flaw != null) {
             throw flaw;
@@ -273,7 +282,7 @@ public final class FixSession implements Sequencing.Listener {
             }
             case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
             case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
-            default -> orderEntry.onRequest(message, number, expiresNs);
+            default -> orderEntry.onRequest(message, number, deadline);
         }
     }
 
@@ -354,14 +363,28 @@ public final class FixSession implements Sequencing.Listener {
             sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "silent");
             sender.send();
         }
-        if (!testing && sender.nextNumber() == numberAtTick && nowNs - spokeNs >= heartbeatNs - heartbeatNs / 10) {
+        if (!testing && sender.nextNumber() == numberAtTick && nowNs >= heartbeatDueNs()) {
             sender.begin(MsgType.HEARTBEAT);
             sender.send();
         }
         if (sender.nextNumber() != numberAtTick) {
             numberAtTick = sender.nextNumber();
             spokeNs = nowNs;
+        } else if (isQuiet()) {
+            orderEntry.timer.restFor(Math.min(MAX_REST_NS, Math.min(heartbeatDueNs(), heardNs + patienceNs) - nowNs));
         }
+    }
+
+    private boolean isQuiet() {
+        return !awaitsResendRequest
+                && !stirred
+                && orderEntry.requests.isEmpty()
+                && orderEntry.marks.areSettled()
+                && connection.outbox.backlog() == 0;
+    }
+
+    private long heartbeatDueNs() {
+        return spokeNs + heartbeatNs - heartbeatNs / 10;
     }
 
     private long responsiveForNs() {

@@ -1,5 +1,6 @@
 package halyard.fix.session;
 
+import halyard.gateway.core.session.Deadline;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -13,7 +14,7 @@ public final class HeldMessages {
     public static final int MAX_BYTES = 256 << 10;
 
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
-    record Held(long number, byte[] frame, long expiresNs) {}
+    record Held(long number, byte[] frame, Deadline deadline) {}
 
     private final NavigableMap<Long, Held> byNumber = new TreeMap<>();
     private int bytes;

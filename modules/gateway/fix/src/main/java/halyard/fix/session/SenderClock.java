@@ -4,7 +4,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.wire.Header;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.Deadline;
 import halyard.runtime.Loop;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,7 +107,7 @@ final class SenderClock {
     }
 
     private long expiryOf(long clientNs) {
-        return Expiry.ofInputSince(clientNs + offsetNs + resolutionNs);
+        return Deadline.expiryOfInput(clientNs + offsetNs + resolutionNs);
     }
 
     private long offsetAt(long nowNs) {

@@ -94,7 +94,7 @@ final class Sequencing {
         if (inTurn) {
             lastInTurn = expected++;
             progressNs = nowNs;
-        } else if (held.add(new Held(number, reader.frame(), connection.expiryNs(message)))) {
+        } else if (held.add(new Held(number, reader.frame(), connection.newDeadline(message)))) {
             askForGap(number, nowNs);
         } else {
             connection.logOut("over " + HeldMessages.MAX_BYTES + " bytes came behind the gap at " + expected);

@@ -1,6 +1,5 @@
 package halyard.web.http;
 
-import halyard.gateway.core.orders.Expiry;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
@@ -13,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActionLine {
     private static final int RETRY_MS = 20;
+
+    /** A mass cancel with less time left would likely end in doubt, so it is rejected. */
+    private static final long LEAST_CHANCE_NS = 500_000_000;
 
     /** The kind of a mass cancel is null. */
     private record Waiting(Exchange exchange, @Nullable ActionKind kind, Runnable start) {}
@@ -47,7 +49,8 @@ final class ActionLine {
             waitingOrders -= isOrder(next.kind) ? 1 : 0;
             if (next.kind == ActionKind.CANCEL) {
                 next.start.run();
-            } else if (next.kind == null && next.exchange.waitedNs() > Expiry.LIFE_NS) {
+            } else if (next.kind == null
+                    && next.exchange.peer().clockNs() > next.exchange.deadline.answerByNs() - LEAST_CHANCE_NS) {
                 next.exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             } else {
                 areMassCancels = next.kind == null;

@@ -7,7 +7,6 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
@@ -124,7 +123,7 @@ public final class Api {
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
         } else {
-            boolean isShed = kind != null && !kind.isUrgent() && Expiry.isShed(exchange.expiresNs);
+            boolean isShed = kind != null && !kind.isUrgent() && exchange.deadline.isShed();
             exchange.endsConnection |= isShed && exchange.peer().isOverrun();
             if (exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body))) {
                 noteIds(exchange, kind, body);

@@ -3,6 +3,7 @@ package halyard.web.http;
 import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.Deadline;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.json.JsonOut;
@@ -45,8 +46,7 @@ final class Exchange implements Reply {
     Route asked;
 
     final int keptBytes;
-    final long readNs;
-    final long expiresNs;
+    final Deadline deadline;
     final HttpHeaders headers = HEADERS.newHeaders();
     HttpResponseStatus status = HttpResponseStatus.OK;
     byte @Nullable [] answer;
@@ -72,8 +72,7 @@ final class Exchange implements Reply {
         showsKey = request.headers().contains(HttpHeaderNames.AUTHORIZATION);
         isPreflight = HttpRules.isPreflight(request);
         keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
-        readNs = connection.peer.dueToBeReadNs();
-        expiresNs = connection.peer.expiryNs();
+        deadline = connection.peer.newDeadline();
         endsConnection = !HttpUtil.isKeepAlive(request);
     }
 
@@ -97,11 +96,6 @@ final class Exchange implements Reply {
     @Override
     public void invalid(String reason) {
         refuse(HttpResponseStatus.BAD_REQUEST, reason);
-    }
-
-    /** Since it was read. */
-    long waitedNs() {
-        return connection.peer.clockNs() - readNs;
     }
 
     @Override

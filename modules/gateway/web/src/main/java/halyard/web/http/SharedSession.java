@@ -23,21 +23,19 @@ import halyard.web.json.Reports;
 import halyard.web.json.Requests;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** One session of the core, for all the HTTP requests that name it. It hands each answer to the request that waits. */
 final class SharedSession extends QuietClient {
     private static final long IDLE_LIMIT_NS = 10_000_000_000L;
-    /** The core's 1.5 s leave out the wait for a new core, and end before an ack's last fill. */
-    private static final long ANSWER_LIMIT_NS = 1_650_000_000;
 
     private static final int MAX_FILLS = 100_000;
     private static final int ENDED_RETRY_MS = 20;
 
-    private record Waiter(long request, Exchange exchange, Instrument instrument, long sinceNs) {}
+    private record Waiter(long request, Exchange exchange, Instrument instrument) {}
 
     /** An answer that waits for the rest of its fills. */
     private record Receipt(Waiter waiter, long position, JsonOut json) {}
@@ -56,7 +54,7 @@ final class SharedSession extends QuietClient {
     private final GatewayCore core;
     private final int key;
     private final Session session;
-    private final Map<Long, Waiter> waiters = new LinkedHashMap<>();
+    private final Long2ObjectHashMap<Waiter> waiters = new Long2ObjectHashMap<>();
 
     private final Map<Long, Query> queries = new HashMap<>();
     /** One for each shard's stream, and a last for repeats, which come whole but may interrupt the others. */
@@ -74,26 +72,26 @@ final class SharedSession extends QuietClient {
     }
 
     void submit(Exchange exchange, Requests.Attempt attempt, RequestNote note) {
-        long sinceNs = core.awakeNs() - exchange.waitedNs();
-        var waiter = new Waiter(nextRequest(), exchange, attempt.instrument(), sinceNs);
+
+        var waiter = new Waiter(nextRequest(), exchange, attempt.instrument());
         waiters.put(waiter.request, waiter);
-        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.expiresNs, note);
+        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.deadline, note);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {
         long request = nextRequest();
         queries.put(request, new Query(exchange, null, null));
-        session.massCancel(request, cancel, exchange.waitedNs());
+        session.massCancel(request, cancel, exchange.deadline);
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
         queries.put(nextRequest(), new Query(exchange, name, null));
-        session.queryOrder(lastRequest, name.account(), name.instrument().id(), name.clientId());
+        session.queryOrder(lastRequest, name.account(), name.instrument().id(), name.clientId(), exchange.deadline);
     }
 
     void askOpenOrders(Exchange exchange, Requests.Scope scope) {
         queries.put(nextRequest(), new Query(exchange, null, new OrderList(exchange, sessions.listBudget)));
-        session.queryOpenOrders(lastRequest, scope.account(), scope.instrument());
+        session.queryOpenOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
     }
 
     @Override
@@ -123,6 +121,7 @@ final class SharedSession extends QuietClient {
             finish(receipt);
         } else {
             receipts[slot] = receipt;
+            session.timer.wake();
         }
     }
 
@@ -190,8 +189,8 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onTick() {
-        if (!waiters.isEmpty()) {
-            answerOverdue();
+        if (!answerOverdue()) {
+            session.timer.restFor(usedNs + IDLE_LIMIT_NS - core.awakeNs());
         }
         if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
             session.close();
@@ -217,13 +216,16 @@ final class SharedSession extends QuietClient {
         return ++lastRequest;
     }
 
-    /** One that waited behind a mass cancel is older than others that started before it. */
-    private void answerOverdue() {
-        long limitNs = core.awakeNs() - ANSWER_LIMIT_NS;
-        List<Waiter> overdue = waiters.values().stream()
-                .filter(waiter -> waiter.sinceNs < limitNs)
-                .toList();
-        overdue.forEach(waiter -> onUnknown(waiter.request));
+    /** The core's part ends with an ack, and its fills may be slow to follow. Returns whether any are awaited. */
+    private boolean answerOverdue() {
+        boolean awaitsFills = false;
+        for (Receipt receipt : receipts) {
+            awaitsFills |= receipt != null;
+            if (receipt != null && core.context.loop().nanoTime() > receipt.waiter.exchange.deadline.answerByNs()) {
+                onUnknown(receipt.waiter.request);
+            }
+        }
+        return awaitsFills;
     }
 
     private void finish(Receipt receipt) {

@@ -1,7 +1,7 @@
 package halyard.web.net;
 
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.orders.Expiry;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
@@ -204,11 +204,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return peers.nowNs() - (inputClock.sinceNs() < handlingChangedNs ? unhandledForNs : 0);
     }
 
-    /** Until when an order that is being read now may be sequenced. */
-    public long expiryNs() {
-        long sinceNs = inputClock.sinceNs();
-        long expiresNs = Expiry.ofInputSince(sinceNs);
-        return queue.sheds(sinceNs, peers.awakeNs()) ? Expiry.shed(expiresNs) : expiresNs;
+    /** For the request that is being read now. */
+    public Deadline newDeadline() {
+        long sinceNs = inputSinceNs();
+        return new Deadline().stamp(sinceNs, dueToBeReadNs(), queue.sheds(sinceNs, peers.awakeNs()));
     }
 
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */

@@ -3,6 +3,7 @@ package halyard.web.socket;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
@@ -54,7 +55,7 @@ final class SocketConnection implements Peer.Protocol {
     private static final byte LENGTH_IN_LONG = 127;
 
     @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Early(byte[] json, long expiresNs) {}
+    private record Early(byte[] json, Deadline deadline) {}
 
     final Peer peer;
 
@@ -226,9 +227,9 @@ final class SocketConnection implements Peer.Protocol {
         if (!Fields.isUtf8(json)) {
             close(Closing.MALFORMED, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, "a text frame must be in UTF-8");
         } else if (session != null) {
-            session.onRequest(json, peer.expiryNs());
+            session.onRequest(json, peer.newDeadline());
         } else if (accepted != null) {
-            early.add(new Early(json, peer.expiryNs()));
+            early.add(new Early(json, peer.newDeadline()));
             if (early.size() == 1) {
                 // It may be an action, whose time is running.
                 peer.setHandling(false);
@@ -292,7 +293,7 @@ final class SocketConnection implements Peer.Protocol {
             accept();
         }
         for (Early each : early) {
-            session.onRequest(each.json, each.expiresNs);
+            session.onRequest(each.json, each.deadline);
         }
         early.clear();
         peer.setHandling(true);

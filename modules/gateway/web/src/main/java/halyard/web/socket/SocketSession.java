@@ -6,9 +6,9 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.orders.Expiry;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
@@ -50,8 +50,6 @@ import org.jspecify.annotations.Nullable;
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
 final class SocketSession implements Client {
     private static final long NO_REQUEST = -1;
-    /** Of a request's wait before it was read, so much counts. After a pause of the gateway it must still get its chance. */
-    private static final long MAX_COUNTED_WAIT_NS = 450_000_000;
 
     private record StatusQuery(long request, Requests.OrderName name) {}
 
@@ -63,7 +61,7 @@ final class SocketSession implements Client {
     private final Login login;
     private final boolean saysItsStart;
     private final boolean defersStart;
-    private final LateActions lateActions = new LateActions();
+
     /** By numbers of our own, below {@link #NO_REQUEST}: a client that reuses one must not get another's tick. */
     private final Map<Long, StatusQuery> statusQueries = new HashMap<>();
 
@@ -113,13 +111,13 @@ final class SocketSession implements Client {
         session.close();
     }
 
-    void onRequest(byte[] json, long expiresNs) {
+    void onRequest(byte[] json, Deadline deadline) {
         long request = NO_REQUEST;
         try {
             Fields fields = Fields.ofJson(json);
             request = fields.number(Field.REQUEST, 0, Long.MAX_VALUE, NO_REQUEST);
             if (connection.peer.isOpen()) {
-                dispatch(fields.text(Field.TYPE), request, fields, expiresNs);
+                dispatch(fields.text(Field.TYPE), request, fields, deadline);
             }
         } catch (BadRequest e) {
             e.tell(new Answer(request));
@@ -133,7 +131,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
-        lateActions.forEachOverdue(core.awakeNs(), this::onUnknown);
+
         if (!connection.isHeld()) {
             connection.send(FeedMessages.heartbeat(
                     session, core, server.shardCount, connection.peer.silenceNs(), connection.peer.clockNs()));
@@ -151,31 +149,21 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onAnswer(long number, EventReader event) {
+    public void onAnswer(long request, EventReader event) {
         server.chains.onAck(core, event, true);
-        Long request = requestOf(number);
-        if (request == null) {
-            onEarlierAck(event);
-        } else {
-            sendAck(request, event, false, null);
-        }
+        sendAck(request, event, false, null);
     }
 
     @Override
-    public void onRepeat(long number, EventReader event) {
+    public void onRepeat(long request, EventReader event) {
         server.chains.onAck(core, event, false);
-        sendAck(Objects.requireNonNullElse(requestOf(number), NO_REQUEST), event, true, null);
+        sendAck(request, event, true, null);
     }
 
     @Override
-    public void onOriginalAck(long number, EventReader event) {
+    public void onOriginalAck(long request, EventReader event) {
         server.chains.onAck(core, event, true);
-        Long request = requestOf(number);
-        if (request == null) {
-            onAck(event, true);
-        } else {
-            sendAck(request, event, true, "original");
-        }
+        sendAck(request, event, true, "original");
     }
 
     @Override
@@ -193,11 +181,6 @@ final class SocketSession implements Client {
         return defersStart;
     }
 
-    /** The client's own number for a request that is being answered, or null if it has been already. */
-    private @Nullable Long requestOf(long number) {
-        return LateActions.owns(number) ? lateActions.take(number) : Long.valueOf(number);
-    }
-
     private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
         Instrument instrument = listed(event.action.instrument);
         if (instrument != null) {
@@ -208,6 +191,7 @@ final class SocketSession implements Client {
                 ack.wide("request", request);
             }
             connection.send(flag == null ? ack : ack.flag(flag, true));
+            session.timer.onOutput();
         }
     }
 
@@ -330,28 +314,28 @@ final class SocketSession implements Client {
         connection.close(closing, reason);
     }
 
-    private void dispatch(String type, long request, Fields fields, long expiresNs) {
+    private void dispatch(String type, long request, Fields fields, Deadline deadline) {
         switch (type) {
-            case "new" -> submit(ActionKind.NEW, request, fields, expiresNs);
-            case "cancel" -> submit(ActionKind.CANCEL, request, fields, expiresNs);
-            case "reduce" -> submit(ActionKind.REDUCE, request, fields, expiresNs);
-            case "replace" -> submit(ActionKind.REPLACE, request, fields, expiresNs);
+            case "new" -> submit(ActionKind.NEW, request, fields, deadline);
+            case "cancel" -> submit(ActionKind.CANCEL, request, fields, deadline);
+            case "reduce" -> submit(ActionKind.REDUCE, request, fields, deadline);
+            case "replace" -> submit(ActionKind.REPLACE, request, fields, deadline);
             case "mass_cancel" -> {
                 MassCancel cancel = Requests.massCancel(fields, core);
                 fields.requireAllRead();
-                session.massCancel(request, cancel, waitedNs(expiresNs));
+                session.massCancel(request, cancel, deadline);
             }
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
                 fields.requireAllRead();
                 statusQueries.put(--lastStatusQuery, new StatusQuery(request, name));
                 session.queryOrder(
-                        lastStatusQuery, name.account(), name.instrument().id(), name.clientId());
+                        lastStatusQuery, name.account(), name.instrument().id(), name.clientId(), deadline);
             }
             case "open_orders" -> {
                 Requests.Scope scope = Requests.scope(fields, core);
                 fields.requireAllRead();
-                session.queryOpenOrders(request, scope.account(), scope.instrument());
+                session.queryOpenOrders(request, scope.account(), scope.instrument(), deadline);
             }
             case "instruments" -> {
                 fields.requireAllRead();
@@ -377,34 +361,24 @@ final class SocketSession implements Client {
         }
     }
 
-    private void submit(ActionKind kind, long request, Fields fields, long expiresNs) {
+    private void submit(ActionKind kind, long request, Fields fields, Deadline deadline) {
         server.chains.take(kind, fields, core, login, null, new Answer(request), (attempt, note) -> {
-            long deadlineNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, expiresNs);
+            long ownExpiryNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, 0);
             attempt.action().attemptTag =
                     (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
             fields.requireAllRead();
-            boolean sheds = Expiry.isShed(expiresNs);
-            long waitedNs = waitedNs(expiresNs);
-            long number = waitedNs > LateActions.WAIT_NS && (kind.isUrgent() || !sheds)
-                    ? lateActions.add(request, core.awakeNs() - waitedNs)
-                    : request;
-            note.waitedNs = waitedNs;
             session.submit(
-                    number,
+                    request,
                     attempt.action(),
                     attempt.resubmission(),
-                    sheds ? Expiry.shed(deadlineNs) : deadlineNs,
+                    ownExpiryNs == 0 ? deadline : deadline.expireAt(ownExpiryNs),
                     note);
             // An order that is read before its own deadline shows that the queue is short enough for its client.
-            boolean isLate = sheds && !kind.isUrgent() && deadlineNs <= connection.peer.clockNs();
+            boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
             if (isLate && connection.peer.isOverrun()) {
                 connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
             }
         });
-    }
-
-    private long waitedNs(long expiresNs) {
-        return Math.min(Expiry.ageOfInput(expiresNs, connection.peer.clockNs()), MAX_COUNTED_WAIT_NS);
     }
 
     private void subscribe(long request, Fields fields) {
@@ -420,13 +394,7 @@ final class SocketSession implements Client {
     }
 
     private void answer(long number, JsonOut message) {
-        if (LateActions.owns(number)) {
-            Long request = lateActions.take(number);
-            if (request != null) {
-                answer(request, message);
-            }
-            return;
-        }
+
         StatusQuery query = number < NO_REQUEST ? statusQueries.remove(number) : null;
         long request = query == null ? number : query.request;
         connection.send(message.text("request", request == NO_REQUEST ? null : Long.toString(request)));

@@ -26,9 +26,6 @@ public final class RequestNote {
         ACKED
     }
 
-    /** How long the request had waited when it was read. That counts towards its time limit. */
-    public long waitedNs;
-
     final SpelledId own;
     /** 0 if the gateway knew of none with its symbol. */
     final int instrument;

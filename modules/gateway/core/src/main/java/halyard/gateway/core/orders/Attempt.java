@@ -36,7 +36,10 @@ public final class Attempt extends Submission {
     RequestNote note;
 
     long request;
+
+    // On the busy clock.
     long arrivedNs;
+    long answerByNs;
 
     /** On the loop's own clock, for the meters. */
     long receivedNs;

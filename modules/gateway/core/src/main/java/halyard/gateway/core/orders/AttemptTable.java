@@ -10,12 +10,14 @@ import halyard.runtime.SharedBudget;
 import halyard.runtime.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's unanswered attempts, by number, by ID and by age. It grows to its working size and then makes no garbage. */
 public final class AttemptTable {
     private static final int SLOT_BITS = 24;
+    private static final long FULL_LOOK_NS = 100_000_000;
     private static final int QUIET_PENDING = 32;
 
     private static final int ATTEMPTS_MADE_TOGETHER = 256;
@@ -47,6 +49,7 @@ public final class AttemptTable {
 
     private final List<Attempt> slots = new ArrayList<>();
     private final Slots places = new Slots();
+    private long nextFullLookNs;
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
     private final AttemptTags tags;
@@ -152,6 +155,18 @@ public final class AttemptTable {
     @Nullable
     Attempt oldest() {
         return oldest;
+    }
+
+    /** Deadlines are nearly in the order of age. One that had waited before it came here may be found a little late. */
+    void forEachOverdue(long busyNs, Consumer<Attempt> remover) {
+        boolean looksAtAll = busyNs >= nextFullLookNs;
+        nextFullLookNs = looksAtAll ? busyNs + FULL_LOOK_NS : nextFullLookNs;
+        for (Attempt at = oldest, next; at != null && (looksAtAll || busyNs > at.answerByNs); at = next) {
+            next = at.newer;
+            if (busyNs > at.answerByNs) {
+                remover.accept(at);
+            }
+        }
     }
 
     void remove(Attempt attempt) {

@@ -1,6 +1,7 @@
 package halyard.gateway.core.orders;
 
 import halyard.gateway.core.Context;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * Cancels may wait for them, so a firm may have only as many as places are still free.
  */
 public final class Lookups {
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
 
     private record Asked(Attempt attempt, Lookup listener, ReplicaLink link, int generation) {}
 
@@ -84,7 +84,7 @@ public final class Lookups {
 
     private boolean failsNow(Asked waiting) {
         boolean lost = waiting.link.generation != waiting.generation || !waiting.link.isServing();
-        boolean late = context.clock().busyNs() - waiting.attempt.arrivedNs > ANSWER_LIMIT_NS;
+        boolean late = context.clock().busyNs() > waiting.attempt.answerByNs;
         if (lost || late) {
             askedByFirm.decrementAndGet(firmOf(waiting.attempt));
             waiting.listener.onFailed(lost ? replicas.absenceCause() : RejectCause.OVERLOAD);
@@ -97,7 +97,7 @@ public final class Lookups {
         attempt.action.set(action);
         attempt.epoch = Attempt.LOOKUP;
         attempt.resubmission = true;
-        attempt.arrivedNs = context.clock().busyNs();
+        attempt.answerByNs = context.clock().busyNs() + Deadline.ANSWER_NS;
         return attempt;
     }
 

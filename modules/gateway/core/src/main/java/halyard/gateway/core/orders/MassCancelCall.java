@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class MassCancelCall {
     final Session session;
     final MassCancel cancel;
-    final long arrivedNs;
+
+    /** On the busy clock. */
+    final long answerByNs;
     /** Sendings that no replica has rejected, and so may have been sequenced. */
     int unrefuted;
 
@@ -25,12 +27,12 @@ public final class MassCancelCall {
     private boolean over;
     private boolean rejected;
 
-    public MassCancelCall(Session session, long request, MassCancel cancel, int shardCount, long nowNs) {
+    public MassCancelCall(Session session, long request, MassCancel cancel, int shardCount, long answerByNs) {
         this.session = session;
         this.request = request;
         this.cancel = cancel;
         this.shardCount = shardCount;
-        arrivedNs = nowNs;
+        this.answerByNs = answerByNs;
         session.pendingMassCancels++;
     }
 

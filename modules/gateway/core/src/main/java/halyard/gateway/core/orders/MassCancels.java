@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * its place: the primary refuses what follows it if it refuses it, and the {@link SessionOrderQueue} keep the rest until it is sent again.
  */
 public final class MassCancels {
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
+
     private static final long RETRY_NS = 20_000_000;
     private static final int MAX_PENDING = 4096;
     private static final int MAX_OF_A_SESSION = 256;
@@ -201,7 +201,7 @@ public final class MassCancels {
     }
 
     private boolean endsNow(Part part) {
-        boolean late = context.clock().busyNs() - part.call.arrivedNs > ANSWER_LIMIT_NS
+        boolean late = context.clock().busyNs() > part.call.answerByNs
                 || (part.passed && part.unrefuted == 0)
                 || part.call.isRejected();
         if (!late) {

@@ -67,6 +67,16 @@ final class Rejects {
         }
     }
 
+    /** Its time is up. */
+    void giveUp(Attempt attempt) {
+        if (!attempt.mayBeSequenced() && !wouldShedUnseen(attempt)) {
+            reject(attempt, causeOfUnsent(attempt));
+        } else {
+            attempt.owner().unknown(attempt.request);
+            dispatch.forget(attempt);
+        }
+    }
+
     /** Why this gateway itself did not send an attempt to be sequenced. */
     RejectCause ownCause() {
         return replicas.primary() == null ? replicas.absenceCause() : RejectCause.OVERLOAD;
@@ -84,7 +94,7 @@ final class Rejects {
     }
 
     /** Whether its own ID's lookup is still out, and a reject would blame load. That would pass for a miss. */
-    boolean wouldShedUnseen(Attempt attempt) {
+    private boolean wouldShedUnseen(Attempt attempt) {
         RejectCause cause = causeOfUnsent(attempt);
         return attempt.state == Attempt.State.LOOKING_UP
                 && (cause == RejectCause.OVERLOAD || cause == RejectCause.RATE_LIMIT);

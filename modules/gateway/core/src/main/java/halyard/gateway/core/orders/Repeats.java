@@ -31,14 +31,13 @@ public final class Repeats {
     /** What a repeat that waits takes beside its events. */
     private static final int OVERHEAD_BYTES = 1024;
 
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
     /** A firm may ask again for 250,000 fills a second of long repeats, since each costs a replica and its link too. */
     private static final long FILL_COST_NS = 4000;
 
     private static final long BURST_NS = 2_000_000_000;
     private static final int MAX_LONG_ACTIONS = 4096;
 
-    private record Waiting(long request, long arrivedNs, RepeatedGroup group) {}
+    private record Waiting(long request, long answerByNs, RepeatedGroup group) {}
 
     /** One session's repeats. */
     private static final class Line {
@@ -113,7 +112,7 @@ public final class Repeats {
         } else if (firm.waitingBytes > MAX_WAITING_BYTES) {
             session.unknown(attempt.request);
         } else {
-            lineOf(session, firm).waiting.add(new Waiting(attempt.request, attempt.arrivedNs, group.copy()));
+            lineOf(session, firm).waiting.add(new Waiting(attempt.request, attempt.answerByNs, group.copy()));
             firm.waitingBytes += sizeOf(group);
         }
     }
@@ -176,8 +175,7 @@ public final class Repeats {
 
     private void dropOverdue(Line line, Firm firm) {
         boolean gone = !line.session.isOpen();
-        while (!line.waiting.isEmpty()
-                && (gone || clock.busyNs() - line.waiting.element().arrivedNs > ANSWER_LIMIT_NS)) {
+        while (!line.waiting.isEmpty() && (gone || clock.busyNs() > line.waiting.element().answerByNs)) {
             Waiting overdue = line.waiting.remove();
             firm.waitingBytes -= sizeOf(overdue.group);
             line.session.unknown(overdue.request);

@@ -4,6 +4,7 @@ import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
@@ -11,17 +12,16 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a shard's attempts go to a primary, through overload and takeovers. Each gets exactly one answer, from the
- * {@link Acks}, the {@link Rejects} or the time limit here. It says "not sequenced" only when that is certain.
+ * {@link Acks} or the {@link Rejects}, by its deadline. It says "not sequenced" only when that is certain.
  */
 public final class Router {
-    // Clients are promised an explicit answer within two seconds.
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
 
     /** As long as the primary lets an order wait aside. */
     private static final long LINE_LIMIT_NS = 400_000_000;
@@ -41,6 +41,7 @@ public final class Router {
     private final NameWaits nameWaits;
     private final SessionOrderQueue sessionOrderQueue;
     private final ConnectionFence connectionFence;
+    private final Consumer<Attempt> giveUp;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
     private final Lane.Exit sendWaiting = this::sendWaiting;
     private final Lane.Exit shedOrder = this::shedOrder;
@@ -64,6 +65,7 @@ public final class Router {
         table = dispatch.table;
         backlog = dispatch.backlog;
         rejects = new Rejects(context, replicas, dispatch);
+        giveUp = rejects::giveUp;
         handover = new Handover(context.clock());
         nameWaits = new NameWaits(context.loop(), parts.names, dispatch);
     }
@@ -74,10 +76,10 @@ public final class Router {
             long request,
             Action action,
             boolean resubmission,
-            long markedExpiryNs,
+            Deadline deadline,
             @Nullable RequestNote note) {
         long nowNs = context.loop().recentNanoTime();
-        long expiresNs = Expiry.of(action.kind, markedExpiryNs);
+        long expiresNs = deadline.expiryOf(action.kind);
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         boolean admitted = withinRate && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
@@ -93,7 +95,8 @@ public final class Router {
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.doubtfulEpoch = 0;
-        attempt.arrivedNs = context.clock().busyNsBefore(note != null && urgent ? note.waitedNs : 0, nowNs);
+        attempt.arrivedNs = context.clock().busyNs();
+        attempt.answerByNs = context.answerByNs(deadline);
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
         attempt.isShared = !session.livenessProof.hasBegun();
@@ -231,16 +234,7 @@ public final class Router {
 
     /** Returns how long it can wait for its next turn. */
     public long work() {
-        for (Attempt attempt = table.oldest();
-                attempt != null && context.clock().busyNs() - attempt.arrivedNs > ANSWER_LIMIT_NS;
-                attempt = table.oldest()) {
-            if (!attempt.mayBeSequenced() && !rejects.wouldShedUnseen(attempt)) {
-                rejects.reject(attempt, rejects.causeOfUnsent(attempt));
-            } else {
-                attempt.owner().unknown(attempt.request);
-                dispatch.forget(attempt);
-            }
-        }
+        table.forEachOverdue(context.clock().busyNs(), giveUp);
         repeatLostLookups();
         if (handover.isOverdue()) {
             endHandover(false);

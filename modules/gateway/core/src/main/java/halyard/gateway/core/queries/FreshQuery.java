@@ -19,8 +19,8 @@ final class FreshQuery extends Query {
     }
 
     /** The listener may hear a failure during this call, and hears nothing once the session has ended. */
-    static void start(Session session, Shard shard, Freshness listener) {
-        shard.queries.start(new FreshQuery(session, shard.replicas, listener));
+    static void start(Session session, Shard shard, long answerByNs, Freshness listener) {
+        shard.queries.start(new FreshQuery(session, shard.replicas, listener), answerByNs);
     }
 
     @Override

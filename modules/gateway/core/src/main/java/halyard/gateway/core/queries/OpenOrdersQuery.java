@@ -21,6 +21,9 @@ final class OpenOrdersQuery {
     private int unconfirmed;
     private boolean failed;
 
+    /** On the busy clock. It stands still while a view is open, since a long list or a slow reader takes as long as it takes. */
+    private long beginByNs;
+
     OpenOrdersQuery(Session session, long request, AccountRanges accounts, int[] instruments, List<Shard> shards) {
         this.accounts = accounts;
         this.session = session;
@@ -30,13 +33,14 @@ final class OpenOrdersQuery {
         unconfirmed = shards.size();
     }
 
-    void start() {
-        unread.forEach(view -> FreshQuery.start(session, view.shard, view));
+    void start(long answerByNs) {
+        beginByNs = answerByNs;
+        unread.forEach(view -> FreshQuery.start(session, view.shard, answerByNs, view));
     }
 
     private void readNext() {
         ShardView view = unread.remove();
-        view.shard.queries.start(view);
+        view.shard.queries.start(view, beginByNs);
     }
 
     private final class ShardView extends View implements Freshness {
@@ -88,6 +92,7 @@ final class OpenOrdersQuery {
         @Override
         public void onViewStart(ViewPart part, long position, long historyOffset, ByteReader sequences) {
             this.position = position;
+            beginByNs -= shard.queries.busyNs();
         }
 
         @Override
@@ -102,6 +107,7 @@ final class OpenOrdersQuery {
                 session.client.onOpenOrders(request, part, last && !orders.hasMore() && unread.isEmpty());
             } while (orders.hasMore());
             if (last && !unread.isEmpty()) {
+                beginByNs += shard.queries.busyNs();
                 readNext();
             } else if (last) {
                 session.pendingQueries--;

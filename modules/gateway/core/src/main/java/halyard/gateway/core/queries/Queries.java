@@ -2,6 +2,7 @@ package halyard.gateway.core.queries;
 
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Context;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.AnswerCheck;
 import halyard.gateway.core.uplink.ReplicaLink;
@@ -37,7 +38,6 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
     private static final int MAX_OPEN_VIEWS = 32;
     private static final int MAX_VIEWS_OF_A_FIRM = 8;
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
 
     private final AwakeClock clock;
     private final Replicas replicas;
@@ -72,7 +72,16 @@ public final class Queries {
         return held == 0 || held < capacity - queries.size();
     }
 
+    long busyNs() {
+        return clock.busyNs();
+    }
+
     public void start(Query query) {
+        start(query, busyNs() + Deadline.ANSWER_NS);
+    }
+
+    void start(Query query, long answerByNs) {
+        query.answerByNs = query.isPatient() ? Long.MAX_VALUE : answerByNs;
         query.owner = this;
         query.dueNs = clock.nowNs();
         queries.add(query);
@@ -157,7 +166,7 @@ public final class Queries {
             endView(query);
             query.finish();
         } else if (query.state == Query.State.QUEUED || replica == null) {
-            if (!tryToAsk(query) && !query.isPatient() && clock.since(query.dueNs) > ANSWER_LIMIT_NS) {
+            if (!tryToAsk(query) && busyNs() > query.answerByNs) {
                 query.onFailed(RejectCause.OVERLOAD);
             }
         } else if (replica.generation != query.replicaGeneration || !query.canBeAnsweredBy(replica)) {
@@ -165,7 +174,7 @@ public final class Queries {
             query.onFailed(RejectCause.UNREACHABLE);
         } else if (query.state == Query.State.PAUSED) {
             askForMore(query);
-        } else if (clock.nowNs() > query.dueNs) {
+        } else if (clock.nowNs() > query.dueNs || busyNs() > query.answerByNs) {
             endView(query);
             query.onFailed(RejectCause.OVERLOAD);
         }
@@ -206,7 +215,7 @@ public final class Queries {
     /** A view of a few orders among millions may be long in the making, so a patient query gets longer. */
     private void awaitAnswer(Query query) {
         query.state = Query.State.ASKED;
-        query.dueNs = clock.nowNs() + (query.isView() ? 10 : 1) * ANSWER_LIMIT_NS;
+        query.dueNs = clock.nowNs() + (query.isView() ? 10 : 1) * Deadline.ANSWER_NS;
     }
 
     private void endView(Query query) {
@@ -291,6 +300,7 @@ public final class Queries {
         in.wrap(start.buffer(), start.limit() + ViewStartDecoder.sequencesHeaderLength(), start.sequencesLength());
         if (query != null) {
             check.requireSequences(start.buffer(), in.offset(), start.sequencesLength());
+            query.answerByNs = Long.MAX_VALUE;
             query.onViewStart(part, start.position(), start.historyOffset(), in);
         }
     }

@@ -32,6 +32,9 @@ public abstract class Query {
     /** When a queued query may be asked, or an asked one has failed. */
     public long dueNs;
 
+    /** On the busy clock. Unless it is patient, it fails if its answer has not begun by then. */
+    long answerByNs;
+
     long id;
     /** An answer from before this position fails the query. See {@link FreshQuery}. */
     public long freshPosition;

@@ -4,6 +4,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Permissions;
 import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.StatusWatch;
 import halyard.orders.AccountRanges;
@@ -24,7 +25,14 @@ public final class SessionQueries {
         this.permissions = permissions;
     }
 
-    public void order(long request, int account, int instrument, ClientId id, @Nullable RequestNote note, long from) {
+    public void order(
+            long request,
+            int account,
+            int instrument,
+            ClientId id,
+            @Nullable RequestNote note,
+            long from,
+            Deadline deadline) {
         if (id.isEmpty()) {
             session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (permissions.admitReading(request)
@@ -32,11 +40,11 @@ public final class SessionQueries {
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
             new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
-                    .start(from);
+                    .start(from, core.context.answerByNs(deadline));
         }
     }
 
-    public void openOrders(long request, int account, int instrument) {
+    public void openOrders(long request, int account, int instrument, Deadline deadline) {
         if (!permissions.admitReading(request)
                 || (account != 0 && !permissions.admitAccount(request, account))
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
@@ -46,14 +54,16 @@ public final class SessionQueries {
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
         AccountRanges accounts = account == 0 ? session.login.firm().accounts() : AccountRanges.of(account, account);
         if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, accounts, instruments, shards).start();
+            new OpenOrdersQuery(session, request, accounts, instruments, shards)
+                    .start(core.context.answerByNs(deadline));
         }
     }
 
     public void tradingStatus(int instrument, StatusListener listener, @Nullable StatusWatch watch) {
         List<Shard> shards = core.shardsOf(instrument);
         if (hasRoom(shards.get(0))) {
-            new TradingStatusQuery(session, core.instruments(), instrument, shards, listener, watch).start();
+            new TradingStatusQuery(session, core.instruments(), instrument, shards, listener, watch)
+                    .start(core.busyNs() + Deadline.ANSWER_NS);
         } else {
             listener.onFailed(RejectCause.OVERLOAD, null);
         }
@@ -61,7 +71,7 @@ public final class SessionQueries {
 
     public void fresh(Shard shard, Freshness listener) {
         if (shard.queries.admits(session.firmId())) {
-            FreshQuery.start(session, shard, listener);
+            FreshQuery.start(session, shard, core.busyNs() + Deadline.ANSWER_NS, listener);
         } else {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
         }

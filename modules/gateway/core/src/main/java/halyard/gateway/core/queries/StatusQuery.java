@@ -47,9 +47,10 @@ final class StatusQuery extends Query implements Freshness {
         this.note = note;
     }
 
-    void start(long from) {
+    void start(long from, long busyNs) {
+        answerByNs = busyNs;
         if (from == Session.NO_POSITION) {
-            FreshQuery.start(session, shard, this);
+            FreshQuery.start(session, shard, answerByNs, this);
         } else {
             onConfirmed(from);
         }
@@ -58,7 +59,7 @@ final class StatusQuery extends Query implements Freshness {
     @Override
     public void onConfirmed(long position) {
         freshPosition = position;
-        shard.queries.start(this);
+        shard.queries.start(this, answerByNs);
     }
 
     @Override

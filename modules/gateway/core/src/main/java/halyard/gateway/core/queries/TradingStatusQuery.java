@@ -44,9 +44,9 @@ final class TradingStatusQuery {
         unread = shards.size();
     }
 
-    void start() {
+    void start(long answerByNs) {
         session.pendingQueries++;
-        shards.forEach(shard -> FreshQuery.start(session, shard, new ShardView(shard)));
+        shards.forEach(shard -> FreshQuery.start(session, shard, answerByNs, new ShardView(shard, answerByNs)));
     }
 
     /** Returns whether the listener is to hear of this end. */
@@ -75,15 +75,16 @@ final class TradingStatusQuery {
         private final Shard shard;
         private Place place = Place.START;
 
-        ShardView(Shard shard) {
+        ShardView(Shard shard, long answerByNs) {
             super(instrumentOrAll == 0 ? Scope.noOrders() : Scope.noOrders(instrumentOrAll));
             this.shard = shard;
+            this.answerByNs = answerByNs;
         }
 
         @Override
         public void onConfirmed(long position) {
             freshPosition = position;
-            shard.queries.start(this);
+            shard.queries.start(this, answerByNs);
         }
 
         @Override

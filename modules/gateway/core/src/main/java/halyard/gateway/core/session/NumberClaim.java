@@ -1,7 +1,6 @@
 package halyard.gateway.core.session;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.orders.Router;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
@@ -11,7 +10,7 @@ import java.util.ArrayDeque;
  * and its actions wait here.
  */
 public final class NumberClaim {
-    /** West needs three trips. With the {@link Router}'s own 1.5 s for an answer, it must stay under the promised 2. */
+    /** West needs three trips. */
     private static final long WAIT_LIMIT_NS = 350_000_000;
 
     private static final int MAX_WAITING = 4096;

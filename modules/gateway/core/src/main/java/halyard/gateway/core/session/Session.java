@@ -146,17 +146,14 @@ public final class Session {
         }
     }
 
-    /**
-     * Makes one attempt at an action, whose session is set here.
-     *
-     * @param expiresNs on the loop's clock; anything but a cancel that is not sequenced by then is rejected
-     */
-    public void submit(long request, Action action, boolean resubmission, long expiresNs) {
-        submit(request, action, resubmission, expiresNs, null);
+    /** Makes one attempt at an action, whose session is set here. Anything but a cancel is rejected once it has expired. */
+    public void submit(long request, Action action, boolean resubmission, Deadline deadline) {
+        submit(request, action, resubmission, deadline, null);
     }
 
     /** The same for a text client's action. Its note says which order it means. */
-    public void submit(long request, Action action, boolean resubmission, long expiresNs, @Nullable RequestNote note) {
+    public void submit(
+            long request, Action action, boolean resubmission, Deadline deadline, @Nullable RequestNote note) {
         if (note != null && action.hasRef()) {
             action.refId.set(note.named());
         }
@@ -169,7 +166,8 @@ public final class Session {
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);
-            claim.hold(request, () -> submit(request, copy, resubmission, expiresNs, note));
+            Deadline kept = deadline.copy();
+            claim.hold(request, () -> submit(request, copy, resubmission, kept, note));
             isUnderWay = true;
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
@@ -177,7 +175,7 @@ public final class Session {
             action.session = key;
             action.reservation = false;
             isUnderWay =
-                    core.shardOf(action.instrument).router.submit(this, request, action, resubmission, expiresNs, note);
+                    core.shardOf(action.instrument).router.submit(this, request, action, resubmission, deadline, note);
         }
         if (note != null && !isUnderWay) {
             note.onUnsent(core);
@@ -188,19 +186,15 @@ public final class Session {
      * Cancels resting orders of the firm. The answer is {@link Client#onMassCancelled}, or a reject, an invalid or an
      * unknown. Sending it again is always safe. Session 0 may send it too.
      */
-    public void massCancel(long request, MassCancel cancel) {
-        massCancel(request, cancel, 0);
-    }
-
-    /** The same for one that has waited in the adapter, which counts towards its time limit. */
-    public void massCancel(long request, MassCancel cancel, long waitedNs) {
+    public void massCancel(long request, MassCancel cancel, Deadline deadline) {
         String problem = cancel.problem();
         if (problem != null) {
             client.onInvalid(request, problem);
             return;
         }
         if (claim != null) {
-            claim.hold(request, () -> massCancel(request, cancel, waitedNs));
+            Deadline kept = deadline.copy();
+            claim.hold(request, () -> massCancel(request, cancel, kept));
             return;
         }
         if (!permissions.admitMassCancel(request, cancel)) {
@@ -210,13 +204,7 @@ public final class Session {
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
             long mark = core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
             var call = new MassCancelCall(
-                    this,
-                    request,
-                    cancel.marked(mark),
-                    shards.size(),
-                    core.context
-                            .clock()
-                            .busyNsBefore(waitedNs, core.context.loop().nanoTime()));
+                    this, request, cancel.marked(mark), shards.size(), core.context.answerByNs(deadline));
             shards.forEach(shard -> shard.massCancels.submit(call));
         } else {
             reject(request, RejectCause.OVERLOAD, null);
@@ -236,18 +224,18 @@ public final class Session {
         return problem;
     }
 
-    public void queryOrder(long request, int account, int instrument, ClientId id) {
-        queryOrder(request, account, instrument, id, NO_POSITION);
+    public void queryOrder(long request, int account, int instrument, ClientId id, Deadline deadline) {
+        queries.order(request, account, instrument, id, null, NO_POSITION, deadline);
     }
 
     /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
     public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
-        queries.order(request, account, instrument, id, null, from);
+        queries.order(request, account, instrument, id, null, from, deadlineFromNow());
     }
 
     /** Asks about the order that a text client's request means. The answer has its first ID. */
-    public void queryOrder(long request, int account, int instrument, RequestNote note) {
-        queries.order(request, account, instrument, note.named(), note, NO_POSITION);
+    public void queryOrder(long request, int account, int instrument, RequestNote note, Deadline deadline) {
+        queries.order(request, account, instrument, note.named(), note, NO_POSITION, deadline);
     }
 
     /**
@@ -289,8 +277,8 @@ public final class Session {
     }
 
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */
-    public void queryOpenOrders(long request, int account, int instrument) {
-        queries.openOrders(request, account, instrument);
+    public void queryOpenOrders(long request, int account, int instrument, Deadline deadline) {
+        queries.openOrders(request, account, instrument, deadline);
     }
 
     /**
@@ -375,6 +363,12 @@ public final class Session {
 
     public void onPassing(int shard, long turn) {
         passingTurns[shard] = Math.max(passingTurns[shard], turn);
+    }
+
+    /** For an adapter's own questions. */
+    public Deadline deadlineFromNow() {
+        long nowNs = core.context.loop().nanoTime();
+        return new Deadline().stamp(nowNs, nowNs, false);
     }
 
     public int firmId() {

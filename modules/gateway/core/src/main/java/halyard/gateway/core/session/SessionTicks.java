@@ -92,6 +92,18 @@ public final class SessionTicks {
             isPolled = isPoll;
         }
 
+        /** For a client that has no heartbeats of the venue's. Call it in a tick: the next comes after this long, or after {@link #wake}. */
+        public void restFor(long restNs) {
+            dueNs = Math.max(dueNs, tickedNs + restNs);
+        }
+
+        public void wake() {
+            if (dueNs > clock.busyNs() + INTERVAL_NS) {
+                dueNs = clock.busyNs() + INTERVAL_NS;
+                schedule();
+            }
+        }
+
         private void tickWithThisTurn() {
             if (!isWithThisTurn) {
                 isWithThisTurn = true;

@@ -14,9 +14,6 @@ public final class SocketQueue {
     /** It outlasts the pause that shed clients are given, or their return would count as a new burst. */
     private static final long CALM_NS = 500_000_000;
 
-    /** The rest of the promised 2 seconds is for the close to reach the client. */
-    private static final long ANSWER_LIMIT_NS = 1_500_000_000;
-
     /** Text is slow to read, so a batch of this many requests is a burst however long it takes. */
     private static final int TEXT_BATCH = 1024;
 
@@ -48,7 +45,7 @@ public final class SocketQueue {
 
     /** For a new order that is being shed: whether what lies behind it may get no answer in time. */
     public boolean isOverrun(long busyNs) {
-        return busyNs - owedSinceNs > ANSWER_LIMIT_NS;
+        return busyNs - owedSinceNs > Deadline.ANSWER_NS;
     }
 
     /** What is unread was sent after this time, or was asked for again by this gateway. */
