@@ -2,9 +2,11 @@ package halyard.load.dialect;
 
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.GenerationDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
+import halyard.clientprotocol.sbe.PollDecoder;
 import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
@@ -162,7 +164,8 @@ final class DialectLink implements Link {
                 to.startFrom(new StartFromDecoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .clockNs());
-            case PingDecoder.TEMPLATE_ID -> to.ping();
+            case PingDecoder.TEMPLATE_ID, PollDecoder.TEMPLATE_ID -> to.ping();
+            case GenerationDecoder.TEMPLATE_ID -> {} // It belongs in a text logon, which has left.
             default -> throw new IllegalStateException("a load sends no message " + header.templateId());
         }
     }
