@@ -69,7 +69,8 @@ final class FilterTest {
         world.network().setDelay(SOUTHS_GATEWAYS, Site.SOUTH.ordinal(), 30 * MS, 0);
         var client = new Onlooker();
 
-        core.logOn(1, client).submit(1, order("first", 1, Side.SELL, 1), false, Long.MAX_VALUE);
+        Session first = core.logOn(1, client);
+        first.submit(1, order("first", 1, Side.SELL, 1), false, first.deadlineFromNow());
         world.runFor(200 * MS);
         venue.losePower(Site.NORTH);
         world.runFor(2 * SECOND);
@@ -87,7 +88,11 @@ final class FilterTest {
         sell(start(Site.NORTH).logOn(3, last), "last", 1, 1);
 
         long sweep = crowd.reportPosition(0) + 1;
-        crowd.submit(1, order("sweep", 1, Side.BUY, 1002), false, Long.MAX_VALUE);
+        crowd.submit(
+                1,
+                order("sweep", 1, Side.BUY, 1002),
+                false,
+                crowd.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
         world.runFor(100 * MS);
 
         assertThat(first.heard).containsExactly("ack first0", "fill first0 at " + sweep);

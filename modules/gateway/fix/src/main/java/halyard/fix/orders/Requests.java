@@ -376,7 +376,7 @@ public final class Requests {
             notes.onInvalid(Objects.requireNonNull(request.note));
             onInvalid.accept(request.asInvalid(request.misfit));
         } else if (request.massCancel != null) {
-            session.massCancel(request.number, request.massCancel);
+            session.massCancel(request.number, request.massCancel, request.deadline);
         } else {
             sendByName(request, Objects.requireNonNull(request.note));
         }
@@ -385,7 +385,7 @@ public final class Requests {
     private void sendByName(Request request, RequestNote note) {
         Action action = request.action;
         if (request.isQuestion()) {
-            session.queryOrder(request.number, action.account, action.instrument, note);
+            session.queryOrder(request.number, action.account, action.instrument, note, request.deadline);
         } else if (!action.hasRef() && marks.of(action.instrument).isReplaying()) {
             // It would be live and unreported for as long as the replay takes. A resubmission still gets its outcome.
             session.submit(request.number, action, request.resubmission, request.deadline.expire(), note);

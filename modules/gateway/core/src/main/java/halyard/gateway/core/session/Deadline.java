@@ -29,7 +29,7 @@ public final class Deadline {
 
     /** For a request that is read now, and reached this host no earlier than {@code sinceNs}. */
     public Deadline stamp(long sinceNs, long nowNs, boolean shed) {
-        answerByNs = Math.max(sinceNs, nowNs - MAX_COUNTED_WAIT_NS) + ANSWER_NS;
+        answerByNs = Math.max(Math.min(sinceNs, nowNs), nowNs - MAX_COUNTED_WAIT_NS) + ANSWER_NS;
         expiresNs = expiryOfInput(sinceNs);
         isShed = shed;
         return this;
