@@ -28,6 +28,9 @@ final class ClientThread implements AutoCloseable {
 
     private static final long NEXT_VISITS_NS = 500_000;
 
+    /** However long the turns are, each client has a visit this often. */
+    private static final long ROUND_NS = 20_000_000;
+
     private final NettyLoop loop;
     private final Loop dialling;
     private final Troubles troubles;
@@ -123,9 +126,12 @@ final class ClientThread implements AutoCloseable {
 
     private long work(long nowNs) {
         long dueNs = duty.work(nowNs);
-        int visits = Math.min(clients.size(), VISITS_PER_TURN);
-        if (visits < clients.size() && nowNs < nextVisitsNs) {
-            return Math.min(dueNs, nextVisitsNs);
+        int visits = clients.size();
+        if (visits > VISITS_PER_TURN) {
+            if (nowNs < nextVisitsNs) {
+                return Math.min(dueNs, nextVisitsNs);
+            }
+            visits = 1 + (int) ((visits - 1) * Math.min(ROUND_NS, nowNs - nextVisitsNs + NEXT_VISITS_NS) / ROUND_NS);
         }
         nextVisitsNs = nowNs + NEXT_VISITS_NS;
         for (int i = 0; i < visits; i++) {
