@@ -27,10 +27,8 @@ public final class WebServer implements Duty {
     private final Chains chains;
     private final Api api;
     private final SocketServer sockets;
-    private final Host host;
 
     private WebServer(Host host, ChannelLoop loop, PoolThread<WebServer> thread, Peers.Limits limits) {
-        this.host = host;
         requestCore = new TextCore(host, thread.meters(), loop);
         socketCore = new TextCore(host, thread.meters(), loop);
         peers = new Peers(loop, limits, host.limits(), this::recoverFrom);
