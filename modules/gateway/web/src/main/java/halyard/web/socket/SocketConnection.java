@@ -1,9 +1,7 @@
 package halyard.web.socket;
 
-import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
@@ -54,26 +52,18 @@ final class SocketConnection implements Peer.Protocol {
     private static final byte LENGTH_IN_SHORT = 126;
     private static final byte LENGTH_IN_LONG = 127;
 
-    @SuppressWarnings("ArrayRecordComponent") // It is never compared.
-    private record Early(byte[] json, Deadline deadline) {}
-
     final Peer peer;
 
     private final SocketServer server;
     private final long serial;
     private final LogonOrder.Ticket ticket;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
-    /** What came after the logon, while the core is still being built. After one message, no more follow. */
-    private final List<Early> early = new ArrayList<>();
-
     private final FrameDecoder decoder;
     /** The start of a message that comes in fragments. Each is copied, since one of a byte takes hundreds. */
     private @Nullable ByteBuf fragments;
 
     private int controlsBeforeLogon;
     private int sentSincePing;
-    private long logonSinceNs;
-    private @Nullable Logon accepted;
     private @Nullable SocketSession session;
     /** What is sent while the logon has no answer, and must follow that. */
     private @Nullable List<byte[]> held;
@@ -109,7 +99,7 @@ final class SocketConnection implements Peer.Protocol {
             send(session.welcome());
             session.onTick();
             later.forEach(this::send);
-            server.cores.later(() -> peer.setHandling(true));
+            server.text.later(() -> peer.setHandling(true));
         }
     }
 
@@ -152,7 +142,7 @@ final class SocketConnection implements Peer.Protocol {
         }
         if (message instanceof TextWebSocketFrame || message instanceof ContinuationWebSocketFrame) {
             onFragment((WebSocketFrame) message);
-        } else if (accepted == null && ++controlsBeforeLogon > MAX_CONTROLS_BEFORE_LOGON) {
+        } else if (session == null && ++controlsBeforeLogon > MAX_CONTROLS_BEFORE_LOGON) {
             close(Closing.MALFORMED, "the first message must be a logon");
         } else if (message instanceof PingWebSocketFrame ping) {
             byte[] payload = ByteBufUtil.getBytes(ping.content());
@@ -171,7 +161,7 @@ final class SocketConnection implements Peer.Protocol {
 
     @Override
     public void onSweep() {
-        if (session == null && accepted == null && peer.silenceNs() > LOGON_LIMIT_NS) {
+        if (session == null && peer.silenceNs() > LOGON_LIMIT_NS) {
             close(Closing.SILENT, "no logon came within 5 seconds");
         } else if (peer.silenceNs() > SILENCE_LIMIT_NS) {
             close(Closing.SILENT, "nothing came for 10 seconds; send a ping every second");
@@ -228,23 +218,16 @@ final class SocketConnection implements Peer.Protocol {
             close(Closing.MALFORMED, WebSocketCloseStatus.INVALID_PAYLOAD_DATA, "a text frame must be in UTF-8");
         } else if (session != null) {
             session.onRequest(json, peer.newDeadline());
-        } else if (accepted != null) {
-            early.add(new Early(json, peer.newDeadline()));
-            if (early.size() == 1) {
-                // It may be an action, whose time is running.
-                peer.setHandling(false);
-                server.cores.use(this::finishLogon);
-            }
         } else {
             try {
-                startLogon(json);
+                logOn(json);
             } catch (BadRequest e) {
                 close(Closing.MALFORMED, e.reason());
             }
         }
     }
 
-    private void startLogon(byte[] json) {
+    private void logOn(byte[] json) {
         Logon logon =
                 Logon.read(Fields.ofJson(json), server.host.venue().current().id());
         String problem =
@@ -257,55 +240,49 @@ final class SocketConnection implements Peer.Protocol {
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
         } else if (!worker.equals(server.thread)) {
-            peer.detach(DetachedChannel.withLogon(
-                            peer.channel(), peer, new TextWebSocketFrame(Unpooled.wrappedBuffer(json))))
-                    .attach(worker.loop(), arrived -> worker.server().takeWebSocket(arrived, serial));
+            leaveFor(worker, login, logon, json);
         } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {
-            accepted = logon;
-            logonSinceNs = peer.inputSinceNs();
-            if (logon.graceMs() == 0) {
-                server.cores.usePatiently(this::finishLogon);
-            } else {
-                server.cores.use(this::finishLogon); // Its grace period is running on the shards that are in reach.
-            }
+            open(login, logon);
         }
     }
 
-    /** The key is checked again, since it may have been revoked during the wait. */
-    private void finishLogon(GatewayCore core) {
-        Logon logon = Objects.requireNonNull(accepted);
-        Login login = peer.isOpen() && session == null ? authenticate(logon) : null;
-        if (login == null) {
-            return;
+    private void leaveFor(PoolThread<WebServer> worker, Login login, Logon logon, byte[] json) {
+        var frame = new TextWebSocketFrame(Unpooled.wrappedBuffer(json));
+        boolean leaves = server.thread.passLogon(
+                login.firm().id(),
+                logon.session() == 0 ? -serial : logon.session(), // Any number of connections may be session 0.
+                () -> peer.detach(DetachedChannel.withLogon(peer.channel(), peer, frame)),
+                worker,
+                arrived -> worker.server().takeWebSocket(arrived, serial));
+        if (!leaves) {
+            close(Closing.UNAVAILABLE, PoolThread.TOO_OFTEN);
         }
+    }
+
+    private void open(Login login, Logon logon) {
         LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.startedMicros(), peer.clockNs());
         if (refusal != null) {
             close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
             return;
         }
         peer.markHeard();
-        session = new SocketSession(server, this, core, login, logon);
-        session.onInput(logonSinceNs);
+        session = new SocketSession(server, this, server.text.core, login, logon);
+        session.onInput(peer.inputSinceNs());
         held = new ArrayList<>();
         if (!session.isHeld()) {
             accept();
         }
-        for (Early each : early) {
-            session.onRequest(each.json, each.deadline);
-        }
-        early.clear();
-        peer.setHandling(true);
     }
 
     private @Nullable Login authenticate(Logon logon) {
-        Login login = server.cores.authenticate(logon.key());
+        Login login = server.text.core.authenticate(logon.key());
         String bar = login == null ? Logins.NO_SUCH_KEY : login.barToSession(logon.session());
         if (bar == null) {
             return login;
         }
-        if (login != null || server.cores.isSurelyBad(logon.key())) {
+        if (login != null || server.text.core.logins().isSurelyBad(logon.key())) {
             close(Closing.BAD_KEY, bar);
         } else {
             close(Closing.UNAVAILABLE, Logins.OUT_OF_TOUCH);

@@ -2,8 +2,6 @@ package halyard.web.socket;
 
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.pool.PoolThread;
 import halyard.web.WebServer;
@@ -19,8 +17,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Turns HTTP connections into WebSockets, and holds what those share. */
 public final class SocketServer {
@@ -33,36 +29,11 @@ public final class SocketServer {
     final Host host;
     final PoolThread<WebServer> thread;
     final TextCore text;
-    final Core cores = new Core();
     final MarketData market;
     final Chains chains;
     final FeedMessages feed = new FeedMessages();
     final LogonOrder logonOrder = new LogonOrder();
     final int shardCount;
-
-    /** What a connection needs of the core. */
-    final class Core {
-        void use(Consumer<GatewayCore> user) {
-            user.accept(text.core);
-        }
-
-        void usePatiently(Consumer<GatewayCore> user) {
-            use(user);
-        }
-
-        void later(Runnable task) {
-            text.later(task);
-        }
-
-        @Nullable
-        Login authenticate(String key) {
-            return text.core.authenticate(key);
-        }
-
-        boolean isSurelyBad(String key) {
-            return text.core.logins().isSurelyBad(key);
-        }
-    }
 
     public SocketServer(Host host, PoolThread<WebServer> thread, TextCore text, MarketData market, Chains chains) {
         this.host = host;
