@@ -46,6 +46,7 @@ The guess that two hops would vanish beside the disk's sync was wrong. They cost
 
 ## What is left
 
+- Not timed: an uplink that polls while its workers sleep, which should win a hop back; several workers with links of their own; and where one uplink thread fills.
 - Snapshots and replays of all protocols now share a socket with the live events, so a large one can delay acks of other workers.
 - Each worker is sent the listings, and keeps its own copy.
 - Workers that resume from different offsets each have the replica read that stretch.
