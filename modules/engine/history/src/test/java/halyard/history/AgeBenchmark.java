@@ -38,8 +38,8 @@ public final class AgeBenchmark {
     private static final int OLDEST_IDS = 10_000;
     private static final int NEW_IDS = 300_000;
 
-    /** As many as one firm may have reading. */
-    private static final int LOOKUPS_AT_ONCE = 64;
+    /** As many as a shard lets new orders have reading. */
+    private static final int LOOKUPS_AT_ONCE = 128;
 
     private final Path folder;
     private final HistorySettings settings;
@@ -150,11 +150,9 @@ public final class AgeBenchmark {
             run(
                     disk,
                     history -> List.of(
+                            () -> tellTime("it opened", startNs),
                             history::hasWholeIndex,
-                            () -> {
-                                System.out.printf("it loaded in %.1f s%n", (System.nanoTime() - startNs) / 1e9);
-                                return true;
-                            },
+                            () -> tellTime("it could lead", startNs),
                             () -> hasCaughtUpRanges(history, startNs),
                             untilQuiet(disk),
                             new Lookups("new IDs in order", history, disk, counters(), IdState.ABSENT, 0),
@@ -168,11 +166,13 @@ public final class AgeBenchmark {
 
     /** Until then, an ID that is in order still depends on the filter, which errs now and then. */
     private static boolean hasCaughtUpRanges(History history, long startNs) {
-        boolean has = history.screen().isPlainlyRecent(ClientId.of("unused-1"));
-        if (has) {
-            System.out.printf("its ranges had caught up after %.1f s%n", (System.nanoTime() - startNs) / 1e9);
-        }
-        return has;
+        return history.screen().isPlainlyRecent(ClientId.of("unused-1"))
+                && tellTime("its ranges had caught up", startNs);
+    }
+
+    private static boolean tellTime(String event, long startNs) {
+        System.out.printf("%s after %.1f s%n", event, (System.nanoTime() - startNs) / 1e9);
+        return true;
     }
 
     private Iterator<ScopedId> counters() {

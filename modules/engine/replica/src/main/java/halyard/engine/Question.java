@@ -64,7 +64,8 @@ public abstract class Question extends DiskWait {
         int flags = in.readByte();
         refIsSequenced = (flags & REF_IS_SEQUENCED) != 0;
         action.read(in);
-        mayBeShed = ticket != NO_TICKET && (flags & RESUBMISSION) == 0 && !action.kind.isUrgent();
+        boolean isNew = ticket != NO_TICKET && (flags & RESUBMISSION) == 0;
+        shedding = action.kind.isUrgent() ? Shedding.NEVER : isNew ? Shedding.AS_A_REJECT : Shedding.AS_UNKNOWN;
         names.clear();
         if (in.readByte() != 0) {
             names.read(in);

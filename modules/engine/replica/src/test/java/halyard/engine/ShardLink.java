@@ -62,6 +62,7 @@ import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
 import halyard.shardprotocol.sbe.SubmitsEncoder;
+import halyard.shardprotocol.sbe.UndecidedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -111,6 +112,7 @@ public final class ShardLink implements LinkHandler {
     /** The numbers of the attempts that were rejected, which count from 0 in the order sent. */
     public final Set<Long> rejected = new HashSet<>();
 
+    public final Set<Long> undecided = new HashSet<>();
     final Set<RejectCause> causes = new HashSet<>();
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
     public final List<String> matched = new ArrayList<>();
@@ -456,6 +458,9 @@ public final class ShardLink implements LinkHandler {
                 new HistoryPageDecoder().wrapAndApplyHeader(frame, 0, in).wrapBlocks(bytes);
                 read(bytes);
             }
+            case UndecidedDecoder.TEMPLATE_ID ->
+                undecided.add(
+                        new UndecidedDecoder().wrapAndApplyHeader(frame, 0, in).attempt());
             case AmbiguousDecoder.TEMPLATE_ID -> ambiguous++;
             case SessionsDecoder.TEMPLATE_ID -> {
                 new SessionsDecoder().wrapAndApplyHeader(frame, 0, in).wrapRecords(bytes);

@@ -67,6 +67,16 @@ class AnswersTest {
     }
 
     @Test
+    void aResubmissionWhoseLookupIsGivenUpIsUnknownAtOnce() {
+        north.givesUpLookups = true;
+
+        client.resubmit(order);
+        venue.run(5);
+
+        assertThat(client.answers).containsExactly("unknown 1");
+    }
+
+    @Test
     void badActionsAreInvalidAndNeverSent() {
         Action foreign = sell("f", 1, 1);
         foreign.account = TestVenue.OTHER_ACCOUNT;

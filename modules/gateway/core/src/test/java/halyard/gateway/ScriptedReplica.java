@@ -66,6 +66,7 @@ import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.StopEventsDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
+import halyard.shardprotocol.sbe.UndecidedEncoder;
 import halyard.shardprotocol.sbe.UnfollowDecoder;
 import halyard.shardprotocol.sbe.ViewPageEncoder;
 import halyard.shardprotocol.sbe.ViewStartEncoder;
@@ -117,6 +118,8 @@ final class ScriptedReplica implements Duty {
     boolean isAlone;
     /** What its status says. */
     boolean lacksIndex;
+
+    boolean givesUpLookups;
 
     boolean ignoresDefinitions;
 
@@ -422,6 +425,13 @@ final class ScriptedReplica implements Duty {
                 swallowed.get(swallowed.size() - 1).set(action);
             }
             if (swallowing) {
+                return;
+            }
+            if (givesUpLookups) {
+                send(frame -> new UndecidedEncoder()
+                        .wrapAndApplyHeader(frame, 0, out)
+                        .attempt(number)
+                        .limit());
                 return;
             }
             ScriptedShard.Group group = shard.find(action);

@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /** A question to the history, which may have to wait in the {@link DiskWaits}. */
@@ -13,10 +14,28 @@ public abstract class DiskWait implements BooleanSupplier {
         OTHER
     }
 
+    /** A firm whose queue has stood for longer than a burst takes asks for more than its share of the disk. */
+    public enum Shedding {
+        /** A plain reject is of more use soon than a late answer. */
+        AS_A_REJECT(100, 10),
+        /** A resubmission can only be told "unknown", so a burst of them has much longer to drain. */
+        AS_UNKNOWN(1000, 50),
+        NEVER(Long.MAX_VALUE, Long.MAX_VALUE);
+
+        final long burstNs;
+
+        /** The longest wait for a turn after that. */
+        final long waitNs;
+
+        Shedding(long burstMs, long waitMs) {
+            burstNs = TimeUnit.MILLISECONDS.toNanos(burstMs);
+            waitNs = TimeUnit.MILLISECONDS.toNanos(waitMs);
+        }
+    }
+
     public int firm;
     public Rank rank = Rank.OTHER;
-    /** Whether giving it up is a plain reject, which is of more use soon than a late answer. */
-    public boolean mayBeShed;
+    public Shedding shedding = Shedding.NEVER;
 
     /** For the {@link DiskWaits}: it is given up if its turn has not come by then. */
     long turnByNs;

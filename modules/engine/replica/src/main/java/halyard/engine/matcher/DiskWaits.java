@@ -19,10 +19,6 @@ final class DiskWaits {
     private static final long REVIEW_INTERVAL_NS = 2_000_000;
     private static final long QUICK_READ_NS = 5_000_000;
 
-    // A firm whose orders have been queueing for longer than a burst takes asks for more than its share of the disk.
-    private static final long BURST_NS = 100_000_000;
-    private static final long SHED_AFTER_NS = 10_000_000;
-
     private static final int LEAST_WINDOW = 32;
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
@@ -79,7 +75,7 @@ final class DiskWaits {
         private int otherReading;
         boolean hasTurn;
         boolean hasUrgentTurn;
-        long ordersQueueSinceNs;
+        final long[] queuesSinceNs = new long[RANKS];
 
         Line() {
             for (int rank = 0; rank < RANKS; rank++) {
@@ -97,6 +93,11 @@ final class DiskWaits {
             } else {
                 otherReading += change;
             }
+        }
+
+        boolean sheds(DiskWait wait, long nowNs) {
+            return nowNs - wait.addedNs > wait.shedding.waitNs
+                    && nowNs - queuesSinceNs[wait.rank.ordinal()] > wait.shedding.burstNs;
         }
 
         ArrayDeque<DiskWait> of(DiskWait.Rank rank) {
@@ -141,8 +142,8 @@ final class DiskWaits {
                 wait.giveUp();
                 return;
             }
-            if (wait.rank == DiskWait.Rank.HOLDS_SESSION && queue.isEmpty()) {
-                line.ordersQueueSinceNs = nowNs;
+            if (queue.isEmpty()) {
+                line.queuesSinceNs[wait.rank.ordinal()] = nowNs;
             }
             queue.addLast(wait);
             waiting++;
@@ -217,17 +218,34 @@ final class DiskWaits {
             for (Line line : turns) {
                 giveUpLate(line, line.of(DiskWait.Rank.HOLDS_SESSION), nowNs);
                 giveUpLate(line, line.of(DiskWait.Rank.OTHER), nowNs);
+                if (reach == Reach.DISK) {
+                    shedFromMiddle(line, nowNs);
+                }
             }
         }
 
         private void giveUpLate(Line line, ArrayDeque<DiskWait> queue, long nowNs) {
-            boolean sheds = reach == Reach.DISK && nowNs - line.ordersQueueSinceNs > BURST_NS;
+
             for (DiskWait first = queue.peekFirst(); first != null; first = queue.peekFirst()) {
-                if (nowNs <= first.turnByNs && !(sheds && first.mayBeShed && nowNs - first.addedNs > SHED_AFTER_NS)) {
+                if (nowNs <= first.turnByNs && !(reach == Reach.DISK && line.sheds(first, nowNs))) {
                     return;
                 }
                 waiting--;
                 queue.removeFirst().giveUp();
+            }
+        }
+
+        /** New orders may be waiting behind a resubmission, which has longer. */
+        private void shedFromMiddle(Line line, long nowNs) {
+            ArrayDeque<DiskWait> queue = line.of(DiskWait.Rank.HOLDS_SESSION);
+            for (int left = queue.size(); left > 0; left--) {
+                DiskWait wait = queue.removeFirst();
+                if (line.sheds(wait, nowNs)) {
+                    waiting--;
+                    wait.giveUp();
+                } else {
+                    queue.addLast(wait);
+                }
             }
         }
 

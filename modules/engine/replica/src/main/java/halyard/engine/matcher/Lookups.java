@@ -221,7 +221,7 @@ final class Lookups {
             sequencer.answer(question.ticket, IdState.SEQUENCED, IdState.SEQUENCED);
             question.ticket = Question.NO_TICKET;
             question.expiresNs = Long.MAX_VALUE;
-            question.mayBeShed = false;
+            question.shedding = DiskWait.Shedding.NEVER;
         }
     }
 
@@ -274,8 +274,11 @@ final class Lookups {
         /** Without a ticket its ID may have an outcome, so it gets no reject, and its gateway answers "unknown". */
         @Override
         void giveUp() {
+            Replies replies = repliesByLink.apply(link);
             if (ticket != NO_TICKET) {
                 sequencer.answer(ticket, own, IdState.PENDING);
+            } else if (replies != null && !action.kind.isUrgent()) {
+                replies.undecided(number);
             }
             end(this);
         }

@@ -284,6 +284,9 @@ public final class Admission implements MatcherView.Answers {
             attempt.reject(RejectCause.OVERLOAD);
         } else if (!refuseIfDue(attempt, nowNs)) {
             attempt.onRefused();
+            if (!attempt.action.kind.isUrgent()) {
+                attempt.from.direct.undecided(attempt.number);
+            }
         }
     }
 

@@ -103,6 +103,29 @@ class AgedShardTest {
     }
 
     @Test
+    void pastTheDisksRateMarkedResubmissionsEndQuicklyTooButNeverInAReject() {
+        link.resubmits = true;
+        List<Sent> marked = new ArrayList<>();
+        for (int ms = 0; ms < 1400; ms++) {
+            if (ms == 1200) {
+                marked.clear();
+            }
+            for (int i = 0; i < 2 * LOUD_FIRMS; i++) {
+                marked.add(send(order(1 + i % LOUD_FIRMS, randomId())));
+            }
+            run(1);
+        }
+        run(100);
+
+        assertThat(marked)
+                .filteredOn(sent -> sent.isRejected || sent.tookNs > 80 * MS)
+                .isEmpty();
+        assertThat(marked)
+                .filteredOn(sent -> link.undecided.contains(sent.number))
+                .hasSizeBetween(marked.size() / 10, marked.size() * 9 / 10);
+    }
+
+    @Test
     void aBurstThatTheDiskSoonWorksOffIsNotRejected() {
         List<Sent> burst =
                 Stream.generate(() -> send(order(1, randomId()))).limit(200).toList();
@@ -124,7 +147,7 @@ class AgedShardTest {
             world.runFor(MS);
             unanswered.forEach((id, sent) -> {
                 sent.isRejected = link.rejected.contains(sent.number);
-                if (sent.isRejected || link.matched.contains(id)) {
+                if (sent.isRejected || link.undecided.contains(sent.number) || link.matched.contains(id)) {
                     sent.tookNs = world.nowNs() - sent.sentNs;
                 }
             });

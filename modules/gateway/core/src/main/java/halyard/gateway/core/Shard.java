@@ -227,6 +227,15 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
+    public void onUndecided(long number) {
+        if (Lookups.owns(number)) {
+            lookups.onReject(number, RejectCause.OVERLOAD);
+        } else {
+            router.onUndecided(number);
+        }
+    }
+
+    @Override
     public void onRepeat(long number, RepeatedGroup group) {
         if (MassCancels.owns(number)) {
             massCancels.onRepeat(number, group.first());

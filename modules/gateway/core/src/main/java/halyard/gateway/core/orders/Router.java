@@ -152,6 +152,13 @@ public final class Router {
         serveBacklog();
     }
 
+    public void onUndecided(long number) {
+        Attempt attempt = table.find(number);
+        if (attempt != null && (attempt.state == Attempt.State.SENT || attempt.state == Attempt.State.LOOKING_UP)) {
+            rejects.giveUp(attempt);
+        }
+    }
+
     public void onAmbiguous(long number) {
         Attempt attempt = table.find(number);
         if (attempt != null && attempt.doubtfulEpoch != 0) {

@@ -23,6 +23,7 @@ import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.shardprotocol.sbe.UndecidedDecoder;
 import halyard.shardprotocol.sbe.UnguardedDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -75,6 +76,7 @@ public final class ReplicaLink {
     private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
     private final EventsDecoder events = new EventsDecoder();
     private final RejectDecoder reject = new RejectDecoder();
+    private final UndecidedDecoder undecided = new UndecidedDecoder();
     private final RepeatDecoder repeat = new RepeatDecoder();
     private @Nullable WorkerChannel channel;
     private long reopenNs;
@@ -213,6 +215,9 @@ public final class ReplicaLink {
                 listener.onAmbiguous(new AmbiguousDecoder()
                         .wrapAndApplyHeader(frame, 0, header)
                         .attempt());
+            case UndecidedDecoder.TEMPLATE_ID ->
+                listener.onUndecided(
+                        undecided.wrapAndApplyHeader(frame, 0, header).attempt());
             case FencesToldDecoder.TEMPLATE_ID ->
                 onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {

@@ -49,6 +49,9 @@ public interface ReplicaListener {
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);
 
+    /** The replica has given up looking for the first outcome of a resubmission. */
+    void onUndecided(long attempt);
+
     void onRules(long position, int lastRetiredInstrument, List<Setting> settings);
 
     void onQueryAnswer(MessageHeaderDecoder header, DirectBuffer frame);
