@@ -37,7 +37,13 @@ final class IdRanges {
         }
     }
 
+    /** The stems' marks as they were at an offset. They tell a counter that is only late, as after a takeover, from an old one. */
+    private record EarlierStems(long end, StemMarks marks) {}
+
     private static final int WAITING = 128;
+
+    /** One for each period that the filter may cover. */
+    private static final int MAX_EARLIER_STEMS = 6;
 
     final Layout layout;
     final StemMarks stems;
@@ -62,6 +68,7 @@ final class IdRanges {
     private long added;
     private long end;
     private volatile long unordered;
+    private volatile EarlierStems[] earlierStems = {};
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -112,6 +119,7 @@ final class IdRanges {
                 flush();
                 tick = tickAt(offset);
             }
+            keepStemsIfDue();
             added += length;
         }
     }
@@ -157,6 +165,25 @@ final class IdRanges {
         return view;
     }
 
+    private void keepStemsIfDue() {
+        EarlierStems[] kept = earlierStems;
+        if (kept.length == 0 || added - kept[kept.length - 1].end >= layout.tickBytes * RangePool.TICKS_A_PERIOD) {
+            kept = Arrays.copyOfRange(kept, kept.length == MAX_EARLIER_STEMS ? 1 : 0, kept.length + 1);
+            kept[kept.length - 1] = new EarlierStems(added, stems.copy());
+            earlierStems = kept;
+        }
+    }
+
+    /** The lowest marks that cover all before an offset. */
+    private StemMarks stemsBefore(long offset) {
+        for (EarlierStems earlier : earlierStems) {
+            if (earlier.end >= offset) {
+                return earlier.marks;
+            }
+        }
+        return stems;
+    }
+
     /** A firm's accounts are neighbours, and so get different pools. Accounts past the last slot share the first. */
     private int poolOf(int account) {
         return (account & Integer.MAX_VALUE) % pools;
@@ -177,7 +204,7 @@ final class IdRanges {
 
         /** False if the log before an offset, which the ranges must have reached, lacks the ID. */
         boolean mayHoldBefore(long offset, int account, ClientId id) {
-            if (stems.isBelow(id) || !find(poolOf(account), view)) {
+            if (stemsBefore(offset).isBelow(id) || !find(poolOf(account), view)) {
                 return false;
             }
             key.set(id);

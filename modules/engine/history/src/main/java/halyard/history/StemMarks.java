@@ -49,6 +49,12 @@ final class StemMarks {
         }
     }
 
+    StemMarks copy() {
+        var copy = new StemMarks(new UnsafeBuffer(new byte[slots.capacity()]), seed);
+        copy.restore(slots, 0);
+        return copy;
+    }
+
     /** Whole words at a time, since others may be reading. Later marks of the same log are only higher. */
     void restore(DirectBuffer saved, int from) {
         for (int at = 0; at < slots.capacity(); at += Long.BYTES) {

@@ -48,6 +48,23 @@ class AgedIndexTest {
     }
 
     @Test
+    void lateCountersNeedAReadOnlyWhenTheFilterErrsThoughTheirPrefixLiesAmongOldOnes() {
+        for (int i = 0; i < 3000; i++) {
+            replica.market.send(Market.order(
+                    Market.key(1, 1, (char) ('a' + i % 13 * 2) + "-" + (10_000 + i)), Side.BUY, 1, 1));
+        }
+        settle();
+
+        for (int number = 20_000; number < 24_000; number += 2) {
+            sendNew(Market.key(1, 1, "b-" + number));
+            sendNew(Market.key(1, 1, "b-" + (number - 201)));
+        }
+
+        assertThat(replica.history.diskLookups()).isLessThan(40);
+        replica.checkAll();
+    }
+
+    @Test
     void aNewRandomIdTakesTwoReadsAndAStartReadsNoMoreAtAnyAge() {
         for (int count : new int[] {3000, 10_000, 50_000}) {
             for (int i = 0; i < count; i++) {

@@ -94,7 +94,7 @@ final class Aged implements Scenario.Script {
             load.awaitElapsed(WARM_UP_NS);
             long killNs = trial.announce(load, "kill north");
             trial.cluster.kill(Site.NORTH.toString());
-            first.requireRemembered(trial, "in the spike without North", Site.SOUTH);
+            trial.attempt(() -> first.requireRemembered(trial, "in the spike without North", Site.SOUTH));
             kills.sitOut(load, killNs, (int) Trial.WARM_UP.toSeconds());
             load.stop();
         });
