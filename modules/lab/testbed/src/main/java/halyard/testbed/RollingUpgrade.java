@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Under load, the venue goes to another build one site at a time, part of the way back, and then on to its feature level. */
@@ -27,6 +29,7 @@ final class RollingUpgrade implements Scenario.Script {
     private final LocalCluster cluster;
     private final ScenarioSize size;
     private final Path next = nextBuild();
+    private final TreeMap<Long, String> stepsByTime = new TreeMap<>();
 
     RollingUpgrade(Trial trial, ScenarioSize size) {
         this.trial = trial;
@@ -61,6 +64,11 @@ final class RollingUpgrade implements Scenario.Script {
             finish(load);
             load.stop();
         });
+        stepsByTime.forEach((fromNs, step) -> trial.card.note(Text.format(
+                "%,6.0f ms without an ack: %s",
+                report.window(fromNs, Objects.requireNonNullElse(stepsByTime.higherKey(fromNs), Long.MAX_VALUE))
+                        .longestAckGapMs(),
+                step)));
         trial.card.atMost("longest ack gap of the whole run, ms", report.longestAckGapMs(), Outages.TAKEOVER_NS / 1e6);
         trial.card.show("actions", (double) report.acked());
     }
@@ -81,13 +89,13 @@ final class RollingUpgrade implements Scenario.Script {
         for (Site site : List.of(Site.WEST, Site.NORTH, Site.SOUTH)) {
             move(load, site, next);
         }
-        trial.announce(load, "raise the feature level");
+        begin(load, "raise the feature level");
         require(0, "upgrade", "--finish");
         pause(load);
 
         // From here on the venue refuses this build's tools too.
         String engine = cluster.engineIn(Site.SOUTH);
-        trial.announce(load, "South's engine tries to go back");
+        begin(load, "South's engine tries to go back");
         cluster.stop(engine);
         cluster.setBuild(engine, null);
         try {
@@ -107,7 +115,7 @@ final class RollingUpgrade implements Scenario.Script {
 
     /** A rolling restart of one site, as the manual has it. A null build is this one. */
     private void move(CheckedLoad load, Site site, @Nullable Path build) {
-        trial.announce(load, site + (build == null ? " goes back" : " goes to the next build"));
+        begin(load, site + (build == null ? " goes back" : " goes to the next build"));
         var names = new ArrayList<>(List.of(cluster.engineIn(site)));
         cluster.venue().gateways().stream()
                 .filter(gateway -> gateway.site() == site)
@@ -122,14 +130,14 @@ final class RollingUpgrade implements Scenario.Script {
 
     private void crash(CheckedLoad load, Site site, String purpose) {
         trial.placePrimaries(cluster.venue()::homeOf);
-        trial.announce(load, site + " loses power: " + purpose);
+        begin(load, site + " loses power: " + purpose);
         cluster.kill(site.toString());
         pause(load);
         trial.restore();
     }
 
     private void empty(CheckedLoad load, Site site, String purpose) {
-        trial.announce(load, site + "'s engine loses its disk: " + purpose);
+        begin(load, site + "'s engine loses its disk: " + purpose);
         cluster.stop(cluster.engineIn(site));
         Folders.delete(trial.dataOf(site));
         trial.restore();
@@ -144,6 +152,10 @@ final class RollingUpgrade implements Scenario.Script {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void begin(CheckedLoad load, String step) {
+        stepsByTime.put(trial.announce(load, step), step);
     }
 
     private void pause(CheckedLoad load) {
