@@ -26,8 +26,16 @@ final class TextCaller implements LinkHandler {
     }
 
     void becomeWebSocket() {
-        write("GET /v1/stream HTTP/1.1\r\nHost: venue\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                + "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n\r\n");
+        write(String.join(
+                "\r\n",
+                "GET /v1/stream HTTP/1.1",
+                "Host: venue",
+                "Upgrade: websocket",
+                "Connection: Upgrade",
+                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
+                "Sec-WebSocket-Version: 13",
+                "",
+                ""));
     }
 
     /** One text frame, with a two-byte length and a mask of zeros. */
