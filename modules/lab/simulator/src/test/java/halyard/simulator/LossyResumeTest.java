@@ -69,8 +69,8 @@ final class LossyResumeTest extends Scenario {
         assertThat(client.core().gateway())
                 .extracting(gateway -> gateway.site())
                 .isEqualTo(Site.SOUTH);
-        // Behind the epoch's start, and the directory's word that it is complete in this era.
-        assertThat(ack.position()).isEqualTo(lastSurvivor + 3);
+        // Behind the epoch's start, the directory's word that it is complete in this era, and the generation.
+        assertThat(ack.position()).isEqualTo(lastSurvivor + 4);
         assertThat(Era.of(ack.epoch())).isEqualTo(1);
     }
 
