@@ -58,3 +58,20 @@ Whatever survives of earlier epochs was in the new primary's journal when that l
 
 One entry disconnects up to 30 sessions, which fit in the room of an action, and one sweep notes the instruments for them all. The primary still schedules each session by itself, or a small one
 [would wait](bugs/disconnect-late-on-large-books.md) for a large one's cancels.
+
+## What was measured
+
+No change here was timed alone, and no run had a quiet machine.
+
+An outside client of version 3 ran 10,000 sessions with 2 s of grace at 400,000 actions/s, and North was killed. The machine's load average was near 100, and the venue was already rejecting most orders before the kill.
+Every session was logged on again within 1.5 s, no order was cancelled, and no answer was wrong. The run says nothing of speed.
+
+`demo --rate 400000 --seconds 10` ran alternately on 90f13338 and 3847ac11. The second has this work and the uplink, but still one thread for a gateway's binary sessions.
+
+| commit | rejected in the takeover's 2 s | longest gap in acks, ms | waits for the host's cores, s |
+| --- | --- | --- | --- |
+| 90f13338 | 32.8%, 3.5%, 3.9% | 231, 196, 208 | 568, 53, 186 |
+| 3847ac11 | 8.9%, 11.2%, 15.3% | 203, 219, 170 | 210, 389, 136 |
+
+Those rejects had already risen before this work, and the guess was the fence's wait of 100 ms. Removing it didn't bring them back down, and the takeover itself is no longer.
+In the last run one of South's gateways logged turns of 33 to 62 ms half a second after it. That points at the cost of an action on the two threads that then carry everything. It was not profiled.
