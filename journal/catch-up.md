@@ -1,0 +1,36 @@
+# Catching a crowd up
+
+## The problem
+
+5,000 sessions came back with cursors 30 s old, at 400,000 actions a second. None had its reports while the load lasted, and the last had them 49 s after it ended.
+The gateway's thread was full: 23% decoded history, and 25% walked the list of readers that were behind.
+
+Little of that work is needed. The 30 s are 12 million actions, half of them on the hot shard, and the sessions that were away have only a few fills among them. Four things multiplied it:
+
+- Choosing the next reader, boarding the others and looking for pages each walked all readers, for every piece.
+- Each firm made its own pass, and so did a reader that came more than 100,000 positions late.
+- A page had the events of all the gateway's sessions, so it decoded its busy ones' again, twice.
+- The matcher's thread decoded every page for every pass, 256 KB to a round trip.
+
+## The design
+
+Readers that are behind join a *replay*, and stay in its scan until it ends. Turns and pages go to replays, not to readers. A replay names its own topics in each read.
+The replica reads 1 MB, and a helper thread notes each group's topics once. The 16 latest such pages are kept, so other workers' reads cost a probe for each group.
+Blocks with nothing wanted are merged. A replay ends as soon as it has passed the last report in each of its sessions' [records](session-records.md).
+
+Logons trickle in over a second or more, while a pass moves on in milliseconds. So a replay that is ahead must wait for one behind it, but not for ever.
+
+| rule | 199 sessions that trickle in (`CrowdCatchUpTest`) |
+| --- | --- |
+| Wait for any reader of the firm within 100,000 positions, as before | A session that logs on again and again holds the others back for as long as it does. |
+| Be set back by as much in all as the way was long, and by 10,000 positions at least each time | 13.6 passes. The fixed charge used the patience up after ten arrivals. |
+| The same, and a newcomer joins a replay that waits for a page | 13.7. The guess that the page limit would gather them was wrong. It stays for the case that it does cover. |
+| **Charge each setback what it really loses: the gap, or one page** | Under 4. Later readers can at most double a reader's way. |
+
+## Not built
+
+| option | why not |
+| --- | --- |
+| Chain each session's reports in the history, or list their positions in its record | It would read only the blocks that matter, but adds a store to every report on the order path. Feeds, drop copies and old history would still need the scan. |
+| One pass in the uplink for all workers | The uplink would have to know replays, and two gateways would still decode twice. The replica's pages serve both. |
+| Keep the live fan-out's piece when a filter changes | A turn publishes before it reads requests, so that piece has been dealt. It was pages that evicted it, and they no longer pass through it. |
