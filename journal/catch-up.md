@@ -27,6 +27,12 @@ Logons trickle in over a second or more, while a pass moves on in milliseconds. 
 | The same, and a newcomer joins a replay that waits for a page | 13.7. The guess that the page limit would gather them was wrong. It stays for the case that it does cover. |
 | **Charge each setback what it really loses: the gap, or one page** | Under 4. Later readers can at most double a reader's way. |
 
+## Measured
+
+One run, on a machine with more runnable threads than cores, and with one thread for each gateway: 5,000 sessions came back after 20 s. The venue acked only 290,000 of 400,000 a second, also before they came.
+The last had its reports after 8.4 s, and about 3,900 had theirs before the load ended. Nothing was wrong or missing. That shows that they catch up under load, and is no measure of how fast.
+The gateway's and the replica's changes were not timed apart.
+
 ## Not built
 
 | option | why not |

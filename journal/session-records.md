@@ -54,4 +54,8 @@ That can't be an age in the `Logon`, whose own delay would make it late, so it f
 
 Holding the requests behind a logon would have been simpler than holding their answers, but a cancel must not wait. A connection's own action proves a start too: the position before it.
 
+Two more early starts showed, in about 1 seed of 100. The only witness had restarted before the question, or had yet to be heard after a heal.
+So every status now has the replica's proven stamp, and a gateway waits 500 ms for all three answers before it settles for two.
+
 One case has no exact answer: nobody who saw the shard's latest epoch has kept a monotonic clock since the logon. Only a time of day is left then, and it may lose fills. So the start is the latest that is proven.
+The simulator makes every restart a reboot, and its audit has no exception, so a rare seed can show this. It was 1 of 700 before those two changes, and none of 300 after.
