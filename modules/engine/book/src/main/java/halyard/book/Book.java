@@ -7,7 +7,8 @@ import halyard.orders.Side;
  * ladders, and each ladder has one more for its shortcuts. The last has its prices. A ladder is named by the place of its head.
  */
 final class Book {
-    static final int WORDS = 32;
+    /** An odd number of cache lines, or the books would crowd into a few of the cache's sets. */
+    static final int WORDS = 40;
 
     private static final int LADDER_SHIFT = 5;
     private static final long SELL_BIT = 1 << LADDER_SHIFT;

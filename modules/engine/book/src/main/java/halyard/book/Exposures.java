@@ -55,6 +55,7 @@ final class Exposures {
     private final BitSet summed = new BitSet();
 
     private final List<View> views = new ArrayList<>();
+    private final int[] firstRows = new int[Books.PREFETCH_GROUP];
     private int[] buckets = {};
     private boolean isUsed;
     private boolean areAllSummed = true;
@@ -128,9 +129,17 @@ final class Exposures {
     }
 
     void prefetch(Action[] actions, int count) {
-        for (int i = 0; isUsed && i < count; i++) {
-            loaded += rows.get(buckets[bucketOf(key(actions[i].account, actions[i].instrument))], KEY);
+        if (!isUsed) {
+            return;
         }
+        for (int i = 0; i < count; i++) {
+            firstRows[i] = buckets[bucketOf(key(actions[i].account, actions[i].instrument))];
+        }
+        long keys = 0;
+        for (int i = 0; i < count; i++) {
+            keys += rows.get(firstRows[i], KEY);
+        }
+        loaded = keys;
     }
 
     void endDay(long position) {

@@ -90,7 +90,7 @@ final class Matcher {
         long makers = Book.opposite(Book.ladder(book, result.side));
         long limit = limitRank(makers, action);
         match.open = quantity;
-        match.reserve = Peaks.firstReserve(quantity, result.details.terms.peak);
+        match.reserve = market.isPlain() ? 0 : Peaks.firstReserve(quantity, result.details.terms.peak);
         Outcome ending =
                 meets(market, makers, limit, result) ? match.run(market, book, makers, limit, action, result) : null;
         boolean mayWait = action.price != Action.MARKET_PRICE
@@ -271,7 +271,7 @@ final class Matcher {
         long priority = isParked ? result.sequence : market.takePriority(result.sequence);
         result.openQuantity = match.open;
         result.change = wasShown ? BookChange.MOVED : BookChange.ADDED;
-        if (result.details.exists || priority != result.sequence) {
+        if (!market.isPlain() && (result.details.exists || priority != result.sequence)) {
             completeDetails(order, action.price, priority, result);
         }
         resting.enqueue(

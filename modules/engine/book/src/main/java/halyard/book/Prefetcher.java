@@ -89,7 +89,7 @@ final class Prefetcher {
             long at = orders.at(named[i]);
             // An order is nearly always the first or the second in its bucket.
             named[i] = pick(same(Order.hash(at), hashes[i]), named[i], Order.chain(at));
-            sum += Order.stamp(at);
+            sum += Order.level(at) + Order.terms(at);
         }
         for (int i = 0; i < news; i++) {
             long fork = ladders.at(nodes[i]);
@@ -105,7 +105,7 @@ final class Prefetcher {
         for (int i = news; i < count; i++) {
             long at = orders.at(named[i]);
             nodes[i] = Order.level(at);
-            sum += Order.stamp(at) + touch(Order.previous(at)) + touch(Order.next(at));
+            sum += Order.terms(at) + touch(Order.previous(at)) + touch(Order.next(at));
         }
         for (int i = 0; i < count; i++) {
             named[i] = Node.tail(ladders.at(nodes[i]));

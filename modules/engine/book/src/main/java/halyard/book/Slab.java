@@ -18,7 +18,7 @@ final class Slab {
     private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_WORDS);
     private static final int OFFSET_MASK = PAGE_WORDS - 1;
     private static final int MAX_PAGES = (1 << (Integer.SIZE - 1 - PAGE_BITS)) - 1;
-    private static final int MAX_RECORD_WORDS = 32;
+    private static final int MAX_RECORD_WORDS = 40;
     /** Whole cache lines, so that records touch as few as they can. */
     private static final int FIRST_RECORD = MAX_RECORD_WORDS;
 

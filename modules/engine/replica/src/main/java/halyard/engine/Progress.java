@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 14 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 15 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -35,6 +35,9 @@ public final class Progress {
     public long questionsSeen;
     public long questionsEnded;
 
+    /** The steps and fills of uncrosses and triggered stops since the start. It grows amid a group too. */
+    public long venueWork;
+
     public void write(MutableDirectBuffer out) {
         out.putLong(0, journalOffset);
         out.putLong(8, position);
@@ -50,6 +53,7 @@ public final class Progress {
         out.putLong(88, directoryVersion);
         out.putLong(96, unorderedIds);
         out.putLong(104, diskLookups);
+        out.putLong(112, venueWork);
     }
 
     public void read(DirectBuffer in) {
@@ -67,5 +71,6 @@ public final class Progress {
         directoryVersion = (int) in.getLong(88);
         unorderedIds = in.getLong(96);
         diskLookups = in.getLong(104);
+        venueWork = in.getLong(112);
     }
 }

@@ -184,6 +184,7 @@ public final class ShardReplica implements Duty {
         sequencer.seal();
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
         replication.setUnfit(!matcher.progress.hasWholeIndex);
+        replication.onVenueWork(matcher.progress.venueWork, nowNs);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);

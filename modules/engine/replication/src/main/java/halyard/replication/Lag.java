@@ -22,6 +22,11 @@ final class Lag {
         targetNs += pauseNs;
     }
 
+    /** Only time that has been spent is excused, so none is saved up for a later stall. */
+    void excuseAtMost(long allowedNs, long nowNs) {
+        targetNs += Math.min(allowedNs, Math.max(0, waitNs(nowNs)));
+    }
+
     void watch(long reached, long knownFinal, long nowNs) {
         boolean overdue = nowNs - targetNs > limitNs;
         if (reached >= target) {

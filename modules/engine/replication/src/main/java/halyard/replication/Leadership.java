@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** A primary's watch over its own fitness: when it may take actions, when it must stop, and when to hand over. */
 final class Leadership {
     private static final int MAX_BACKOFF_DOUBLINGS = 6;
+    /** Several times what a step or a fill of an uncross takes. */
+    private static final long VENUE_WORK_NS = 10_000;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final Standing self;
@@ -26,6 +29,7 @@ final class Leadership {
     private long hadRoomNs;
     private long lastReturnNs = -Timeouts.FOREVER_NS;
     private int recentReturns;
+    private long venueWork;
 
     Leadership(Standing self, Peer[] peers, Timeouts timeouts, Site home) {
         this.self = self;
@@ -60,6 +64,12 @@ final class Leadership {
         for (Peer peer : peers) {
             lagOf(peer).excuse(pauseNs);
         }
+    }
+
+    /** One entry may uncross a whole book. Every replica takes as long over that, so it is no reason to hand over. */
+    void onVenueWork(long total, long nowNs) {
+        ownLag.excuseAtMost((total - venueWork) * VENUE_WORK_NS, nowNs);
+        venueWork = total;
     }
 
     void onStatus(Peer peer, long nowNs) {

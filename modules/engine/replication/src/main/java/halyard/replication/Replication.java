@@ -119,6 +119,11 @@ public final class Replication {
         self.followsOnly = only || self.isDisputed();
     }
 
+    /** Takes a count of the steps and fills that the matcher has made beyond its entries' own. */
+    public void onVenueWork(long total, long nowNs) {
+        leadership.onVenueWork(total, nowNs);
+    }
+
     /** Such a replica would keep orders waiting, so it leads only while no peer can. */
     public void setUnfit(boolean unfit) {
         self.unfit = unfit;

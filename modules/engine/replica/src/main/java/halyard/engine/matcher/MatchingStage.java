@@ -200,6 +200,7 @@ public final class MatchingStage implements Duty {
     /** Lets the gateways work on the first fills of a sweep while the rest are being written. */
     private void publishAmidGroup() {
         publish();
+        progress.venueWork = matcher.venueWork();
         sequencer.report(progress);
     }
 

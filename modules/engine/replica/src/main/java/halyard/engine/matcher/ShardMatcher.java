@@ -6,6 +6,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.events.EventBlock;
 import halyard.history.History;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
@@ -33,6 +34,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     private MatchedState state;
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
+    private long venueWork;
 
     public ShardMatcher(
             MatchedState state, Crossing crossing, History history, SequencerView sequencer, ReplicaSettings settings) {
@@ -67,6 +69,11 @@ public final class ShardMatcher implements BatchMatcher.Sink {
 
     EventFanOut eventFanOut() {
         return eventFanOut;
+    }
+
+    /** See {@link halyard.engine.Progress#venueWork}. */
+    long venueWork() {
+        return venueWork;
     }
 
     public Census census() {
@@ -131,6 +138,9 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void note(Action action, Result result, int startInBlock) {
         history.note(action, result, startInBlock);
+        if (action.isByVenue() && action.kind == ActionKind.REPLACE) {
+            venueWork += 1 + result.fillCount;
+        }
         eventFanOut.note(action, result, BatchMatcher.otherOwner(action, result), startInBlock);
     }
 
