@@ -18,6 +18,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
 | [rulebook](rulebook.md) | Auctions, stops, quotes and risk limits as the reference book has them, and how their steps are numbered. |
+| [market-engine](market-engine.md) | How the engine holds those rules at no cost to plain orders, and how a group became a list of steps. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
 | [fences](fences.md) | Keeping a session's order across links, connections and resent mass cancels. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |

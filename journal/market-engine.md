@@ -72,6 +72,6 @@ A profile shows no one cause. The table is from before those changes, and before
 | 2 million in 2,400 books, by `auction uncross --all` | 4.7 s | 8.7 s | 18 s |
 
 Every fill came once, but the shard changed its primary in both runs. The guess had been that it wouldn't, since all three replicas trail alike. But a primary counts as stuck after 480 ms, and hands over to
-whichever backup finishes first. It is now excused 10 µs for each step and fill of an uncross or a cascade. RETEST
+whichever backup finishes first. It is now excused 10 µs for each step and fill of an uncross or a cascade. Those runs are from before that.
 
 What is left is that an uncross is one entry, whose 31 MB of events go to every gateway ahead of later acks. To get under 250 ms it would have to be several entries, with the instrument's actions held between them.

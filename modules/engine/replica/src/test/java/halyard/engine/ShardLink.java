@@ -16,6 +16,7 @@ import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
@@ -71,6 +72,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -90,6 +92,13 @@ public final class ShardLink implements LinkHandler {
     public int orderStates;
     public int failedQueries;
     int ambiguous;
+
+    /** The status and filled quantity in the last answer about an order. */
+    String orderState = "";
+
+    /** Hears each event since {@link #follow}. */
+    Consumer<EventReader> listener = event -> {};
+
     int lastRetiredInstrument;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
@@ -124,6 +133,9 @@ public final class ShardLink implements LinkHandler {
 
     /** Whether each command was accepted, in the order of the answers. */
     final List<Boolean> verdicts = new ArrayList<>();
+
+    /** The events of the last repeat. */
+    final List<@Nullable String> repeated = new ArrayList<>();
 
     private final Set<Setting> told = new HashSet<>();
     private final TestShard shard;
@@ -254,14 +266,18 @@ public final class ShardLink implements LinkHandler {
     }
 
     /** Returns once the settings are final. */
-    public void change(List<Setting> settings) {
+    public void change(List<? extends Control> settings) {
         answered = false;
-        byte[] bytes = Setting.encode(settings);
+        sendChange(settings);
+        shard.await(() -> answered);
+    }
+
+    void sendChange(List<? extends Control> settings) {
+        byte[] bytes = EncodedLists.encode(settings, Control::write);
         send(frame -> new ChangeRulesEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
-        shard.await(() -> answered);
     }
 
     /** It doesn't wait. The answer comes in {@link #verdicts}. */
@@ -354,6 +370,7 @@ public final class ShardLink implements LinkHandler {
     Repeat resubmit(Action action) {
         answered = false;
         makerIds.clear();
+        repeated.clear();
         submit(action);
         shard.await(() -> answered);
         assertThat(events.action.clientId).isEqualTo(action.clientId);
@@ -437,6 +454,7 @@ public final class ShardLink implements LinkHandler {
                     if (events.kind == EventKind.FILL) {
                         makerIds.add(events.fill.makerId.toString());
                     }
+                    repeated.add(StepTexts.of(events));
                     answered = events.endsGroup;
                 }
             }
@@ -475,7 +493,11 @@ public final class ShardLink implements LinkHandler {
                 pastStamp = Stamp.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
                 answered = true;
             }
-            case OrderStateDecoder.TEMPLATE_ID -> orderStates++;
+            case OrderStateDecoder.TEMPLATE_ID -> {
+                var state = new OrderStateDecoder().wrapAndApplyHeader(frame, 0, in);
+                orderState = OrderStatus.values()[state.state()] + " " + state.filledQuantity();
+                orderStates++;
+            }
             case QueryFailedDecoder.TEMPLATE_ID -> failedQueries++;
             case ViewPageDecoder.TEMPLATE_ID -> {
                 var page = new ViewPageDecoder().wrapAndApplyHeader(frame, 0, in);
@@ -517,6 +539,7 @@ public final class ShardLink implements LinkHandler {
     private void read(DirectBuffer blocks) {
         for (int block = 0; block < blocks.capacity(); block += EventBlock.length(blocks, block)) {
             for (events.wrapBlock(blocks, block).skipOmitted(); events.next(); events.skipOmitted()) {
+                listener.accept(events);
                 if (events.kind == EventKind.ACTION) {
                     matched.add(events.action.clientId.toString());
                     stamps.put(events.action.clientId.toString(), new Stamp(events.epoch, events.timeMicros));
