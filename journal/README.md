@@ -15,6 +15,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [attempt-tags](attempt-tags.md) | Knowing whose attempt an event came of. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
+| [rebuild](rebuild.md) | Restarts and rebuilds at any age, and what an aged venue measured. |
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |
 | [order-book](order-book.md) | The books' structures. |
 | [rulebook](rulebook.md) | Auctions, stops, quotes and risk limits as the reference book has them, and how their steps are numbered. |

@@ -126,7 +126,7 @@ Each account has ranges that cover its IDs, in the order of kind, length and tex
 ### Sharing the disk
 
 Up to 256 lookups used to be reading, in one queue, so a cancel's rank meant little. That number now follows the disk's latency. A flat limit of 10 ms on an order's wait would reject most of any burst, so it holds only
-once a firm's queue has stood for 100 ms. That also keeps few attempts held, so those are still rationed by session. `AgedShardTest`, in simulated time, with 24,000 random IDs a second:
+once a firm's queue has stood for 100 ms. That also keeps few attempts held, so those were at first rationed only by session. `AgedShardTest`, in simulated time, with 24,000 random IDs a second:
 
 | | before | after |
 | --- | --- | --- |
@@ -179,8 +179,7 @@ So on an idle machine this scene doesn't tell the two apart, and on a crowded on
 
 ### Not done
 
-- The full sizes: five billion real IDs, a trillion computed ones, and a whole venue with a year's number of generations under the spike, with a site's loss.
-- A damaged slice, or lost ranges, take the whole log to rebuild. Fetching them from a peer needs one seed for a shard's replicas.
-- A start still opens the stub of every archived file, twice: 160,000 after a year.
+[Later work](rebuild.md) took up restarts, rebuilds, direct reads and the spike on an aged venue.
+
 - While an upgraded folder builds its ranges, counters depend on the filter, which may be full. The old marks could serve until then.
-- Reads go through the page cache, and an ID's two are made one after the other.
+- An ID's two reads are made one after the other.

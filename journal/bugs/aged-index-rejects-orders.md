@@ -6,7 +6,7 @@
 
 **Cause.** The filter held every ID ever used. A hit read a page of every run in turn, on four threads. The Python client made random UUIDs.
 
-**Fix.** [Ranges, generations and two levels](../id-index.md#the-same-cost-at-any-age): an ID that comes in order needs no read, and a random one two, on up to 32 threads. Both libraries make IDs that rise.
+**Fix.** [Ranges, generations and two levels](../id-index.md#the-same-cost-at-any-age): an ID that comes in order needs no read, and a random one two, on up to 64 threads. Both libraries make IDs that rise.
 Past the disk's rate, the firms that use it most are shed, and an alert warns beforehand.
 
 **What remains.** Random IDs are [bound by the disk](../../docs/sizing.md#random-ids), and no memory can change that for good.

@@ -13,16 +13,16 @@ Real processes, and a second fault in that time, were not tried.
 
 ## Cause
 
-A checkpoint is installed before the journal and history that lead to it are durable. After a crash between the two it is not trusted.
+A checkpoint was installed before the journal and history that lead to it were durable. After a crash between the two it was not trusted.
 
 ## Fix
 
-None. The second copy only prolongs the time in which the shard has two copies.
+The missing stretch is now [recorded before the checkpoint is installed](../rebuild.md#jumping-first), so no crash leaves a checkpoint that nothing leads to.
 
 ## Cost
 
-None, since nothing was changed.
+The jump waits for two more syncs.
 
 ## Test
 
-`BackfillTest.aPowerCutInTheJumpStopsNoAckAndItJumpsAgainAtOnce`, which passes.
+`BackfillTest.aPowerCutInTheJumpStopsNoAckAndKeepsTheCheckpoint`.

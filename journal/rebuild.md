@@ -1,0 +1,85 @@
+# Restarts and rebuilds at any age
+
+## The problem
+
+After a year a shard has 315 billion IDs, 10 TB of events in 150,000 files, and 2.3 TB of index. Reading the code showed six steps that grew with that. The times are calculated.
+
+| step | after a year |
+| --- | --- |
+| An emptied replica beside one peer copied all events before it counted, even under an override. | 28 hours with no acks; 3 days from West |
+| One on an old backup, or long away, copied all that it lacked. | up to the same |
+| One that had lost only its checkpoint compared its whole log with a peer's. | 28 hours |
+| A lost bottom slice or ranges file was made again from the whole log, and matching waited behind the slice. | over 50 hours |
+| An emptied replica indexed and merged every ID anew. | about 90 TB of writes |
+| A start opened each archived file's stub twice, and put each into an array by copying it. | 300,000 opens, and 90 GB of copying |
+
+## Jumping first
+
+The choices here and in the next two sections were settled by reasoning, and only the winner was built.
+
+| option | verdict |
+| --- | --- |
+| Always jump first, and only withhold the count until the peers have the events. | The simplest. But if the source then dies while the third site lags, the best journal has a hole under it that nobody can fill. |
+| With one peer, copy nothing until the operator speaks. | The old events would get no second copy meanwhile, and a young venue would halt where it now recovers. |
+| **Copy as before, and skip the rest as soon as that is allowed.** | Chosen. |
+
+A stand-in starts before the operator's command, so it has events by then. That is why a history that is not empty can skip, which also serves old backups and long absences.
+A stretch of under 2 GB is still copied first, except under an override: a skip unloads the filter, and proves the replica's own events only at the end.
+
+What the peers hold is now read from replication's heartbeats, where two more links used to watch it. The first version counted West as away while its link was still being dialled, and so never jumped in a small test.
+The missing stretch is recorded before the checkpoint is installed. In the other order, a crash between the two would cost a sound replica its only checkpoint.
+
+**Not built: serving before the older events are there.** The plan was to send the ranges with the checkpoint, and ask a peer about other IDs. But a peer that can answer can also lead, and gateways already follow any serving replica.
+It would help only while both peers lack the past, and would put a remote miss among the things that can make a second order. So a replica that lacks events answers nobody, and if its only whole peer is away, the shard waits.
+
+## The index from a peer
+
+Slices are sorted by a hash with a secret seed, and each folder drew its own.
+
+| option | verdict |
+| --- | --- |
+| Parity pages in each slice. | Mends a bad page, but not a lost file or an empty disk. |
+| Journal one seed. | The history opens before the journal is replayed, and every tool would have to hide the entry. |
+| Copy the peer's whole index with its seed. | 2.3 TB for one bad page. |
+| **A backup without slices takes its primary's seed.** | Chosen. It happens in a new or upgraded venue's first second, when there is next to nothing to hash again. |
+
+Replicas end their generations at different offsets, so a peer's slice may overlap the one before it. `Levels` needed one changed comparison for that.
+The rebuild from the log is not stopped. The two race, and whichever reaches further stands, so no state says which is in charge.
+A peer's ranges overwrite the pools in place, under their version words, since a second set would take 290 MB. The price of it all is that a slice which bad memory made wrong, with good checksums, can now spread.
+
+## Stubs
+
+One growing list would be a single file whose loss costs the whole log, and that every backup must copy. Lists of 256 stubs never change, and a year has 600. The latest stubs stay files, so archiving is still one rename.
+A start still reads each slice's header: 8,000 for a shard after a year.
+
+## Sharing the disk
+
+- Slices are read with direct I/O. Young runs stay in the page cache, since only the filter's hits read them. Java 17 throws when it frees the aligned memory that it borrows for a heap buffer, so headers go through a buffer of ours.
+- With 32 readers, 100 cancels missed their 20 ms in `AgedShardTest` once other changes had moved its dice. There are now up to 64.
+- A marked resubmission can't be rejected unseen, so it waited for the gateway's 1.5 s, and new orders behind it weren't shed. The replica now says that it has given up. The limit of 10 ms would turn
+  any large recovery into `Unknown`s, so theirs is 50 ms, once the queue has stood for a second.
+- A flat cap on a firm's held attempts starved the firm's own quiet session, as an existing test showed. The cap now lowers each session's allowance instead.
+
+## What was measured
+
+Each figure is from one run.
+
+### Deep books
+
+`halyard scenario rebuild --seconds 3`, on an idle machine of 32 cores: 10.2 million resting orders in four shards, at 400,000 actions a second. `check` passed.
+
+| | measured | target |
+| --- | --- | --- |
+| an emptied engine counts | 16.6 s | 60 |
+| it could lead | 26.2 s | 30 |
+| all nodes restart, until every replica could lead | 20.5 s | 30 |
+| p99 during the rebuild | 141 ms | 80, missed |
+| rejected during it | 0.031% | 0.01, missed |
+
+### A scaled venue
+
+`halyard scenario aged --actions 32000000 --id-memory-mb 32`, on the same machine. A generation is then under 2 million IDs, so a shard has about five, as after a day. Some 60 accounts share each set of ranges.
+
+**The first run collapsed.** It aged and took the ordered spike with no reject. But once North was lost, acks fell from 400,000 a second to 11,000 and stayed there, and a resubmitted ID got no answer in 30 s.
+The run kept no logs, so the cause is inferred. Orders that a takeover rejects come back late, below their stem's mark. Each load's prefix is random, so it lay inside the joined ranges, and each late counter took two reads. The disk's rejects then made more of them late.
+`AgedIndexTest` showed just that: 1,978 of 2,000 late counters went to disk. A copy of the stems' marks for each period, 1.5 MB in all, brought it under 40. That build also lacked the shedding of resubmissions.
