@@ -258,7 +258,8 @@ final class Connection implements LinkHandler {
      * of this process, what has piled up is read first.
      */
     void requireAnswer(long sentNs, long nowNs) {
-        long waitNs = stalledAtNs > sentNs ? LIMIT_AFTER_STALL_NS : ANSWER_LIMIT_NS;
+        boolean isStalled = !heard && nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS;
+        long waitNs = isStalled || stalledAtNs > sentNs ? LIMIT_AFTER_STALL_NS : ANSWER_LIMIT_NS;
         long limitNs = Math.max(sentNs + waitNs, Math.max(sentNs, punctualSinceNs) + logon.silenceNs());
         if (nowNs >= limitNs) {
             end(Disconnect.Cause.SILENT, "the gateway left an attempt unanswered for 2 seconds");

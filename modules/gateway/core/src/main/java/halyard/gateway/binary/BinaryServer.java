@@ -36,6 +36,7 @@ public final class BinaryServer implements Duty {
     final EarlyLogons earlyLogons;
     final LogonOrder logonOrder = new LogonOrder();
     final Superseded superseded = new Superseded();
+    final NewListings newListings = new NewListings();
     /** Where connections go that only want the feed, so that no ack waits for it. */
     final @Nullable WorkerPool<BinaryServer> feeds;
 
@@ -91,7 +92,7 @@ public final class BinaryServer implements Duty {
             core.tellVenueFile(fileFingerprint);
             thread.meters().setShardsInReach(shardsInReach(), nowNs);
         }
-        return Math.min(dueNs, superseded.work(loop.nanoTime()));
+        return Math.min(newListings.work() ? nowNs : dueNs, superseded.work(loop.nanoTime()));
     }
 
     void forgetStranger(Connection connection) {

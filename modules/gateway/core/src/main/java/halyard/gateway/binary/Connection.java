@@ -30,6 +30,7 @@ import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -63,6 +64,7 @@ final class Connection implements LinkHandler, Client {
     /** Its logon may be held before it is acted on. */
     private long firstInputNs = Long.MAX_VALUE;
 
+    private final ArrayDeque<List<Instrument>> untold = new ArrayDeque<>(0);
     private boolean closed;
     private boolean superseded;
     /** Once it is superseded, the core no longer times its heartbeats. */
@@ -174,6 +176,7 @@ final class Connection implements LinkHandler, Client {
         } else {
             session.onInput(link.inputSinceNs());
             session.timer.onInput(requests.isPoll() && !session.hasFeed());
+            tellNewListings();
             requests.dispatch(session, this);
         }
     }
@@ -233,6 +236,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        tellNewListings();
         server.reports.ack(link, version, AckEncoder.requestNullValue(), event, repeat);
     }
 
@@ -280,7 +284,21 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onListed(List<Instrument> instruments) {
-        server.sessions.listed(link, version, moved == null ? instruments : moved.newAmong(instruments));
+        untold.add(moved == null ? instruments : moved.newAmong(instruments));
+        if (session == null || session.hasFeed() || session.pendingQueries > 0) {
+            tellNewListings();
+        } else if (untold.size() == 1) {
+            server.newListings.add(this);
+        }
+    }
+
+    /** Call it before anything that may name one of them. Returns how many there were. */
+    int tellNewListings() {
+        int count = 0;
+        for (List<Instrument> listed; !closed && (listed = untold.poll()) != null; count += listed.size()) {
+            server.sessions.listed(link, version, listed);
+        }
+        return count;
     }
 
     @Override
@@ -290,6 +308,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        tellNewListings();
         server.reports.fill(link, version, event, own, repeat);
     }
 
