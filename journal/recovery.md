@@ -37,4 +37,11 @@ Holding it until every shard is back would let one dead shard hide the others' c
 
 ## Measured
 
-`scenario two-sites-lost` with 2 shards and 170,000 actions, on 12 busy cores, took 4.3 s from the stand-in's start to a cancel's ack.
+`scenario two-sites-lost` with 2 shards, on 12 cores that other work also used. Each was run once.
+
+| actions before the loss | from the stand-in's start to a cancel's ack |
+| ---: | ---: |
+| 170,000 | 4.3 s |
+| 7.8 million | 7.0 s |
+
+The stand-in counts once it has a checkpoint, so the time should follow the books and not the age. These books were small, and no older venue was tried.

@@ -34,4 +34,13 @@ Ignoring all unknown keys would let a misspelt one fall back on a default. So th
 `tools/next-release` copies the checkout, raises the level, and lengthens both hellos and both statuses. It adds a message, and from the new level on, other block ends in the history and a checkpoint record.
 A level that came into force too early on one replica would so raise a divergence alarm.
 
-At 40,000 actions a second with 2 shards, on 12 cores that other work also used, `check` passed 10.1 million actions. The longest ack gap was 2.6 s.
+Each run had 13 steps, 2 shards and 40,000 actions a second with no warm-up. The machine was badly overloaded by other work, with load averages up to 100 on 32 cores.
+
+| run | longest ack gap | `check`, of about 10 million actions |
+| --- | ---: | --- |
+| 1 | 2,572 ms; its step was not recorded | passed |
+| 2 | 334 ms; 212 and 226 ms at the two power cuts, and 16 ms at the raise | passed |
+| 3 | 7,486 ms while South was emptied, and at most 531 ms elsewhere | Promise 5 broke: 40,090 late answers, from just before that step. The others held. |
+
+In the third, both shards kept a primary through the gap, and engines and gateways of both builds took 0.7 to 1.7 s over single turns. So starvation is the likely cause, but that is not shown.
+All three runs ended with equal histories. A run before them stuck because the made-up release refused its own new message.
