@@ -35,7 +35,7 @@ So of two living programs it is the newer that stops, if the older first meets i
 A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is the record's plus its mark's version. Neither falls, and the second rises with each logon, so no further write is needed.
 A shard that answers after the Logon gets none, because the client may have moved by then, and the fence applies there.
 
-The fence stays for released clients. A connection with a generation still raises it, and obeys one that a connection without has raised.
+The fence stays for released clients, and for libraries that are told to share their session. A connection with a generation still raises it, and obeys one that a connection without has raised.
 `LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, before any generation is known.
 
 ## Presence

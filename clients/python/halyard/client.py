@@ -60,6 +60,7 @@ class Client:
         query_patience_s: float = 10,
         retry_rejected: bool = False,
         silence_s: float = 0.5,
+        share_session: bool = False,
     ) -> None:
         if isinstance(gateways, str) or not gateways:
             raise ValueError("give a list of the gateways' URLs, nearest first")
@@ -67,7 +68,7 @@ class Client:
         logon["started_micros"] = time.time_ns() // 1000
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
-        self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report))
+        self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report), share_session)
         self._patience_s = patience_s
         self._query_patience_s = query_patience_s
         self._retry_rejected = retry_rejected

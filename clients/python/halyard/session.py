@@ -82,6 +82,7 @@ class Session:
         logon: Json,
         silence_s: float,
         on_report: Callable[[Ack | Fill], object],
+        is_shared: bool,
     ) -> None:
         self.reports = Reports(self._on_ack, on_report)
         self.logon = logon
@@ -89,6 +90,7 @@ class Session:
         self.overtaking = Overtaking(logon["session"])
         self._finder = Finder(gateways, tls)
         self._generations = Generations(logon["started_micros"])
+        self._sends_generations = bool(logon["session"]) and not is_shared
         self._scout = Scout(gateways, tls, logon)
         self._dialled_at = self._lost_at = time.monotonic()
         # What the report stream brings before the program has its client, which on_report needs for the cursors.
@@ -217,7 +219,7 @@ class Session:
         pinging = asyncio.create_task(self._ping())
         answered = False
         try:
-            generation = {"generation": str(self._generations.next())} if self.logon["session"] else {}
+            generation = {"generation": str(self._generations.next())} if self._sends_generations else {}
             socket.send(json.dumps({**self.logon, **generation, **self.reports.for_logon()}))
             while True:
                 message = _parse(await socket.receive())

@@ -54,6 +54,12 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertLess(*self.north.generations)
 
+    async def test_a_shared_session_has_no_generation(self) -> None:
+        await self.connect([self.north.url], share_session=True)
+
+        self.assertTrue(self.north.sessions)
+        self.assertEqual(self.north.generations, [])
+
     async def test_it_goes_above_an_ended_programs_generation_and_stops_for_a_rivals(self) -> None:
         client = await self.connect([self.north.url])
         order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))

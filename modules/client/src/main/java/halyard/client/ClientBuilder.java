@@ -23,6 +23,7 @@ public final class ClientBuilder {
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
     long graceMs;
+    boolean sharesSession;
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private @Nullable Site home;
@@ -66,6 +67,15 @@ public final class ClientBuilder {
     /** The session's durable name within the firm, 1 to 65535. An order's fills go to the session that sent it. */
     public ClientBuilder session(int session) {
         this.session = session;
+        return this;
+    }
+
+    /**
+     * Lets clients at other gateways trade on the session at the same time, if they ask for this too. The client then
+     * sends no generation, so its actions have no order with theirs, and timing decides their order across a move.
+     */
+    public ClientBuilder shareSession() {
+        sharesSession = true;
         return this;
     }
 

@@ -67,6 +67,9 @@ public final class HalyardClient implements AutoCloseable {
         loop = new NettyLoop("halyard-client-" + settings.session(), 0, this::onCrash);
         loop.secureWith(builder.security, builder::onFailedHandshake);
         core = new ClientCore(loop, settings, new Events());
+        if (builder.sharesSession) {
+            core.shareSession();
+        }
         if (builder.graceMs != 0) {
             core.cancelOnDisconnect(builder.graceMs);
         }

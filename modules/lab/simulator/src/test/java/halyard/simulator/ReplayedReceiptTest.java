@@ -27,8 +27,7 @@ final class ReplayedReceiptTest extends Scenario {
 
     @Test
     void soIsThatOfAProgramInAnotherSiteRightAfterTheAck() {
-        SimulatedClient other =
-                venue.newClient(Site.WEST, 1, clientAt(north).core().reportCursors());
+        SimulatedClient other = shareTheSessionWithWest();
         world.runFor(500 * MS);
         assertThat(ack(other, order()).repeat()).isFalse();
 
@@ -48,8 +47,7 @@ final class ReplayedReceiptTest extends Scenario {
 
     @Test
     void soIsThatOfAnAttemptThatIsNotMarkedAsAResubmission() {
-        SimulatedClient other =
-                venue.newClient(Site.WEST, 1, clientAt(north).core().reportCursors());
+        SimulatedClient other = shareTheSessionWithWest();
         world.runFor(500 * MS);
         assertThat(ack(other, order()).repeat()).isFalse();
 
@@ -62,6 +60,20 @@ final class ReplayedReceiptTest extends Scenario {
             assertThat(other.answerTo(tag)).extracting(Answer::repeat).isEqualTo(true);
         }
         other.leave();
+    }
+
+    /** Starts North's program again beside one in West, both without generations, and returns West's. */
+    private SimulatedClient shareTheSessionWithWest() {
+        Cursors cursors = clientAt(north).core().reportCursors();
+        clientAt(north).leave();
+        venue.clients.set(0, sharingClient(Site.NORTH, cursors));
+        return sharingClient(Site.WEST, cursors);
+    }
+
+    private SimulatedClient sharingClient(Site home, Cursors cursors) {
+        SimulatedClient client = venue.newClient(home, 1, cursors);
+        client.core().shareSession();
+        return client;
     }
 
     private Answer resubmitAfterARestart(long pauseNs) {
