@@ -2,6 +2,7 @@ package halyard.shardprotocol;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.orders.Control;
 import halyard.orders.SessionKey;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
@@ -22,7 +23,10 @@ public final class Topic {
         return topic <= 0 || SessionKey.number(topic) == 0;
     }
 
-    /** Names the sessions and the instrument that an event concerns, or {@link #EVERYTHING} if every reader needs it. */
+    /**
+     * Names the sessions and the instrument that an event concerns, or {@link #EVERYTHING} if every reader needs it.
+     * Nobody needs that of a FIX mark, and a crowd makes thousands a second.
+     */
     public static void forEachOf(EventReader event, IntConsumer to) {
         if (event.kind == EventKind.ACTION) {
             to.accept(event.action.session);
@@ -32,7 +36,7 @@ public final class Topic {
             if (event.owner != EventReader.NO_OWNER) {
                 to.accept(event.owner);
             }
-        } else {
+        } else if (event.kind != EventKind.CONTROL || !(event.control instanceof Control.SetSessionValues)) {
             to.accept(event.kind == EventKind.CUT ? event.cut.order.session : EVERYTHING);
         }
     }

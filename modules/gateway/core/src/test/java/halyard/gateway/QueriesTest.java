@@ -79,4 +79,14 @@ class QueriesTest {
         venue.run(5);
         assertThat(client.answers).endsWith("status UNKNOWN 0@0");
     }
+
+    @Test
+    void aListThatABusyReplicaHasNotBegunIsRejectedInTime() {
+        venue.shard.in(Site.NORTH).ignoresViews = true;
+
+        client.send(client.openOrdersRequest(0, 0));
+        venue.run(1600);
+
+        assertThat(client.answers).containsExactly("reject 1 OVERLOAD");
+    }
 }

@@ -122,6 +122,7 @@ final class ScriptedReplica implements Duty {
     boolean givesUpLookups;
 
     boolean ignoresDefinitions;
+    boolean ignoresViews;
 
     int pagesRead;
     int pings;
@@ -566,6 +567,9 @@ final class ScriptedReplica implements Duty {
         }
 
         private void view(QueryOrdersDecoder query) {
+            if (ignoresViews) {
+                return;
+            }
             var instruments = new IntArrayList();
             query.instruments().forEach(entry -> instruments.addInt(entry.instrument()));
             var orders = new ArrayDeque<byte[]>();

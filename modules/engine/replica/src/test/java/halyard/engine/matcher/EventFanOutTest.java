@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.book.BookMemory;
 import halyard.engine.TestShard;
 import halyard.events.EventBlock;
+import halyard.events.EventWriter;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
@@ -26,6 +27,7 @@ import java.util.stream.LongStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -52,6 +54,23 @@ class EventFanOutTest implements BatchMatcher.Sink {
     private int continuedBlocks;
     private int massCancels;
     private int shortExcerpts;
+
+    @Test
+    void aFixMarkConcernsNoSeat() {
+        var filter = new LinkFilter(reading);
+        filter.add(SessionKey.of(1, 1));
+        var writer = new EventWriter((block, length) -> reading.load(0, block, 0, length));
+
+        writer.begin(1, 1, 0);
+        writer.epochStart();
+        writer.flush();
+        assertThat(reading.seatsConcerned() & filter.bit).isNotZero();
+
+        writer.begin(2, 1, 0);
+        writer.control(new Control.SetSessionValues(List.of()));
+        writer.flush();
+        assertThat(reading.seatsConcerned()).isZero();
+    }
 
     static LongStream seeds() {
         return LongStream.range(0, 12);
