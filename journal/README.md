@@ -30,6 +30,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
+| [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
+| [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |
 | [described-orders](described-orders.md) | Events that say all that a FIX report needs, and orders from before they did. |
 | [order-names](order-names.md) | Which order an ID of a chain names, and why the primary decides it. |
 | [security](security.md) | Digests in the venue file, the loopback handshake, and shutting out a replaced machine. |

@@ -218,6 +218,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX session was logged out for the resend that the gateway had asked for](fix-resend-logged-out-for-ever.md) †
 - [With a hung archive, an abandoned replay stopped every resuming session of its gateway](hung-archive-stops-recent-cursors.md)
 - [A client that pipelined without a bound waited over 2 s](known-25-pipelined-answers-over-2s.md)
+- [A request's waits added up to over 2 s](waits-added-up.md)
 - [Open: a cancel waits for what is ahead of it in its own socket](known-29-cancels-not-always-first.md)
 - [Resending a large sweep threw its session off, and held up other firms](large-repeat-wedges-session.md)
 - [A second logon of a session from 64,001 to 65,000 ended the gateway](logon-crashes-gateway.md)
@@ -372,4 +373,5 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Under the shipped unit, an engine with the documented archive could not start](unit-makes-archive-read-only.md)
 - [A starting node deleted whatever a link in the temporary folder led to](warm-up-deletes-through-links.md)
 - [`load --via websocket --record` crashed once an operator had listed an instrument](websocket-load-crashes-on-listing.md)
+- [Each FIX load had 32 to 64 disconnects](fix-load-leaves-west.md)
 - [A WebSocket cancel with `deadline_ns` was called invalid](ws-cancel-with-deadline-refused.md)

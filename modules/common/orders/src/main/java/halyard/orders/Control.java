@@ -50,7 +50,7 @@ public sealed interface Control
         }
     }
 
-    /** Sets each value that is its slot's next. Its event has none of them, since every gateway is sent every control. */
+    /** Sets each value that is its slot's next. Its event has none of them, since nobody reads it. */
     record SetSessionValues(List<SessionValue> values) implements Control {
         public static final int MAX_ENCODED_LENGTH = 384;
 

@@ -1,0 +1,11 @@
+# A request's waits added up to over 2 s
+
+**Found by** a model's review of the design, and for lists by a model tester, once.
+
+**How it showed.** A binary cancel that had waited 0.7 s in its socket then waited the full 1.5 s for a silent primary. A list of open orders could wait 15 s for a busy replica to begin it.
+
+**Cause.** Each layer started a clock of its own.
+
+**Fix.** [One deadline for each request](../deadlines.md).
+
+**Test.** `UnboundedPipelineTest.aWaitInTheSocketAndOneForASilentPrimaryDoNotAddUp` and `QueriesTest.aListThatABusyReplicaHasNotBegunIsRejectedInTime`.
