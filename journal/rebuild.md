@@ -83,3 +83,36 @@ Each figure is from one run.
 **The first run collapsed.** It aged and took the ordered spike with no reject. But once North was lost, acks fell from 400,000 a second to 11,000 and stayed there, and a resubmitted ID got no answer in 30 s.
 The run kept no logs, so the cause is inferred. Orders that a takeover rejects come back late, below their stem's mark. Each load's prefix is random, so it lay inside the joined ranges, and each late counter took two reads. The disk's rejects then made more of them late.
 `AgedIndexTest` showed just that: 1,978 of 2,000 late counters went to disk. A copy of the stems' marks for each period, 1.5 MB in all, brought it under 40. That build also lacked the shedding of resubmissions.
+
+Two runs with one shard were on a machine that was shared with builds, at load averages of 50 to over 100. The second had both fixes, and was starved from its first second.
+
+| | 60,000 a second, 16 MB | 100,000 a second, 32 MB |
+| --- | --- | --- |
+| ordered IDs' p99, new and aged, ms | 13.9, 12.1 | 1,098, 926 |
+| with random IDs: open orders' cancels' p99, ms | 41 | 23 |
+| with random IDs: rejected | 0 | 72% |
+| without North: ack gap, ms; rejected | 177; 0 | 170; 30% |
+| of the oldest 1,000 IDs, first outcomes then and after a rebuild | all | all |
+| `check` | passed | 4,625 answers took over 2 s; none was wrong |
+
+### A real index and a computed past
+
+`AgeBenchmark` with 830 MB, on that shared machine at a load average of over 100, and partly at the same time. So trust the counts more than the times. Every read of the index was, or paid for, a direct read.
+
+| | real, 1.5 billion IDs (2 days) | computed, a trillion (3 years) |
+| --- | --- | --- |
+| index | 12.1 GB; 54 bytes written for each ID | 7.3 TB |
+| opening it | 0.4 s | 10.6 s, with 480,000 archived files and 16,000 slices |
+| until it could lead | 16.5 s | 10.7 s, with no filter to load |
+| reads for an ID in order | 0 | 0 |
+| reads for a random ID | 1.76 | 2.00 |
+| random IDs a second | 19,600 | 13,700 |
+| their reads, as a share of the bare disk's | 52 to 75% | 53 to 59% |
+
+## Not done
+
+- The scaled venue has not been run at full rate since its collapse was fixed, so a p99 within 10% of a new venue's is shown only at 60,000 a second.
+- 80% of the disk's rate is still not shown, and neither are cancels under 20 ms past that rate on real processes.
+- Slices are opened one after the other, which adds up to 3 s to a start for each year.
+- A replica that already lacks a stretch can't skip a second, and one that restarts in mid-copy first compares what it had copied.
+- One peer under an override was not timed with 10 million orders.
