@@ -99,6 +99,7 @@ final class SessionWriter {
     void listed(Link link, ClientVersion version, List<Instrument> listed) {
         if (!listed.isEmpty()) {
             send(link, encoded(additions, listed, version));
+            link.flush(); // Or thousands of sessions would each hold a copy, in fresh memory, until the turn ends.
         }
     }
 
