@@ -42,6 +42,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
 | [idle-cores](idle-cores.md) | A thread for feeds, where background work runs and writes, and what the machine allows. |
 | [heartbeats](heartbeats.md) | Idle sessions, the listing at a logon, and clients that all move at once. |
+| [worker-pools](worker-pools.md) | A listener and workers for each protocol, and limits that don't grow with them. |
 | [credit](credit.md) | One queue, in the gateway. |
 | [noisy-firms](noisy-firms.md) | Shares by firm of a gateway's reading, replays and snapshots. |
 | [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |

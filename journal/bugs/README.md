@@ -208,6 +208,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Bounds and fairness
 
+- [A session got four times its rate limit](rate-limit-for-each-interface.md)
 - [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
 - [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
 - [A lookup of an archived order with very many fills never ended](archived-sweep-never-answered.md)

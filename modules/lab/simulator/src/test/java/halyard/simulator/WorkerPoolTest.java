@@ -14,7 +14,7 @@ final class WorkerPoolTest extends PlainScenario {
         venue.gateway(Site.WEST).serveText();
         Operator.changeRules(venue, venue.primaryOf(0).orElseThrow(), List.of(new Setting.Rate(1, 1)), answer -> {});
         PlainClient binary = logOn(Site.WEST, 1);
-        var http = new HttpCaller(venue);
+        var http = new TextCaller(venue, Site.WEST);
         run(1000);
 
         binary.buy("a");

@@ -22,10 +22,10 @@ public final class WorkerPool<S extends Duty> {
     /** A connection's first input counts as being as old as two of the listener's sleeps. */
     private static final long LISTENER_SLEEP_NS = 15_000_000;
 
-    /** Many sessions send a packet each, and a turn for every packet would double their cost. */
-    private static final long TURN_GAP_NS_A_SESSION = 1000;
+    /** Many sessions send a packet each, and waking a worker for every packet costs both ends. See journal/worker-pools.md. */
+    private static final long TURN_GAP_NS_A_SESSION = 800;
 
-    private static final long MAX_TURN_GAP_NS = 250_000;
+    private static final long MAX_TURN_GAP_NS = 1_000_000;
 
     final Placement<PoolThread<S>> placement = new Placement<>();
     private final List<PoolThread<S>> workers = new ArrayList<>();
