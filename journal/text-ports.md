@@ -40,7 +40,7 @@ A logon still reads the session's open orders from each shard, eight sessions of
 ## Measured
 
 At 3717fe75, on 32 vCPUs: `halyard up`, and at once `halyard load --via V --profile spike --rate R --sessions N --seconds 14 --threads 10 --patience 4`. One run each, and two of the first.
-The host was busy: it stole 0.3 to 5 cores, and the binary control had four times its usual p50.
+The host was busy: it stole 0.3 to 5 cores, and even the binary control missed 15 ms.
 
 | load | sessions | rejected | p50, p99 ms | generator's lag, p99 ms | cores: workers, generator |
 | --- | ---: | ---: | --- | ---: | --- |
