@@ -27,12 +27,17 @@ public final class GatewayProcess {
     /** Binary, feed, FIX, HTTP and WebSocket. */
     private static final int CORES_A_WORKER = 5;
 
+    /** For one in each pool, with their tables of instruments and room to collect. */
+    private static final long HEAP_BYTES_A_WORKER = 256 << 20;
+
     private GatewayProcess() {}
 
     /** Gives a gateway the workers and limits that suit this process. */
     public static Host sized(Host host, GatewayNode node) {
         Venue venue = host.venue().current();
-        int workers = PoolSize.of(venue, node, Cores.given());
+        int workers = (int) Math.min(
+                PoolSize.of(venue, node, Cores.given()),
+                1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
         long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
                 ? unix.getMaxFileDescriptorCount()
                 : Integer.MAX_VALUE;

@@ -94,7 +94,7 @@ public final class ShardRules {
             throw new MalformedDataException("a listing is of another shard");
         }
         try {
-            return Instrument.of(listing);
+            return context.uplink().definitions.instrumentOf(listing);
         } catch (IllegalArgumentException e) {
             throw new MalformedDataException("a listing has a bad tick or lot: " + e.getMessage());
         }

@@ -287,7 +287,7 @@ public final class ReplicaLink {
 
     private void onRules(ShardRulesDecoder rules) {
         int start = rules.limit() + ShardRulesDecoder.settingsHeaderLength();
-        List<Setting> settings = Setting.readAll(new ByteReader().wrap(rules.buffer(), start, rules.settingsLength()));
+        List<Setting> settings = context.uplink().definitions.decode(rules.buffer(), start, rules.settingsLength());
         if (answersClients()) {
             listener.onRules(rules.position(), rules.lastRetiredInstrument(), settings);
         }

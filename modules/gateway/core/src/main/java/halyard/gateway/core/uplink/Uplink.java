@@ -29,6 +29,7 @@ public final class Uplink {
 
     private final int threadCount;
     private final boolean hasTrunks;
+    private final SharedDefinitions definitions = new SharedDefinitions();
     private final List<UplinkThread> threads = new ArrayList<>();
 
     /**
@@ -67,7 +68,7 @@ public final class Uplink {
         } else if (isFirst) {
             spawnThreads(worker);
         }
-        return new WorkerPort(worker, threads, hosted, isFirst);
+        return new WorkerPort(worker, threads, hosted, isFirst, definitions);
     }
 
     /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */

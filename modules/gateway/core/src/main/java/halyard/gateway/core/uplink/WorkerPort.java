@@ -17,6 +17,8 @@ public final class WorkerPort {
     /** It alone logs what all the workers see alike. */
     public final boolean isFirst;
 
+    public final SharedDefinitions definitions;
+
     private final Loop loop;
     private final List<UplinkThread> threads;
     private final WorkerMailboxes[] mailboxes;
@@ -27,7 +29,13 @@ public final class WorkerPort {
     private boolean hasUnread;
 
     /** {@code hosted} is the uplink's only thread, if this worker's loop runs it. */
-    WorkerPort(Loop loop, List<UplinkThread> threads, @Nullable Duty hosted, boolean isFirst) {
+    WorkerPort(
+            Loop loop,
+            List<UplinkThread> threads,
+            @Nullable Duty hosted,
+            boolean isFirst,
+            SharedDefinitions definitions) {
+        this.definitions = definitions;
         this.loop = loop;
         this.threads = List.copyOf(threads);
         this.hosted = hosted;
