@@ -40,11 +40,12 @@ A `fok` that fails only because of reserves, or with `cancel_resting`, walks the
 
 ## Evidence
 
-`RulebookTest` compares decoded events with the reference book's steps, on random flows, all 86 worked cases and Shanghai's 546 trades. In the flows and cases it goes on from checkpoints
+`RulebookTest` compares decoded events with the reference book's steps, on random flows, all 87 worked cases and Shanghai's 546 trades. In the flows and cases it goes on from checkpoints
 that were written amid trading. `ReplicatedMarketTest` replays a real shard's history, with its own ticks and three lost primaries, on the reference book.
 On real processes, the Java library of 0.2.0 got each of the 593,690 fills of an uncross once, and its feed added up to the official volume.
 
-The comparison's one find was no rule: the last price had been put in two words that looked free, and were shortcuts.
+The comparison found two faults. The last price had been put in two words that looked free, and were shortcuts. And only a run with `-Dhalyard.rulebookSeeds=600` met a replace with a stop price
+that got the wrong one of two refusals.
 
 ## Speed
 
@@ -72,6 +73,6 @@ A profile shows no one cause. The table is from before those changes, and before
 | 2 million in 2,400 books, by `auction uncross --all` | 4.7 s | 8.7 s | 18 s |
 
 Every fill came once, but the shard changed its primary in both runs. The guess had been that it wouldn't, since all three replicas trail alike. But a primary counts as stuck after 480 ms, and hands over to
-whichever backup finishes first. It is now excused 10 µs for each step and fill of an uncross or a cascade. Those runs are from before that.
+whichever backup finishes first. It is now excused 10 µs for each step and fill of an uncross or a cascade. Those runs are from before that. In one run since, on a busy machine, the 500,000 kept their primary.
 
 What is left is that an uncross is one entry, whose 31 MB of events go to every gateway ahead of later acks. To get under 250 ms it would have to be several entries, with the instrument's actions held between them.

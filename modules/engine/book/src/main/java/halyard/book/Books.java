@@ -124,20 +124,23 @@ public final class Books {
                 && isDelisted(setting.subject());
     }
 
-    /** Cancels an order, or one side of a quote, for a sweep. Returns false if it is not open, or has just expired. */
-    public boolean cancel(int account, int instrument, ClientId id, CancelCause cause, StepListener listener) {
+    /** Cancels an order, or the sides of a quote, for a sweep. Returns how many were open and had not just expired. */
+    public int cancel(int account, int instrument, ClientId id, CancelCause cause, StepListener listener) {
         if (openOrderCount(instrument) == 0) {
-            return false;
+            return 0;
         }
         steps.listener = listener;
         long book = resting.book(instrument);
         consequences.expire(markets.of(instrument), book);
         int order = resting.index().findOrderOrQuote(account, instrument, id, 0);
-        if (order != Slab.NONE) {
+        int count = 0;
+        for (; order != Slab.NONE; count++) {
+            boolean isQuote = Order.has(resting.table().at(order), Order.QUOTE);
             steps.cancel(book, order, cause);
+            order = isQuote ? resting.index().findOrderOrQuote(account, instrument, id, 0) : Slab.NONE;
         }
         Reference.reachabilityFence(resting);
-        return order != Slab.NONE;
+        return count;
     }
 
     /** Whether {@link #cancel} would find anything. Unlike {@link #isOpen}, it knows quotes. */

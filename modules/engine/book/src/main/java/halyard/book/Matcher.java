@@ -190,7 +190,8 @@ final class Matcher {
             Market market, long book, int order, Action action, @Nullable Outcome bySettings, Result result) {
         long at = orders.at(order);
         long makers = Book.opposite(Book.ladder(book, result.side));
-        Outcome refusal = meets(market, makers, limitRank(makers, action), result)
+        // A replace that names a stop price meets no order.
+        Outcome refusal = !action.hasTerms() && meets(market, makers, limitRank(makers, action), result)
                 ? Refusals.firstOf(bySettings, refusalOnMeeting(makers, action, Order.has(at, Order.POST_ONLY)))
                 : bySettings;
         if (refusal != null) {

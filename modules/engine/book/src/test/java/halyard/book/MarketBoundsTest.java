@@ -47,7 +47,7 @@ class MarketBoundsTest {
         assertThat(books.openOrderCount()).isEqualTo(taken);
         assertThat(order(1, 2, Side.BUY).isRefusal()).as("in another book").isFalse();
         assertThat(books.cancel(1, 1, ClientId.of("o1"), CancelCause.MASS_CANCEL, IGNORE))
-                .isTrue();
+                .isOne();
         assertThat(order(1, 1, Side.BUY).isRefusal()).as("after a cancel").isFalse();
         assertThat(order(2, 1, Side.BUY).isRefusal()).as("of another firm").isFalse();
     }

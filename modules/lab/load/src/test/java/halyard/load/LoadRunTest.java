@@ -195,7 +195,7 @@ class LoadRunTest {
 
         assertThat(report.offered()).isEqualTo(1);
         assertThat(report.problems()).isNotEmpty();
-        assertThat(warnings).singleElement().asString().contains("line 3", "the engine has no stop orders");
+        assertThat(warnings).singleElement().asString().contains("line 3", "a running venue takes no stop orders");
     }
 
     @Test

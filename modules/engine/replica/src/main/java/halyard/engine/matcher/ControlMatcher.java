@@ -125,9 +125,8 @@ final class ControlMatcher {
     /** The order may have traded or been cancelled since the primary saw it. */
     private void cancel(Control.CancelOrder step, MatchedState state) {
         Sweep sweep = state.sweeps.find(step.sweep());
-        // Both sides of a quote may have the ID.
-        while (sweep != null && state.books.cancel(step.account(), step.instrument(), step.id(), sweep.cause, events)) {
-            sweep.cancelled++;
+        if (sweep != null) {
+            sweep.cancelled += state.books.cancel(step.account(), step.instrument(), step.id(), sweep.cause, events);
         }
         if (!events.hasEvent()) {
             events.control(step);
