@@ -84,6 +84,21 @@ Each figure is from one run.
 The run kept no logs, so the cause is inferred. Orders that a takeover rejects come back late, below their stem's mark. Each load's prefix is random, so it lay inside the joined ranges, and each late counter took two reads. The disk's rejects then made more of them late.
 `AgedIndexTest` showed just that: 1,978 of 2,000 late counters went to disk. A copy of the stems' marks for each period, 1.5 MB in all, brought it under 40. That build also lacked the shedding of resubmissions.
 
+With both fixes it did not collapse, and `check` passed. The host was busy this time (the cores waited 93 s in all), so even the new venue was slow.
+The scenario still **failed**: 219 rows had no final answer. The likely source is `Unknown`s in the spike with random IDs, whose clients don't retry; that was not traced.
+
+| | measured | target |
+| --- | --- | --- |
+| ordered IDs' p99, new and aged | 84 and 75 ms | within 10% |
+| rejected while it aged, with 2% of accounts on random IDs | 0.9% | |
+| a quarter on random IDs: disk lookups a second; rejected | 31,300; 7.2% | |
+| then, open orders' cancels' p99 | 149 ms | 20, missed |
+| then, rejects' p99 | 1,024 ms | quick, missed |
+| without North: ack gap; p99; rejected after the takeover | 161 ms; 146 ms; none | |
+| the oldest 1,000 IDs, then and after a rebuild | all got their first outcomes | |
+
+The slow rejects may be cancels of ended orders, which are never shed and wait their whole second behind their firm's orders.
+
 Two runs with one shard were on a machine that was shared with builds, at load averages of 50 to over 100. The second had both fixes, and was starved from its first second.
 
 | | 60,000 a second, 16 MB | 100,000 a second, 32 MB |
@@ -111,7 +126,7 @@ Two runs with one shard were on a machine that was shared with builds, at load a
 
 ## Not done
 
-- The scaled venue has not been run at full rate since its collapse was fixed, so a p99 within 10% of a new venue's is shown only at 60,000 a second.
+- The scaled venue at full size, with logs, on a quiet host.
 - 80% of the disk's rate is still not shown, and neither are cancels under 20 ms past that rate on real processes.
 - Slices are opened one after the other, which adds up to 3 s to a start for each year.
 - A replica that already lacks a stretch can't skip a second, and one that restarts in mid-copy first compares what it had copied.
