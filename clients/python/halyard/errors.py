@@ -44,7 +44,10 @@ class Cut:
 
 
 class HistoryChanged(Refused):
-    """An operator has lost reports that this session was given. A new client goes on with resume_from."""
+    """An operator has lost reports that this session was given. A new client goes on with resume_from.
+
+    Its on_report hears again each voided ack and fill that the venue has kept.
+    """
 
     def __init__(self, reason: str, cuts: Sequence[Cut], resume_from: str) -> None:
         super().__init__(reason)

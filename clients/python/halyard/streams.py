@@ -20,6 +20,18 @@ class Cursor:
     seen: int = 0
 
 
+@dataclass(frozen=True)
+class Undone:
+    """What a cut had the program undo: a shard's acks after a position, in the eras before this one."""
+
+    shard: int
+    position: int
+    era: int
+
+    def covers(self, ack: Json) -> bool:
+        return bool(ack["shard"] == self.shard and int(ack["position"]) > self.position and ack["era"] < self.era)
+
+
 class Cursors(dict[int, Cursor]):
     """By shard."""
 
@@ -47,6 +59,7 @@ class Reports:
         # Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if we made it.
         self._first_logon = ""
         self._since_ns: int | None = None
+        self._undone: list[Undone] = []
         self._on_ack = on_ack
         self._on_report = on_report
         # Acks that await fills: one for each shard's stream, and one for its repeats.
@@ -55,15 +68,21 @@ class Reports:
     def resume(self, saved: Json) -> None:
         self.cursors.update((cursor["shard"], Cursor(**cursor)) for cursor in saved["cursors"])
         self._first_logon = saved.get("first_logon", "")
+        self._undone = [Undone(**acks) for acks in saved.get("undone", [])]
 
     def save(self) -> Json:
         """A shard that has yet to be heard may be at work before a restart, which resumes it from the first logon."""
-        return {"cursors": self.cursors.to_json(), "first_logon": self._first_logon if self._defers_start() else ""}
+        return {
+            "cursors": self.cursors.to_json(),
+            "first_logon": self._first_logon if self._defers_start() else "",
+            "undone": [asdict(acks) for acks in self._undone],
+        }
 
     def rewound(self, cuts: Sequence[Json]) -> "Reports":
         """A copy to save. This one keeps its cursors, so that a program which ignores the cuts is refused again."""
         other = copy.copy(self)
         other.cursors = Cursors(self.cursors)
+        other._undone = self._undone + [Undone(cut["shard"], int(cut["position"]), cut["resume_era"]) for cut in cuts]
         for cut in cuts:
             position, number = int(cut["resume_position"]), int(cut["resume_report_number"])
             shard, seen = cut["shard"], int(cut["position"])
@@ -115,7 +134,7 @@ class Reports:
             del self._unfinished[slot]
             if ack["client_id"] is not None:
                 self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
-            else:
+            if ack["client_id"] is None or (not message["repeat"] and any(acks.covers(ack) for acks in self._undone)):
                 self._on_report(decode(Ack, ack))
 
 

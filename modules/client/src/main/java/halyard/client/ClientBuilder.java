@@ -20,6 +20,7 @@ public final class ClientBuilder {
     Consumer<Cancellation> onCancel = cancellation -> {};
     Consumer<String> onNotice = line -> {};
     Consumer<HistoryChange> onHistoryChanged = change -> {};
+    Consumer<Receipt> onKept = receipt -> {};
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
     long graceMs;
@@ -139,6 +140,12 @@ public final class ClientBuilder {
     /** Hears which reports are void, and where to go on from, just before the client stops because an operator has lost them. */
     public ClientBuilder onHistoryChanged(Consumer<HistoryChange> listener) {
         onHistoryChanged = listener;
+        return this;
+    }
+
+    /** After a {@link HistoryChange#resumeFrom}, hears again each voided receipt that the venue has kept, once and in order. */
+    public ClientBuilder onKept(Consumer<Receipt> listener) {
+        onKept = listener;
         return this;
     }
 

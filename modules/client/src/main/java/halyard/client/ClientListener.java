@@ -28,6 +28,9 @@ public interface ClientListener {
     /** Comes before {@link #onRefused}, if the cursors have seen past a cut. */
     default void onHistoryChanged(HistoryChange change) {}
 
+    /** The ack of a submission that a {@link HistoryChange} voided, but that the venue has kept, with its fills. */
+    default void onKept(Ack ack) {}
+
     /** The venue refused the key or the cursors, or another client took the session, and the client has closed. */
     default void onRefused(String reason) {}
 }

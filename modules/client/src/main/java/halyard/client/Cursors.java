@@ -8,12 +8,30 @@ import java.util.List;
  * a restart. A feed's cursors suit only the same set of instruments.
  *
  * @param firstLogon where the shards that are left out start, as a gateway gave it, or empty for from now
+ * @param undone what each {@link HistoryChange} had the program undo
  */
-public record Cursors(long venueId, List<Shard> shards, String firstLogon) {
+public record Cursors(long venueId, List<Shard> shards, String firstLogon, List<Undone> undone) {
     /** Starts every shard from now. */
     public static final Cursors NONE = new Cursors(0, List.of());
 
     private static final String SINCE = "since:";
+    private static final String UNDONE = "undone:";
+
+    /** A shard's acks after a position, in the eras before this one. */
+    public record Undone(int shard, long position, int era) {
+        private static Undone parse(String word) {
+            String[] parts = word.split(":", -1);
+            if (parts.length != 4) {
+                throw new IllegalArgumentException("expected undone:shard:position:era");
+            }
+            return new Undone(Integer.parseInt(parts[1]), Long.parseLong(parts[2]), Integer.parseInt(parts[3]));
+        }
+
+        @Override
+        public String toString() {
+            return UNDONE + shard + ":" + position + ":" + era;
+        }
+    }
 
     /**
      * One shard's cursor.
@@ -59,6 +77,11 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon) {
 
     public Cursors {
         shards = List.copyOf(shards);
+        undone = List.copyOf(undone);
+    }
+
+    public Cursors(long venueId, List<Shard> shards, String firstLogon) {
+        this(venueId, shards, firstLogon, List.of());
     }
 
     public Cursors(long venueId, List<Shard> shards) {
@@ -69,19 +92,32 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon) {
     public static Cursors parse(String text) {
         String[] words = text.strip().split(" ", -1);
         var shards = new ArrayList<Shard>();
+        var undone = new ArrayList<Undone>();
         String firstLogon = "";
         try {
             for (int i = 1; i < words.length; i++) {
                 if (words[i].startsWith(SINCE)) {
                     firstLogon = words[i].substring(SINCE.length());
+                } else if (words[i].startsWith(UNDONE)) {
+                    undone.add(Undone.parse(words[i]));
                 } else {
                     shards.add(Shard.parse(words[i]));
                 }
             }
-            return new Cursors(Long.parseUnsignedLong(words[0], 16), shards, firstLogon);
+            return new Cursors(Long.parseUnsignedLong(words[0], 16), shards, firstLogon, undone);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("'" + text + "' is not a saved set of cursors", e);
         }
+    }
+
+    boolean haveUndone(int shard, long position, int era) {
+        for (int i = 0; i < undone.size(); i++) {
+            Undone acks = undone.get(i);
+            if (shard == acks.shard && position > acks.position && era < acks.era) {
+                return true;
+            }
+        }
+        return false;
     }
 
     boolean suit(Listing listing) {
@@ -93,6 +129,7 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon) {
     public String toString() {
         var text = new StringBuilder(Long.toHexString(venueId));
         shards.forEach(shard -> text.append(' ').append(shard));
+        undone.forEach(acks -> text.append(' ').append(acks));
         return firstLogon.isEmpty() ? text.toString() : text + " " + SINCE + firstLogon;
     }
 }

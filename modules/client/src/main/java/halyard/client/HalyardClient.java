@@ -38,6 +38,7 @@ public final class HalyardClient implements AutoCloseable {
     private final Consumer<Cancellation> onCancel;
     private final Consumer<String> onNotice;
     private final Consumer<HistoryChange> onHistoryChanged;
+    private final Consumer<Receipt> onKept;
     private final NettyLoop loop;
     private final ClientCore core;
     private final Failure windowFull;
@@ -60,6 +61,7 @@ public final class HalyardClient implements AutoCloseable {
         onCancel = builder.onCancel;
         onNotice = builder.onNotice;
         onHistoryChanged = builder.onHistoryChanged;
+        onKept = builder.onKept;
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
                 RejectCause.OVERLOAD,
@@ -398,6 +400,13 @@ public final class HalyardClient implements AutoCloseable {
         @Override
         public void onHistoryChanged(HistoryChange change) {
             onHistoryChanged.accept(change);
+        }
+
+        @Override
+        public void onKept(Ack ack) {
+            if (handover.awaitProgram()) {
+                onKept.accept(Receipt.of(ack, listing()));
+            }
         }
 
         @Override

@@ -36,12 +36,16 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         }
         var resume = new Cursors.Shard(
                 cut.shard, told.resumePosition(), told.resumeReportNumber(), told.resumeEra(), cut.position);
+        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era());
         return new HistoryChange(
                 Stream.concat(cuts.stream(), Stream.of(cut)).toList(),
                 new Cursors(
                         resumeFrom.venueId(),
                         resumeFrom.shards().stream()
                                 .map(cursor -> cursor.shard() == cut.shard ? resume : cursor)
+                                .toList(),
+                        resumeFrom.firstLogon(),
+                        Stream.concat(resumeFrom.undone().stream(), Stream.of(undone))
                                 .toList()));
     }
 }

@@ -3,6 +3,7 @@ package halyard.client;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.orders.CancelCause;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
@@ -119,7 +120,7 @@ final class ReportStream {
             shard.noteRepeat(ack.position, ack.epoch);
         }
         if (ack.isWhole()) {
-            onWholeAck.accept(ack);
+            deliver(ack);
         }
     }
 
@@ -139,7 +140,7 @@ final class ReportStream {
         if (ack.awaits(fill)) {
             ack.add(fill);
             if (ack.isWhole()) {
-                onWholeAck.accept(ack);
+                deliver(ack);
             }
         }
     }
@@ -160,7 +161,18 @@ final class ReportStream {
                 cursors.add(new Cursors.Shard(i, shard.position, shard.number, shard.era, shard.seen));
             }
         }
-        return new Cursors(venueId, cursors, defersStart() ? firstLogon : "");
+        return new Cursors(venueId, cursors, defersStart() ? firstLogon : "", start.undone());
+    }
+
+    private void deliver(Ack whole) {
+        if (whole.reportNumber != 0
+                && whole.cancelCause == CancelCause.NONE
+                && !start.undone().isEmpty()
+                && start.haveUndone(
+                        Sharding.shardOf(whole.instrument, shards.length), whole.position, Era.of(whole.epoch))) {
+            listener.onKept(whole);
+        }
+        onWholeAck.accept(whole);
     }
 
     private Shard shardOf(int instrument) {

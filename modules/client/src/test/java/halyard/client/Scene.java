@@ -23,6 +23,7 @@ final class Scene implements ClientListener {
     final List<String> answers = new ArrayList<>();
 
     final List<String> reports = new ArrayList<>();
+    final List<String> kept = new ArrayList<>();
     final List<Site> visits = new ArrayList<>();
     final List<Disconnect.Cause> disconnects = new ArrayList<>();
     Loop loop;
@@ -113,6 +114,11 @@ final class Scene implements ClientListener {
     @Override
     public void onReport(Ack ack) {
         reports.add(ack.clientId.toString());
+    }
+
+    @Override
+    public void onKept(Ack ack) {
+        kept.add(ack.clientId + " with " + ack.fillCount);
     }
 
     @Override

@@ -1,0 +1,60 @@
+package halyard.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.clientprotocol.sbe.CutDecoder;
+import halyard.clientprotocol.sbe.CutEncoder;
+import halyard.clientprotocol.sbe.KindCode;
+import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import java.util.List;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Test;
+
+/** The session has seen 9 positions of shard 0, and has yet to hear shard 1. Era 1 voids all after position 1. */
+class HistoryChangeTest {
+    private final Cursors before =
+            new Cursors(ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 0, 0, 0, 9)), "at-1");
+
+    @Test
+    void voidedAcksThatWereKeptComeAgain() {
+        Cursors saved = Cursors.parse(resumeFrom().toString());
+        Scene scene = new Scene().start(settings -> settings.withCursors(saved));
+
+        scene.north.ack(attempt("never-voided"));
+        scene.north.ack(attempt("rests"));
+        scene.north.ack(attempt("rests"), 0, true);
+        scene.north.ack(attempt("trades"), 1, false);
+        scene.north.fill("trades", 100, false, false);
+        scene.run(1);
+
+        assertThat(scene.kept).containsExactly("rests with 0", "trades with 1");
+        assertThat(scene.client.reportCursors().undone()).containsExactly(new Cursors.Undone(0, 1, 1));
+    }
+
+    @Test
+    void acksOfTheNewEraAndOfOtherShardsWereNotUndone() {
+        assertThat(resumeFrom().haveUndone(0, 2, 1)).isFalse();
+        assertThat(resumeFrom().haveUndone(1, 2, 0)).isFalse();
+    }
+
+    @Test
+    void anUnheardShardStillStartsFromTheFirstLogon() {
+        assertThat(resumeFrom().firstLogon()).isEqualTo("at-1");
+    }
+
+    private Cursors resumeFrom() {
+        var frame = new ExpandableArrayBuffer();
+        new CutEncoder()
+                .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                .position(1)
+                .resumeEra(1);
+        return new HistoryChange(List.of(), before)
+                .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()))
+                .resumeFrom();
+    }
+
+    private static ScriptedGateway.Attempt attempt(String clientId) {
+        return new ScriptedGateway.Attempt(0, 0, 1, 1, KindCode.NEW, clientId, false, 0, 0);
+    }
+}
