@@ -262,9 +262,14 @@ class ControlCommandsTest {
         var fills = new LinkedBlockingQueue<Execution>();
         var feed = new LinkedBlockingQueue<Object>();
         var notices = new CopyOnWriteArrayList<String>();
-        try (HalyardClient seller = builder(3, 2).onFill(fills::add).connect();
-                HalyardClient buyer =
-                        builder(8, 1).onFill(fills::add).onNotice(notices::add).connect()) {
+        // A cluster that is not warmed up may reject part of a burst.
+        try (HalyardClient seller =
+                        builder(3, 2).retries(Retries.ALL).onFill(fills::add).connect();
+                HalyardClient buyer = builder(8, 1)
+                        .retries(Retries.ALL)
+                        .onFill(fills::add)
+                        .onNotice(notices::add)
+                        .connect()) {
             run("auction corridors I0100 --dynamic 0.001").failsWith("not a multiple of 0.01");
             assertThat(run("auction corridors I0100 --dynamic 5% --reference 1").succeeds())
                     .containsPattern("open +continuous +none +1.00 +1.00 .* 5% +none +none +120");
@@ -282,9 +287,9 @@ class ControlCommandsTest {
                             .join()
                             .outcome())
                     .isEqualTo(Outcome.REFUSED_PHASE);
-            IntStream.range(0, 1000)
-                    .mapToObj(i -> buyer.submit(
-                            Request.limit(sweep.account(), "I0100", "b" + i, Side.BUY, i == 0 ? 2002 : 1, 107)))
+            buy(buyer, "I0100", "large", 2002, 107);
+            IntStream.range(1, 1000)
+                    .mapToObj(i -> buyer.submit(Request.limit(sweep.account(), "I0100", "b" + i, Side.BUY, 1, 107)))
                     .toList()
                     .forEach(CompletableFuture::join);
             buyer.subscribe(List.of("I0100"), new MarketListener() {
