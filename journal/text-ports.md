@@ -32,7 +32,7 @@ None of these has been timed alone. The shares are of a profile on a busy machin
 | Each new SendingTime was parsed whole: 5.3% of a worker. With thin sessions that is every message. | Only its seconds are, within a minute. |
 | A FIX mark's event went to every worker of every gateway. | It goes to none. |
 
-The last was not foreseen. Under FIX, the three idle pools took 2.5 to 2.9 cores, and under the other protocols 0.6 to 0.9. It was changed after the runs below, and has not been measured.
+The last was not foreseen. Under FIX, the three idle pools took 2.5 to 2.9 cores, and under the other protocols 0.6 to 0.9. They now take 0.6 under FIX too.
 
 Two things were left. An entry holds about eight marks, but a worker seldom has more than one ready. Holding them for 0.1 s would fill entries, and would also widen the time in which a false receipt can't be taken back.
 A logon still reads the session's open orders from each shard, eight sessions of a firm at a time.
@@ -51,6 +51,18 @@ The host was busy: it stole 0.3 to 5 cores, and even the binary control missed 1
 | FIX, 100,000/s, until North was killed | 1,992 | 0 | p99 77 to 440 in each second | | 7.2, 3.9 |
 
 At 200,000 the generator fell behind: it sent 149,000 and 178,000 a second over FIX, and 122,000 over WebSocket. So those latencies are mostly its own. Its ten threads were only half busy.
-Whether they waited for a core or for each other is not known. The profiles of both sides are flat, with hash maps' cache misses the largest part, at 4 to 8%.
+The profiles of both sides are flat, with hash maps' cache misses the largest part, at 4 to 8%.
 
 When North was killed, its 664 sessions moved. The rejects, 37,140 in all, ended within 4 s, and North's slowest row took 2.7 s.
+
+A second set, at a94ed817, has the change to marks, and counts how long the generator's threads were ready but had no core. The host stole up to 6.5 cores.
+
+| load | threads | rejected | p50, p99 ms | lag, p99 ms | cores: workers, generator running, generator waiting, idle |
+| --- | ---: | ---: | --- | ---: | --- |
+| FIX, 200,000/s | 16 | | not done within its 90 s | | 9.3, 5.4, 10.3, 4.7 |
+| WebSocket, 200,000/s | 16 | 0.7% | 2,714, 9,495 | 9,429 | 5.7, 6.1, 6.9, 7.8 |
+| FIX, 50,000/s | 10 | 0 | 14.8, 87 | 26 | 6.9, 3.9, 4.2, 8.7 |
+| HTTP, 50,000/s | 10 | 3 rows | 10.1, 288; 12 to 38 from the fifth second | 67 | 6.5, 4.3, 4.0, 8.6 |
+
+So more threads don't help, as we had guessed they would. **They wait for a core as long as they run, while a quarter of the machine is idle.** And the workers take 7 cores at 50,000 a second and
+only 8 or 9 at three times that, so most of their cost is in waking, and not in the requests. Where threads are placed, and how often they wake, is the next thing to try.

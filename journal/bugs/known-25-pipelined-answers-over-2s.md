@@ -19,3 +19,4 @@ A pipeline with no new order or replace in it is [never closed](known-29-cancels
 **Partly open.** On b85b30ca the finder's script failed twice: with a slowest answer of 2.7 s on a busy machine, and of 3.1 s on an idle one, where the script itself stalled for 0.9 s.
 One run on 6ff5b363 passed, with 2.3 s and a stall of 0.5 s. Whether the host or a change between them is the cause is not known, and no test shows it.
 With [one deadline for each request](../deadlines.md) it failed once more, at a load average of about 100 on 32 cores: 9 of 1,440 orders were late, the slowest took 3.0 s, and the script stalled for 0.7 s.
+On a machine that ran nothing else it passed, with 2.5 s and a stall of 0.9 s.
