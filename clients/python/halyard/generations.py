@@ -1,5 +1,7 @@
 """Numbers a client's connections, so that nothing it left on one is sequenced behind the next."""
 
+import time
+
 from .messages import Json
 
 # More than another client will ever move.
@@ -23,6 +25,9 @@ class Generations:
             self._acted_on.add(report["shard"])
 
     def may_pass(self, shard: int, later: int) -> bool:
-        """It may be an ended program's, whose clock was ahead. Where this client has acted, it is a rival's."""
+        """It may be an ended program's, whose clock was ahead. Where this client has acted, it is a rival's.
+
+        Once it has acted anywhere, it takes a time between its own start and now for a later program's start.
+        """
         self._last = max(self._last, later + _LEAP)
-        return shard not in self._acted_on
+        return not self._acted_on or (shard not in self._acted_on and later > time.time_ns() // 1000)

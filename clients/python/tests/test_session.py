@@ -75,6 +75,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaisesRegex(Refused, "taken the session over"):
             await client.new(1, "X", "buy", 1, 1)
 
+    async def test_on_an_unused_shard_it_passes_only_a_generation_that_is_ahead_of_its_clock(self) -> None:
+        client = await self.connect([self.north.url])
+        order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
+        await until(lambda: self.north.requests)
+        self.north.report("ack", client_id="a", fill_count=0, request=self.north.requests[-1]["request"])
+        await order
+        self.north.send({"type": "later_generation", "shard": 1, "generation": str(2**61)})
+        await until(lambda: len(self.north.sessions) == 2)
+
+        with mock.patch("time.time_ns", return_value=1000 * (2**62 + 1)):
+            self.north.send({"type": "later_generation", "shard": 1, "generation": str(2**62)})
+            with self.assertRaisesRegex(Refused, "taken the session over"):
+                await asyncio.wait_for(client.wait_until_stopped(), 10)
+
     async def test_but_not_for_a_silence_of_its_own(self) -> None:
         await self.connect([self.north.url, self.south.url], silence_s=3)
         self.north.silence_ms = 3300

@@ -433,7 +433,7 @@ public final class ClientCore implements Duty {
 
         private void onLaterGeneration(Connection from, DirectBuffer frame) {
             var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-            if (generations.pass(later.shard(), later.generation())) {
+            if (generations.pass(later.shard(), later.generation(), loop.wallMicros())) {
                 // Before the rejects are read, so that those attempts are sent again.
                 from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
             } else {

@@ -24,10 +24,11 @@ final class Generations {
 
     /**
      * Returns whether the client may go on, above that generation. It may be that of a program which has ended, and whose
-     * clock was ahead. But where this client has acted, only one that came after it can be ahead.
+     * clock was ahead. But where this client has acted, only one that came after it can be ahead. Once it has
+     * acted anywhere, it takes a time between its own start and now for a later program's start.
      */
-    boolean pass(int shard, long later) {
+    boolean pass(int shard, long later, long nowMicros) {
         last = Math.max(last, later + LEAP);
-        return !actedOn.get(shard);
+        return actedOn.isEmpty() || (!actedOn.get(shard) && later > nowMicros);
     }
 }

@@ -15,9 +15,13 @@ abstract class PlainScenario {
 
     final FakeWorld world = new FakeWorld(7);
     final FakeNetwork network = world.network();
-    final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> {});
+    final SimulatedVenue venue = new SimulatedVenue(world, shardCount(), line -> {});
 
     private int nextZone = Site.COUNT;
+
+    int shardCount() {
+        return 1;
+    }
 
     @BeforeEach
     final void open() {
