@@ -21,4 +21,4 @@ Such a client is safe if it waits for the old connection's answers.
 
 **Cost.** Connections with generations can't be used at once.
 
-**Test.** `GenerationTest.leavingABusyFarConnectionWithoutAPause`. It replaces the expected failure, whose clients sent no mark and so could never pass.
+**Test.** `GenerationTest.leavingABusyFarConnectionWithoutAPause`. Without generations, `StandbyConnectionTest.leavingOneOfTwoBusyConnectionsWithoutAPause` is expected to fail.

@@ -75,6 +75,24 @@ class PastStampsTest {
         assertThat(shard.connect(Site.NORTH).stampAt(moment)).isStrictlyBetween(before, after);
     }
 
+    @Test
+    void aMomentBeforeTheReplicasMemoryIsUnknown() {
+        trade("before");
+        Moment forgotten = nowInNorth();
+        trade("after");
+
+        shard.keepsClocks = true;
+        shard.kill();
+        disks.forEach(disk -> disk.delete("timeline"));
+        restartAll();
+        Stamp later = trade("later");
+
+        ShardLink gateway = shard.connect(Site.NORTH);
+        assertThat(nowInNorth().clockId()).isEqualTo(forgotten.clockId());
+        assertThat(gateway.stampAt(forgotten)).isEqualTo(Stamp.NONE);
+        assertThat(gateway.stampAt(nowInNorth())).isGreaterThan(later);
+    }
+
     private void restartAll() {
         shard.kill();
         for (Site site : Site.values()) {

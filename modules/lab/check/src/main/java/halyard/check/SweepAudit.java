@@ -99,7 +99,8 @@ final class SweepAudit {
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
             case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
-            default -> true;
+            case NONE, BLOCK, END_OF_DAY -> true;
+            default -> false;
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,23 @@ final class StandbyConnectionTest extends PlainScenario {
         network.heal();
 
         assertOnlyTheSecondIsSequenced(other);
+    }
+
+    @Test
+    @KnownBug("connections-used-at-once")
+    void leavingOneOfTwoBusyConnectionsWithoutAPause() {
+        PlainClient one = logOnWithOrder(Site.WEST);
+        PlainClient other = logOn(Site.SOUTH);
+        keepBusy("busy", 2000, one, other);
+
+        one.replace("first", "order");
+        one.close();
+        other.replace("second", "order");
+        run(1000);
+
+        assertThat(other.heard)
+                .filteredOn(line -> line.matches("(first|second) .*"))
+                .endsWith("second RESTED");
     }
 
     @Test

@@ -7,6 +7,7 @@ import halyard.simulator.text.Request.Answer;
 import halyard.simulator.text.Request.Flaw;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,11 @@ final class ChainAudit {
     private final TextVenue venue;
     private final SentRequests sent;
     private final TrueHistory history;
+    /** For each shard, when each of its epochs began. */
+    private final List<Map<Integer, Long>> epochStartsNs;
 
-    ChainAudit(TextVenue venue, TrueHistory history) {
+    ChainAudit(TextVenue venue, TrueHistory history, List<Map<Integer, Long>> epochStartsNs) {
+        this.epochStartsNs = epochStartsNs;
         this.venue = venue;
         this.history = history;
         sent = venue.sent;
@@ -194,6 +198,8 @@ final class ChainAudit {
         }
         Sequenced link = history.entry(naming.namedId);
         return link != null
+                && epochStartsNs.get(link.shard()).entrySet().stream()
+                        .anyMatch(start -> start.getKey() > link.epoch() && start.getValue() < request.answeredNs)
                 && !sent.wasAckedBefore(request.namedId, request.sentNs)
                 && history.entries().stream()
                         .filter(entry -> entry.shard() == link.shard() && entry.epoch() == link.epoch())
