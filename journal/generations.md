@@ -28,9 +28,10 @@ These options were reasoned about, and only the chosen ones built.
 | | Their start, plus one for each connection | Taken. |
 | When does a refused library stop? | Once admitted anywhere | No. An ended program with a fast clock may have used only other shards. |
 | | Never | Two programs would take turns for ever. |
-| | If it has had an ack on that shard | Taken. Otherwise it logs on above the number, and resends. |
+| | If it has had an ack on that shard | Not enough. The older of two programs [won from an unused shard](bugs/older-client-wins-on-unused-shard.md). |
+| | Also if it has had one anywhere, and its clock has passed the number | Taken. Otherwise it logs on above the number, and resends. |
 
-So of two living programs it is the newer that stops, if the older first meets it on a shard that it has never used.
+So of two living programs it is the newer that stops, if the older has never acted.
 
 A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is the record's plus its mark's version. Neither falls, and the second rises with each logon, so no further write is needed.
 A shard that answers after the Logon gets none, because the client may have moved by then, and the fence applies there.

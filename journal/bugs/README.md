@@ -10,6 +10,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel that named an invalid replace left the order resting](cancel-behind-invalid-replace.md)
 - [A cancel that named a rejected replace was refused for good](cancel-behind-rejected-replace.md)
 - [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
+- [After a takeover, a sound chain can be called invalid](chain-invalid-after-takeover.md) †
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
 - [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)
@@ -118,6 +119,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A reduce was shed if the news of its session's old connection was slow](late-fence-sheds-reduce.md) †
 - [A short cut between sites reordered one unbroken connection](link-blip-reorders-one-connection.md)
 - [Of two clients of one session, the older could stop the newer](older-client-wins-by-moving.md)
+- [The older of two clients stopped the newer, from a shard that it had never used](older-client-wins-on-unused-shard.md) †
 - [The Python client resent changes in a random order](python-resend-undoes-replace.md)
 - [The Python client stopped for good on its own late logon](python-superseded-by-itself.md)
 - [An attempt on a broken connection was sequenced behind the next connection's](reorder-across-reconnect.md)
