@@ -4,11 +4,64 @@ import static halyard.fix.RawClient.order;
 import static halyard.fix.TestVenue.ACME_KEY;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.Site;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class MoveTest extends SharedVenue {
+    private static final String PASSED = "a later connection of the session has acted";
+
+    @Test
+    void aLogonOutranksALibraryThatHasReconnectedSinceItLastActed() {
+        int session = venue().newSession();
+        assertThat(venue().sendOrderOutsideFix(session, 1000)).isEqualTo("acked");
+        try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
+            enter(next, "later");
+
+            assertThat(venue().sendOrderOutsideFix(session, 1005)).isEqualTo(PASSED);
+        }
+    }
+
+    @Test
+    void aShardThatWasAwayAtTheLogonGetsAGenerationOnceTheClientShowsThatItIsStillThere(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
+            try (var other = venue.trader(SOUTH)) {
+                other.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            }
+            venue.restartEnginesWith(List.of(1));
+            try (var next = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71)) {
+                List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
+                Received question = next.nextOfAnyType();
+                while (!question.get(35).equals("1")) {
+                    question = next.nextOfAnyType();
+                }
+                next.confirms = false;
+                enter(next, "unproven");
+                assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
+
+                next.send("35=0|112=" + question.get(112));
+                enter(next, "proven");
+
+                assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo(PASSED);
+            }
+        }
+    }
+
+    /** On the first shard. It skips the reports of the session's other orders. */
+    private static void enter(RawClient client, String id) {
+        Received answer = client.ask(order(id, 1, "S1", "buy", "1", "5"));
+        while (answer.get(11).startsWith("other-")) {
+            answer = client.next();
+        }
+        answer.has("150=0|11=" + id);
+    }
+
     @Test
     void whatAFrozenGatewayHadNotReadIsNotSequencedBehindTheNextConnection() throws InterruptedException {
         String symbol = venue().newSymbol();
@@ -25,7 +78,7 @@ class MoveTest extends SharedVenue {
             Received report = old.next();
             (report.get(35).equals("j") ? report : old.next()).has("35=j|379=first|20020=OVERLOAD");
             Received last = old.next();
-            (last.get(35).equals("5") ? last : old.next()).has("35=5|58=a later connection of the session has acted");
+            (last.get(35).equals("5") ? last : old.next()).has("35=5|58=" + PASSED);
         }
     }
 }

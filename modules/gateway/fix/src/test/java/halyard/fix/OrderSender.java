@@ -6,6 +6,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
+import halyard.orders.Generation;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +17,7 @@ final class OrderSender extends QuietClient {
     private final CompletableFuture<String> fate;
     private final Session session;
 
-    OrderSender(GatewayCore core, int number, CompletableFuture<String> fate) {
+    OrderSender(GatewayCore core, int number, long generation, CompletableFuture<String> fate) {
         this.fate = fate;
         order.account = 1;
         order.instrument = 1;
@@ -24,6 +25,9 @@ final class OrderSender extends QuietClient {
         order.price = 1;
         order.quantity = 1;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), number, List.of(), this);
+        if (generation != Generation.NONE) {
+            session.generations.assign(shard -> generation);
+        }
     }
 
     @Override

@@ -16,6 +16,7 @@ import halyard.gateway.core.Meters;
 import halyard.gateway.core.session.FormerNotes;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -279,11 +280,15 @@ public final class TestVenue implements AutoCloseable {
 
     /** In a session of the first firm, opened as the other interfaces do. Returns "acked", or why the session ended. */
     String sendOrderOutsideFix(int session) {
+        return sendOrderOutsideFix(session, Generation.NONE);
+    }
+
+    String sendOrderOutsideFix(int session, long generation) {
         var fate = new CompletableFuture<String>();
         try (var loop = new NettyLoop("other", 0, failures::add)) {
             loop.start(started -> {
                 var core = newCore(started);
-                new OrderSender(core, session, fate).onTick();
+                new OrderSender(core, session, generation, fate).onTick();
                 return core;
             });
             return fate.orTimeout(20, TimeUnit.SECONDS).join();
@@ -317,7 +322,7 @@ public final class TestVenue implements AutoCloseable {
         startEngine(site, IntStream.range(0, SHARDS).boxed().toList());
     }
 
-    private void startEngine(Site site, List<Integer> shards) {
+    void startEngine(Site site, List<Integer> shards) {
         var loop = new NettyLoop(site + "-engine", 0, failures::add);
         loop.mute();
         loop.secureWith(security);

@@ -80,7 +80,7 @@ final class MarkStore {
     long generation() {
         return writtenAt() == Session.NO_POSITION
                 ? Generation.NONE
-                : record().versionOf(SessionValue.Slot.GENERATION) + slot.version();
+                : Generation.leapFrom(record().versionOf(SessionValue.Slot.GENERATION)) + slot.version();
     }
 
     boolean hasMetFullDisk() {

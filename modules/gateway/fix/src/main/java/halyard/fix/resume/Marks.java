@@ -27,7 +27,7 @@ public final class Marks {
     private static final long SEARCH_LIMIT_NS = 1_000_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
-    private static final long ASK_AGAIN_NS = 5_000_000_000L;
+    static final long ASK_AGAIN_NS = 5_000_000_000L;
 
     private final SessionContext context;
     private final Session session;
@@ -124,7 +124,7 @@ public final class Marks {
         return firstUnanswered;
     }
 
-    /** Call it before the Logon is answered. A shard that answers later gets none, since the client may have moved on by then. */
+    /** Call it before the Logon is answered. A shard that answers later gets a {@link LateGeneration}. */
     public void takeGenerations() {
         if (!context.logon().dropCopy()) {
             session.generations.assign(shard -> shards.get(shard).generation());
@@ -174,6 +174,7 @@ public final class Marks {
     }
 
     public void onTestAnswered(CharSequence id) {
+        shards.forEach(shard -> shard.onTestAnswered(id));
         if (awaitsReceipt && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
@@ -199,7 +200,7 @@ public final class Marks {
 
     /** Whether the journal may still have a mark from a receipt that has turned out false. */
     public boolean owesWithdrawal() {
-        return withdrawn && hasWork();
+        return withdrawn && shards.stream().anyMatch(ShardCursor::isUnstartedOrUnwritten);
     }
 
     private boolean isSearchOver() {

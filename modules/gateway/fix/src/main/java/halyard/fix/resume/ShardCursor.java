@@ -5,6 +5,7 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
+import halyard.orders.Generation;
 import halyard.orders.SessionRecord;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -55,6 +56,7 @@ public final class ShardCursor {
 
     private boolean unwritten;
     private long firstNumber;
+    private @Nullable LateGeneration unproven;
 
     ShardCursor(SessionContext context, Session session, Orders orders, int shard) {
         this.orders = orders;
@@ -105,9 +107,10 @@ public final class ShardCursor {
         return started;
     }
 
-    /** Answers are best given behind the replay, but a long one must not stop trading. */
+    /** Answers are best given behind the replay, and with a generation, but a long wait must not stop trading. */
     public boolean takesRequests() {
-        return started && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS || !isReplaying());
+        return started
+                && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS || (!isReplaying() && unproven == null));
     }
 
     /** Whether reports from before the logon have yet to be sent. */
@@ -116,6 +119,10 @@ public final class ShardCursor {
     }
 
     boolean hasWork() {
+        return isUnstartedOrUnwritten() || unproven != null;
+    }
+
+    boolean isUnstartedOrUnwritten() {
         return !started || unwritten;
     }
 
@@ -124,6 +131,12 @@ public final class ShardCursor {
     }
 
     void advance(boolean loggedOn) {
+        if (loggedOn && lacksGeneration()) {
+            if (unproven == null) {
+                unproven = new LateGeneration(context, shard, generation());
+            }
+            unproven.askIfDue();
+        }
         if (!store.isReady()) {
             return;
         }
@@ -145,6 +158,14 @@ public final class ShardCursor {
             if (unwritten) {
                 store.write(earned);
             }
+        }
+    }
+
+    void onTestAnswered(CharSequence id) {
+        long proven = unproven == null ? Generation.NONE : unproven.provenBy(id);
+        if (proven != Generation.NONE) {
+            unproven = null;
+            session.generations.assign(each -> each == shard ? proven : session.generations.on(each));
         }
     }
 
@@ -238,6 +259,10 @@ public final class ShardCursor {
             askedUpTo = atLogon.position();
             answered = true;
         }
+    }
+
+    private boolean lacksGeneration() {
+        return !context.logon().dropCopy() && atLogon() != null && session.generations.on(shard) == Generation.NONE;
     }
 
     private boolean needsMark() {
