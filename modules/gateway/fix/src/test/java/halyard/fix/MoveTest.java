@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,16 +16,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MoveTest extends SharedVenue {
     private static final String PASSED = "a later connection of the session has acted";
+    private static final long AHEAD = 1L << 60;
 
     @Test
     void aLogonOutranksALibraryThatHasReconnectedSinceItLastActed() {
         int session = venue().newSession();
-        assertThat(venue().sendOrderOutsideFix(session, 1000)).isEqualTo("acked");
-        try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
-            enter(next, "later");
+        assertThat(venue().sendOrderOutsideFix(session, AHEAD)).isEqualTo("acked");
 
-            assertThat(venue().sendOrderOutsideFix(session, 1005)).isEqualTo(PASSED);
-        }
+        assertThat(orderBehindALaterLogon(session, AHEAD + 5)).isEqualTo(PASSED);
+    }
+
+    @Test
+    void aLogonOutranksAnEarlierLibraryThatHasNotActed() {
+        long startedMicros = (System.currentTimeMillis() - 1000) * 1000;
+
+        assertThat(orderBehindALaterLogon(venue().newSession(), startedMicros)).isEqualTo(PASSED);
+    }
+
+    @Test
+    @KnownBug("left-connection-rearms-behind-fix")
+    void evenIfThatOnesClockIsAhead() {
+        assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD)).isEqualTo(PASSED);
     }
 
     @Test
@@ -53,15 +65,6 @@ class MoveTest extends SharedVenue {
         }
     }
 
-    /** On the first shard. It skips the reports of the session's other orders. */
-    private static void enter(RawClient client, String id) {
-        Received answer = client.ask(order(id, 1, "S1", "buy", "1", "5"));
-        while (answer.get(11).startsWith("other-")) {
-            answer = client.next();
-        }
-        answer.has("150=0|11=" + id);
-    }
-
     @Test
     void whatAFrozenGatewayHadNotReadIsNotSequencedBehindTheNextConnection() throws InterruptedException {
         String symbol = venue().newSymbol();
@@ -80,5 +83,22 @@ class MoveTest extends SharedVenue {
             Received last = old.next();
             (last.get(35).equals("5") ? last : old.next()).has("35=5|58=" + PASSED);
         }
+    }
+
+    /** On the first shard. It skips the reports of the session's other orders. */
+    private static void enter(RawClient client, String id) {
+        Received answer = client.ask(order(id, 1, "S1", "buy", "1", "5"));
+        while (answer.get(11).startsWith("other-")) {
+            answer = client.next();
+        }
+        answer.has("150=0|11=" + id);
+    }
+
+    private String orderBehindALaterLogon(int session, long generation) {
+        return venue().sendOrderOutsideFix(session, generation, () -> {
+            try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
+                enter(next, "later");
+            }
+        });
     }
 }

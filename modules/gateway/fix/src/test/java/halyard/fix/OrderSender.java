@@ -10,15 +10,18 @@ import halyard.orders.Generation;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Sends one order of the first firm at each tick, until it is acked or its session ends. */
 final class OrderSender extends QuietClient {
     private final Action order = new Action();
     private final CompletableFuture<String> fate;
+    private final BooleanSupplier mayAct;
     private final Session session;
 
-    OrderSender(GatewayCore core, int number, long generation, CompletableFuture<String> fate) {
+    OrderSender(GatewayCore core, int number, long generation, BooleanSupplier mayAct, CompletableFuture<String> fate) {
         this.fate = fate;
+        this.mayAct = mayAct;
         order.account = 1;
         order.instrument = 1;
         order.clientId.setText("other-" + System.nanoTime());
@@ -32,7 +35,9 @@ final class OrderSender extends QuietClient {
 
     @Override
     public void onTick() {
-        session.submit(1, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
+        if (mayAct.getAsBoolean()) {
+            session.submit(1, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
+        }
     }
 
     @Override

@@ -76,11 +76,10 @@ final class MarkStore {
         return slot.writtenAt();
     }
 
-    /** Above that of every logon whose mark came before this one's, since neither term ever falls. */
-    long generation() {
-        return writtenAt() == Session.NO_POSITION
-                ? Generation.NONE
-                : Generation.leapFrom(record().versionOf(SessionValue.Slot.GENERATION)) + slot.version();
+    /** Above that of every logon whose mark came before this one's, since no term ever falls. The time passes libraries that have yet to act. */
+    long generation(Mark atLogon) {
+        long journaled = record().versionOf(SessionValue.Slot.GENERATION);
+        return Math.max(Generation.leapFrom(journaled), atLogon.logonMicros()) + slot.version();
     }
 
     boolean hasMetFullDisk() {

@@ -73,7 +73,8 @@ public final class ShardCursor {
     }
 
     long generation() {
-        return store.generation();
+        Mark found = atLogon();
+        return found == null ? Generation.NONE : store.generation(found);
     }
 
     boolean hasMetFullDisk() {
@@ -153,6 +154,7 @@ public final class ShardCursor {
             }
         } else if (unwritten && earned != null) {
             Mark stored = Objects.requireNonNull(store.latest()).mark();
+            earned = earned.withLogonMicros(stored.logonMicros());
             // A connection that has been left must not cut short the ReplayAll of its successor.
             unwritten = !earned.equals(stored) && stored.replays() <= earned.replays();
             if (unwritten) {
@@ -236,7 +238,8 @@ public final class ShardCursor {
                 firstUnanswered,
                 0,
                 false,
-                Objects.requireNonNull(atLogon).replays());
+                Objects.requireNonNull(atLogon).replays(),
+                atLogon.logonMicros());
         askedUpTo = position;
         answered = false;
         return true;
@@ -294,7 +297,8 @@ public final class ShardCursor {
                 from.firstUnanswered,
                 firstNumber + Marks.MIN_HEADROOM,
                 changed,
-                replaysAll ? from.replays : mark.replays());
+                replaysAll ? from.replays : mark.replays(),
+                Math.max(mark.logonMicros(), context.core().wallMicros()));
         store.write(atLogon);
     }
 
