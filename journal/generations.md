@@ -33,8 +33,9 @@ These options were reasoned about, and only the chosen ones built.
 
 So of two living programs it is the newer that stops, if the older has never acted.
 
-A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is the record's plus its mark's version. Neither falls, and the second rises with each logon, so no further write is needed.
-A shard that answers after the Logon gets none, because the client may have moved by then, and the fence applies there.
+A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is [a leap](bugs/library-and-fix-both-trade.md) above the record's, or [its mark's time](bugs/left-connection-rearms-behind-fix.md) if that is more, plus its mark's version.
+None of them falls, and the last rises with each logon, so no further write is needed.
+A shard that answers after the Logon gets one [only when the client has answered a TestRequest](bugs/fix-logon-in-a-cut-fences-nothing.md), because it may have moved by then.
 
 The fence stays for released clients, and for libraries that are told to share their session. A connection with a generation still raises it, and obeys one that a connection without has raised.
 `LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, before any generation is known.

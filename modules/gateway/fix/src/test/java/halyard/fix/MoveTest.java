@@ -97,7 +97,7 @@ class MoveTest extends SharedVenue {
     private String orderBehindALaterLogon(int session, long generation) {
         return venue().sendOrderOutsideFix(session, generation, () -> {
             try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
-                enter(next, "later");
+                enter(next, "later-" + session);
             }
         });
     }

@@ -42,7 +42,9 @@ final class OrderSender extends QuietClient {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
-        fate.complete("acked");
+        if (event.action.clientId.toString().equals(order.clientId.toString())) {
+            fate.complete("acked");
+        }
     }
 
     @Override
