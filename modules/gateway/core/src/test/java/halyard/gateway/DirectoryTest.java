@@ -5,6 +5,7 @@ import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
+import halyard.fakeruntime.FakeLoop;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
@@ -62,6 +63,19 @@ class DirectoryTest {
         assertThat(cold.authenticate(KEY)).isNull();
         assertThat(cold.logins().isSurelyBad(KEY)).isFalse();
         assertThat(core.logins().isSurelyBad("added meanwhile")).isFalse();
+    }
+
+    @Test
+    void justAfterAPauseItCallsNoInstrumentUnlisted() {
+        FakeLoop loop = Objects.requireNonNull(venue.lastCoreLoop);
+        assertThat(core.mayBeListed(77)).isFalse();
+        loop.pause();
+        venue.run(1000);
+        assertThat(core.mayBeListed(77)).isTrue();
+
+        loop.resume();
+        venue.run(300);
+        assertThat(core.mayBeListed(77)).isFalse();
     }
 
     @Test

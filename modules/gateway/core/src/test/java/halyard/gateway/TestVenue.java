@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /** Scripted replicas of two shards, both led by North, and one real gateway. Odd instruments are on shard 0. */
 final class TestVenue {
@@ -46,6 +47,9 @@ final class TestVenue {
 
     boolean survives;
     FakeLoop gateway;
+
+    @Nullable
+    FakeLoop lastCoreLoop;
 
     private final Venue venue;
     private final GatewaySettings settings;
@@ -88,9 +92,9 @@ final class TestVenue {
     /** A core beside the gateway, as an adapter has, which has found the replicas. */
     GatewayCore startCore() {
         var made = new AtomicReference<GatewayCore>();
-        world.newLoop("adapter", node.site().ordinal())
-                .start(loop ->
-                        made.updateAndGet(none -> new GatewayCore(venue, node.site(), surviving(loop), settings)));
+        lastCoreLoop = world.newLoop("adapter", node.site().ordinal());
+        lastCoreLoop.start(
+                loop -> made.updateAndGet(none -> new GatewayCore(venue, node.site(), surviving(loop), settings)));
         run(500);
         return Objects.requireNonNull(made.get());
     }

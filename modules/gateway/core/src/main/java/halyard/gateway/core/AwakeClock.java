@@ -12,6 +12,7 @@ public final class AwakeClock {
     private long lastTurnNs;
     private long nowNs;
     private long busyNs;
+    private long upToDateNs;
 
     public AwakeClock(long startNs, long timeoutNs) {
         this.lastTurnNs = startNs;
@@ -51,7 +52,15 @@ public final class AwakeClock {
         return timeoutNs / 8;
     }
 
+    /** Whether news may have piled up unread: it is in a pause, or has just come out of one. */
+    public boolean hasJustPaused(long loopNs) {
+        return nowNs < upToDateNs || loopNs - lastTurnNs > timeoutNs;
+    }
+
     public void onTurn(long loopNs) {
+        if (loopNs - lastTurnNs > timeoutNs) {
+            upToDateNs = nowNs + timeoutNs;
+        }
         busyNs += busyNsSinceTurn(loopNs);
         nowNs += Math.min(loopNs - lastTurnNs, 2 * tickNs());
         lastTurnNs = loopNs;

@@ -87,6 +87,7 @@ public final class DirectoryCopies {
     /** Whether the shard has listed all that the directory gives it, and this gateway would have heard of more. */
     public boolean knowsListingsOf(Shard shard) {
         return shard.knowsRules()
+                && !hasJustPaused()
                 && shard.rules.isOpen()
                 && shard.rules.definitions.listingCount() >= longest.listingCountOn(shard.index);
     }
@@ -97,7 +98,7 @@ public final class DirectoryCopies {
             return true;
         }
         int owner = longest.firmOf(account);
-        return !isInTouch && account > 0 && (owner == 0 || owner == firm.id());
+        return (!isInTouch || hasJustPaused()) && account > 0 && (owner == 0 || owner == firm.id());
     }
 
     public void work() {
@@ -110,6 +111,10 @@ public final class DirectoryCopies {
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
             mayDiffer = carry();
         }
+    }
+
+    private boolean hasJustPaused() {
+        return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 
     private void setInTouch(boolean now) {
