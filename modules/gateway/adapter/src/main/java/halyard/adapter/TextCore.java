@@ -2,6 +2,7 @@ package halyard.adapter;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.directory.DirectoryCopies;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import java.util.ArrayDeque;
@@ -11,10 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The core of one thread of a text protocol. Use it only on that thread. */
 public final class TextCore implements Duty {
-    /** How long a starting gateway keeps its first clients waiting for a shard that may be away. */
-    private static final long LISTINGS_LIMIT_NS = TimeUnit.MILLISECONDS.toNanos(350);
-
-    /** The same while it has heard no shard, and so can serve nobody. Handshakes take long on busy cores. */
+    /** How long first clients wait while it has heard no shard, and so can serve nobody. Handshakes take long on busy cores. */
     private static final long KEYS_LIMIT_NS = TimeUnit.SECONDS.toNanos(1);
 
     public final GatewayCore core;
@@ -61,7 +59,7 @@ public final class TextCore implements Duty {
     public long work(long nowNs) {
         long dueNs = core.work(nowNs);
         // By the core's clock, since a pause of this thread says nothing about the replicas.
-        long limitNs = core.instruments().version() > 0 ? LISTINGS_LIMIT_NS : KEYS_LIMIT_NS;
+        long limitNs = core.instruments().version() > 0 ? DirectoryCopies.PATIENCE_NS : KEYS_LIMIT_NS;
         if (!hasStarted && (core.awakeNs() > limitNs || core.knowsAllListings())) {
             hasStarted = true;
             startingCores.decrementAndGet();

@@ -25,8 +25,11 @@ public final class DirectoryCopies {
     private static final int DEFINITIONS_AN_OFFER = 4096;
     private static final long OFFER_INTERVAL_NS = 50_000_000;
 
-    /** How long a logon waits for the listings of a shard that may yet answer. */
-    private static final long PATIENCE_NS = 500_000_000;
+    /**
+     * How long a starting gateway's clients wait for the listings of a shard that may yet answer. A logon may then be held
+     * for 200 ms more, and both must fit in the shortest grace period.
+     */
+    public static final long PATIENCE_NS = 250_000_000;
 
     private static final long NEVER = Long.MAX_VALUE;
 

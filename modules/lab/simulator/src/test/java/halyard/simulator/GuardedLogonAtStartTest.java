@@ -1,0 +1,66 @@
+package halyard.simulator;
+
+import static halyard.simulator.SimulatedVenue.MS;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.ClientCore;
+import halyard.client.Cursors;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Site;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway has just started, and one of two shards is away. A session's grace period is running on the other. */
+final class GuardedLogonAtStartTest {
+    private static final long GRACE_MS = 500;
+
+    private final FakeWorld world = new FakeWorld(7);
+    private final SimulatedVenue venue = new SimulatedVenue(world, 2, line -> {});
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aWebSocketLogonIsAcceptedWithinTheShortestGrace(int shardAway) {
+        restartGatewayWithout(shardAway);
+        long startNs = world.nowNs();
+
+        var caller = new TextCaller(venue, Site.SOUTH);
+        world.runFor(MS);
+        caller.becomeWebSocket();
+        venue.await("the upgrade", 2 * SECOND, () -> caller.heard.indexOf("HTTP/1.1 101") == 0);
+        caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY
+                + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS);
+        world.runUntil(() -> caller.heard.indexOf("logon_accepted") > 0, 2 * SECOND);
+
+        assertThat(caller.heard).contains("logon_accepted");
+        assertThat((world.nowNs() - startNs) / MS).isLessThan(GRACE_MS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void soIsTheJavaClients(int shardAway) {
+        restartGatewayWithout(shardAway);
+        venue.gateway(Site.NORTH).loop().kill();
+        venue.gateway(Site.WEST).loop().kill();
+        long startNs = world.nowNs();
+        world.runFor(MS);
+
+        ClientCore client = venue.newClient(Site.SOUTH, 1, Cursors.NONE).core();
+        client.cancelOnDisconnect(GRACE_MS);
+        venue.await("the logon", 2 * SECOND, () -> client.gateway() != null);
+
+        assertThat((world.nowNs() - startNs) / MS).isLessThan(GRACE_MS);
+    }
+
+    private void restartGatewayWithout(int shardAway) {
+        venue.awaitAllServing();
+        world.runFor(SECOND);
+        for (Site site : Site.values()) {
+            venue.replica(site, shardAway).loop().pause();
+        }
+        SimulatedGateway gateway = venue.gateway(Site.SOUTH);
+        gateway.loop().kill();
+        gateway.startIfDown();
+        gateway.serveText();
+    }
+}
