@@ -171,6 +171,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Under 512 MB of disk, no FIX session could log on](full-disk-shuts-fix-out.md)
 - [A session that lost fills in a resume was not told](history-changed-not-told.md)
 - [After a cut, the libraries had a firm undo orders that still rested](voided-ack-is-live.md)
+- [A FIX session was never told of a second shard's cut](fix-second-cut-never-told.md)
+- [A repeated FIX News voided fills that stood](fix-news-voids-twice.md)
 - [A made-up cursor hid reports](known-08-made-up-cursor.md)
 - [Giving a firm account 2147483647 hid every session's marks](last-account-loses-fix-marks.md)
 - [A library that logged on again before it had heard a shard lost that shard's fills](library-move-loses-unheard-shard.md) †

@@ -207,12 +207,16 @@ public final class TestVenue implements AutoCloseable {
                 .isZero();
     }
 
-    /** Restarts South while North is away, which halts the shards, and resumes them in a new era. */
     void resumeWithoutNorth() {
+        haltWithoutNorth();
+        resumeShards();
+    }
+
+    /** Restarts South while North is away. */
+    void haltWithoutNorth() {
         lose(Site.NORTH);
         stopEngine(Site.SOUTH);
         startEngine(Site.SOUTH);
-        resumeShards();
     }
 
     /** Loses North and South's folders, and so whatever West lacks. West must have been stopped. */
@@ -228,16 +232,18 @@ public final class TestVenue implements AutoCloseable {
     }
 
     private void resumeShards(String... options) {
+        IntStream.range(0, SHARDS).forEach(shard -> resumeShard(shard, options));
+    }
+
+    void resumeShard(int shard, String... options) {
         String file = folder.resolve("venue.toml").toString();
-        for (int shard = 0; shard < SHARDS; shard++) {
-            String[] arguments = Stream.concat(
-                            Stream.of("--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"),
-                            Stream.of(options))
-                    .toArray(String[]::new);
-            for (int tries = 0; new CommandLine(new ResumeCommand()).execute(arguments) != 0; tries++) {
-                assertThat(tries).isLessThan(30);
-                RawClient.pause(500);
-            }
+        String[] arguments = Stream.concat(
+                        Stream.of("--venue", file, "--shard", "" + shard, "--without", "NORTH", "--accept-loss"),
+                        Stream.of(options))
+                .toArray(String[]::new);
+        for (int tries = 0; new CommandLine(new ResumeCommand()).execute(arguments) != 0; tries++) {
+            assertThat(tries).isLessThan(30);
+            RawClient.pause(500);
         }
     }
 

@@ -19,6 +19,9 @@ public final class Marks {
     /** How far a mark's ceiling is ahead of the messages' numbers. It grows with what a connection has sent. */
     public static final long MIN_HEADROOM = 1 << 16;
 
+    /** A shard has no change to tell of, or has yet to answer. */
+    public static final long UNCHANGED = -1;
+
     private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
     /** A firm's marks are then rationed, and its next logon needs one. */
@@ -106,9 +109,9 @@ public final class Marks {
         return shards.stream().anyMatch(ShardCursor::knowsOfMissedReplay);
     }
 
-    /** Whether a resume may have lost reports, as far as the shards have answered. */
-    public boolean hasHistoryChanged() {
-        return shards.stream().anyMatch(ShardCursor::hasChanged);
+    /** The position that a shard's reports go on from, if a resume may have lost some, and otherwise {@link #UNCHANGED}. */
+    public long confirmedBeforeChange(int shard) {
+        return shards.get(shard).confirmedBeforeChange();
     }
 
     public boolean areNew() {

@@ -6,6 +6,7 @@ import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Generation;
+import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.Objects;
 import java.util.PriorityQueue;
@@ -100,8 +101,8 @@ public final class ShardCursor {
         return origin != null && atLogon != null && atLogon.replays() > origin.replays;
     }
 
-    boolean hasChanged() {
-        return atLogon != null && atLogon.changeUntold();
+    long confirmedBeforeChange() {
+        return atLogon != null && atLogon.changeUntold() ? atLogon.position() : Marks.UNCHANGED;
     }
 
     public boolean isStarted() {
@@ -279,7 +280,19 @@ public final class ShardCursor {
     /** A session that may have been here is owed all its reports, but need not read a history that has none. */
     private long firstPosition(Origin from) {
         SessionRecord record = store.record();
-        return from.isNew || (!context.logon().dropCopy() && record.reportNumber() == 0) ? record.position() : 0;
+        if (from.isNew) {
+            return record.position();
+        }
+        if (context.logon().dropCopy() || record.reportNumber() != 0) {
+            return 0;
+        }
+        // A mark past a cut would vouch for what the client was told of the positions in doubt.
+        return context.core()
+                .definitionsOf(shard)
+                .cuts()
+                .deepestAfter(0)
+                .map(HistoryCut::position)
+                .orElse(record.position());
     }
 
     /** A ReplayAll moves the mark itself to the start, so the replay goes on over any later connection. */

@@ -1,29 +1,60 @@
 package halyard.fix.session;
 
+import halyard.fix.resume.Marks;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
 import halyard.orders.HistoryCut;
+import java.util.Arrays;
 
 /** Follows a Logon that has HistoryChanged. The Logon itself has no more, since an older dictionary would refuse it. */
 final class CutNews {
-    private CutNews() {}
+    private final GatewayCore core;
+    private final Marks marks;
+    /** By shard, the confirmed position that this connection's News went by. */
+    private final long[] told;
 
-    static void send(GatewayCore core, Sender sender) {
-        for (int shard = 0; shard < core.shards.length; shard++) {
+    CutNews(GatewayCore core, Marks marks) {
+        this.core = core;
+        this.marks = marks;
+        told = new long[core.shards.length];
+        Arrays.fill(told, Marks.UNCHANGED);
+    }
+
+    boolean isOwed() {
+        for (int shard = 0; shard < told.length; shard++) {
+            if (told[shard] != marks.confirmedBeforeChange(shard)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void send(Sender sender) {
+        for (int shard = 0; shard < told.length; shard++) {
+            told[shard] = marks.confirmedBeforeChange(shard);
+            if (told[shard] == Marks.UNCHANGED) {
+                continue;
+            }
             for (HistoryCut cut : core.definitionsOf(shard).cuts().all()) {
+                long position = voidAfter(cut, told[shard]);
                 sender.begin(MsgType.NEWS)
                         .put(Tag.HEADLINE, "HistoryChanged")
                         .put(Tag.SHARD, shard)
                         .put(Tag.ERA, cut.era())
                         .put(Tag.PREVIOUS_ERA, cut.previousEra())
-                        .put(Tag.POSITION, cut.position())
+                        .put(Tag.POSITION, position)
                         .put(Tag.TIME_MICROS, cut.keptMicros())
                         .put(Tag.LINES_OF_TEXT, 1)
-                        .put(Tag.TEXT, "earlier eras are void after position " + cut.position());
+                        .put(Tag.TEXT, "earlier eras are void after position " + position);
                 sender.send();
             }
         }
+    }
+
+    /** A report that was kept may be voided only if the replay gives it again, which it doesn't once it is confirmed. */
+    static long voidAfter(HistoryCut cut, long confirmed) {
+        return Math.max(cut.position(), Math.min(confirmed, cut.keptPosition()));
     }
 }

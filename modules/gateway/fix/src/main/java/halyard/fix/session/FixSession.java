@@ -53,6 +53,7 @@ public final class FixSession implements Sequencing.Listener {
     private final Sender sender;
     private final Sequencing sequencing;
     private final OrderEntry orderEntry;
+    private final CutNews cutNews;
     private final Runnable advance = this::advance;
     private final long heartbeatNs;
     private State state = State.LOGGING_ON;
@@ -70,7 +71,6 @@ public final class FixSession implements Sequencing.Listener {
     private @Nullable String dismissal;
 
     private boolean probedGap;
-    private boolean toldOfChange;
     private boolean stirred;
 
     FixSession(FixServer server, Connection connection, GatewayCore core, Login login, Logon logon) {
@@ -87,6 +87,7 @@ public final class FixSession implements Sequencing.Listener {
                 new SessionContext(server, connection, core, login, logon, this::stir),
                 this::tick,
                 this::responsiveForNs);
+        cutNews = new CutNews(core, orderEntry.marks);
         stir();
     }
 
@@ -178,7 +179,7 @@ public final class FixSession implements Sequencing.Listener {
             return;
         }
         orderEntry.marks.advance(isLoggedOn() && !awaitsResendRequest);
-        if (isLoggedOn() && !toldOfChange && orderEntry.marks.hasHistoryChanged()) {
+        if (isLoggedOn() && cutNews.isOwed()) {
             connection.logOut(OrderEntry.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
             return;
         }
@@ -303,8 +304,7 @@ public final class FixSession implements Sequencing.Listener {
         if (logon.nextExpected() > 0) {
             answer.put(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, sequencing.expected());
         }
-        toldOfChange = orderEntry.marks.hasHistoryChanged();
-        answer.putFlag(Tag.HISTORY_CHANGED, toldOfChange).putFlag(Tag.FIRST_LOGON, orderEntry.marks.areNew());
+        answer.putFlag(Tag.HISTORY_CHANGED, cutNews.isOwed()).putFlag(Tag.FIRST_LOGON, orderEntry.marks.areNew());
         if (logon.graceMs() > 0) {
             answer.put(Tag.CANCEL_ON_DISCONNECT_MS, logon.graceMs());
         }
@@ -312,9 +312,7 @@ public final class FixSession implements Sequencing.Listener {
             answer.put(Tag.ORDER_SESSION, logon.session());
         }
         sender.send();
-        if (toldOfChange) {
-            CutNews.send(core, sender);
-        }
+        cutNews.send(sender);
         awaitsResendRequest = logon.hidesNextExpected();
         if (awaitsResendRequest) {
             sequencing.askForGapBeforeLogon();
