@@ -3,6 +3,7 @@ package halyard.fix;
 import static halyard.fix.RawClient.order;
 import static halyard.fix.TestVenue.ACME_KEY;
 import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
@@ -55,6 +56,8 @@ class ShardsResumedApartTest {
         before.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0");
         before.logOut();
         venue.haltWithoutNorth();
+        venue.stopEngine(WEST);
+        venue.startEngine(WEST);
         venue.resumeShard(0);
         venue.restartGateway(SOUTH); // One that knew the second shard's old era would end its sessions anyway.
         RawClient between = logOn(venue);
