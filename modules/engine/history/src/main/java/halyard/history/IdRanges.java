@@ -1,6 +1,8 @@
 package halyard.history;
 
 import halyard.orders.ClientId;
+import halyard.runtime.DirectMemory;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -42,6 +44,9 @@ final class IdRanges {
 
     private static final int WAITING = 128;
 
+    /** It takes all its memory at once if the process has room for this many like it. */
+    private static final int AMPLE_ROOM = 32;
+
     /** One for each period that the filter may cover. */
     private static final int MAX_EARLIER_STEMS = 6;
 
@@ -57,6 +62,9 @@ final class IdRanges {
 
     /** Each is made on first use. */
     private final AtomicReferenceArray<@Nullable UnsafeBuffer> pages;
+
+    /** A first spike uses every page at once, and fresh memory can be so slow to touch that acks wait for it. */
+    private final ArrayDeque<UnsafeBuffer> reserved = new ArrayDeque<>();
 
     private final RangePool pool = new RangePool();
     private final Reader warmer = new Reader();
@@ -84,6 +92,9 @@ final class IdRanges {
         pages = new AtomicReferenceArray<>(layout.pages);
         stems = new StemMarks(storage.allocate(layout.pageBytes).view, layout.seed);
         Arrays.setAll(keys, i -> new SortKey());
+        while (layout.bytes() * AMPLE_ROOM <= DirectMemory.STATED_LIMIT && reserved.size() < layout.pages) {
+            reserved.add(storage.allocate(layout.pageBytes).view);
+        }
     }
 
     /** They cover the log up to here. */
@@ -159,7 +170,9 @@ final class IdRanges {
 
     RangePool make(int number, RangePool view) {
         while (!find(number, view)) {
-            pages.set(number >>> poolBits, storage.allocate(layout.pageBytes).view);
+            pages.set(
+                    number >>> poolBits,
+                    reserved.isEmpty() ? storage.allocate(layout.pageBytes).view : reserved.remove());
             usedBytes += (long) layout.poolsPerPage() * RangePool.EMPTY_BYTES;
         }
         return view;

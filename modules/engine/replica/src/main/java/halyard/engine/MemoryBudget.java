@@ -1,10 +1,9 @@
 package halyard.engine;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import halyard.book.Books;
 import halyard.history.HistorySettings;
+import halyard.runtime.DirectMemory;
 import halyard.venue.Tuning;
-import java.lang.management.ManagementFactory;
 
 /**
  * How an engine divides its direct memory. After the buffers, IDs get up to a third and the books the rest.
@@ -33,9 +32,7 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
 
     static MemoryBudget ofThisProcess(int shards, Tuning tuning) {
         long heapBytes = Runtime.getRuntime().maxMemory();
-        long directBytes = Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption("MaxDirectMemorySize")
-                .getValue());
+        long directBytes = DirectMemory.STATED_LIMIT;
         return divide(directBytes == 0 ? heapBytes : directBytes, heapBytes, shards, tuning);
     }
 
