@@ -183,3 +183,9 @@ So on an idle machine this scene doesn't tell the two apart, and on a crowded on
 
 - While an upgraded folder builds its ranges, counters depend on the filter, which may be full. The old marks could serve until then.
 - An ID's two reads are made one after the other.
+
+## When the ranges take their memory
+
+Pages of ranges were made on first use, but a first spike uses all of them at once. On a virtual machine whose host backs fresh memory slowly, every indexer spent seconds in page faults.
+With 50 sessions going straight to 400,000 a second on a new venue, the p99 after 4 s of warm-up was 95 to 2,007 ms in six runs with various pool settings. A second load on one of those venues had 15 ms.
+We first blamed the gateways' new threads. Taking the pages at the start gave 13 to 14 ms in three runs. A process with little direct memory still takes them on use.

@@ -76,4 +76,16 @@ The host was oversubscribed, so *stolen* cores decide most rows, and they rank n
 
 - The aim of a p99 within twice that of 50 sessions (five times with 20,000) is not met. The table needs a quiet host, and a client with more threads.
 - 50 sessions cost twice the cores that they did. Spinning the uplink and not the workers has not been tried.
-- An idle worker wakes every 15 ms, for about 0.6% of a core on a busy machine. Each also decodes every listing for itself.
+- An idle worker wakes every 15 ms, for about 0.6% of a core on a busy machine. 
+
+## On a quieter host
+
+One run each, of 4 s after 4 of warm-up, with 0.3 to 1.6 cores stolen. Release 0.2.0 had 3.4 / 7.1 ms with 50 sessions in the same ten minutes.
+
+| workers | 50 sessions: p50 / p99 ms | 10,000: p50 / p99 ms | client's send lag with 10,000, ms |
+| --- | --- | --- | --- |
+| 4, not spinning | 4.6 / 13.0 | 15 / 62 | 10.7 |
+| 4, turns at least 200 µs apart | 4.8 / 14.1 | 11 / 75 | 13.5 |
+| 2, spinning, 300 ns of gap a session | 4.5 / 13.3 | 10 / 42 | 9.4 |
+
+None stands out, so the defaults stay. Seven cores were idle while the client's threads, little over half busy, sent 9 ms late. That points at where Linux wakes threads, and a plan of cores is the next thing to try.

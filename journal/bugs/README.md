@@ -49,6 +49,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Firms, keys and listings from copied files
 
+- [Just after a pause, a gateway called a new instrument unlisted](paused-gateway-denies-new-listing.md)
 - [`journal controls` gave an operator a gateway's change of accounts](account-change-inside-command.md)
 - [`journal controls` left out 0.1.0's listings](controls-omit-old-listings.md)
 - [A gateway that was out of touch said that there were no instruments](cut-off-gateway-lists-nothing.md)
@@ -100,6 +101,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 ## The order of a session's actions, and who holds it
 
 - [A replace was acked before its session's cancel-on-disconnect was journaled](amendment-acked-before-guard.md)
+- [Two FIX connections both traded on a shard that was away at the later logon](fix-logon-in-a-cut-fences-nothing.md)
+- [A connection that was left switched cancel-on-disconnect back on behind a FIX logon](left-connection-rearms-behind-fix.md)
+- [A library and a later FIX connection both traded](library-and-fix-both-trade.md)
 - [In a handover, a closed connection's reduce passed the next connection's replace](closed-reduce-passes-fence.md)
 - [A closed WebSocket could delay its cancel-on-disconnect](closed-socket-stays-present.md)
 - [A session that was back just in time lost its orders](back-in-time-loses-orders.md)
@@ -214,6 +218,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Bounds and fairness
 
+- [With thousands of sessions, a gateway stopped when it first heard a shard](many-sessions-drop-links.md)
 - [A session got four times its rate limit](rate-limit-for-each-interface.md)
 - [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
 - [One firm's resubmissions of archived IDs shut other firms out](archived-resubmissions-block-others.md)
