@@ -36,7 +36,7 @@ The engine now has every rule. A running venue reaches only [auctions and corrid
 | risk limits, and blocks, of firms and of operators | 100,000 each | declined |
 
 A shard also takes 100,000 protections, whose windows are at most 60 s. Terms and rows are outside the memory budget's count of orders, and spill as other pages do.
-A `fok` that fails only because of reserves, or with `cancel_resting`, walks the book each time: [surveys](../modules/engine/book/src/main/java/halyard/book/Survey.java) don't cover it.
+A `fok` that fails only because of reserves, or with `cancel_resting`, walks the book each time: surveys don't cover it.
 
 ## Evidence
 
