@@ -111,6 +111,14 @@
       <validValue name="RESIZE">2</validValue>
       <validValue name="TRADE">3</validValue>
     </enum>
+    <enum name="NoticeCode" encodingType="uint8">
+      <validValue name="INDICATIVE">0</validValue>
+      <validValue name="OPENING_PRICE">1</validValue>
+      <validValue name="REOPENING_PRICE">2</validValue>
+      <validValue name="CLOSING_PRICE">3</validValue>
+      <validValue name="BUST">4</validValue>
+      <validValue name="DELISTED">5</validValue>
+    </enum>
     <enum name="CloseCode" encodingType="uint8">
       <validValue name="MALFORMED">0</validValue>
       <validValue name="BAD_KEY">1</validValue>
@@ -376,6 +384,23 @@
       <field name="kind" id="11" type="FeedEventCode"/>
       <field name="side" id="12" type="SideCode"/>
     </group>
+  </sbe:message>
+  <sbe:message name="FeedNotice" id="100" sinceVersion="4" description="News that changes no book, after the instrument's update with this sequence number. Fields that its kind doesn't use are 0.">
+    <field name="position" id="1" type="int64"/>
+    <field name="sequence" id="2" type="int64"/>
+    <field name="timeMicros" id="3" type="int64"/>
+    <field name="epoch" id="4" type="int32"/>
+    <field name="instrument" id="5" type="int32"/>
+    <field name="kind" id="6" type="NoticeCode"/>
+    <field name="shard" id="7" type="uint16"/>
+    <field name="price" id="8" type="int64"/>
+    <field name="quantity" id="9" type="uint64"/>
+    <field name="demand" id="10" type="uint64"/>
+    <field name="supply" id="11" type="uint64"/>
+    <field name="bid" id="12" type="int64"/>
+    <field name="offer" id="13" type="int64"/>
+    <field name="tradeSequence" id="14" type="int64"/>
+    <field name="fillIndex" id="15" type="int32"/>
   </sbe:message>
   <sbe:message name="FeedHeartbeat" id="34" description="Once a second, the latest sequence number of each subscribed instrument that had no update in it.">
     <group name="instruments" id="1">

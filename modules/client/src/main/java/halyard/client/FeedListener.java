@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.StatusChange;
 import java.util.List;
@@ -19,6 +20,9 @@ public interface FeedListener {
 
     /** The instrument's next sequence number, whole. */
     void onUpdate(FeedUpdate update);
+
+    /** An indicative or official price, a bust or a delisting, in its place among the updates. */
+    default void onNotice(FeedNotice notice) {}
 
     /** The latest sequence number of an instrument that has been quiet for a second. */
     default void onIdle(int instrument, long sequence) {}

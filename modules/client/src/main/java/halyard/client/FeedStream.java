@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
+import halyard.clientprotocol.sbe.FeedNoticeDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
@@ -8,6 +9,7 @@ import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.orders.Era;
+import halyard.orders.FeedNotice;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
@@ -95,6 +97,8 @@ final class FeedStream {
             onSnapshotPart(frame);
         } else if (templateId == FeedHeartbeatDecoder.TEMPLATE_ID) {
             onIdle(frame);
+        } else if (templateId == FeedNoticeDecoder.TEMPLATE_ID) {
+            onNotice(FeedNotices.read(new FeedNoticeDecoder().wrapAndApplyHeader(frame, 0, header)));
         } else if (templateId == SnapshotStatusesDecoder.TEMPLATE_ID) {
             onSnapshotStatuses(frame);
         } else {
@@ -156,6 +160,12 @@ final class FeedStream {
                 listener.onUpdate(shard.update);
             }
             shard.update.clear();
+        }
+    }
+
+    private void onNotice(FeedNotice notice) {
+        if (shardOf(notice.instrument()).takeNotice(notice)) {
+            listener.onNotice(notice);
         }
     }
 
@@ -261,8 +271,7 @@ final class FeedStream {
 
         /** Moves the cursor past the update. Returns false if it was delivered before. */
         boolean takeUpdate() {
-            if (update.position == position + 1 && toSkip > 0) {
-                toSkip--;
+            if (skips(update.position)) {
                 return false;
             }
             long last = lastSequence(update.instrument);
@@ -270,10 +279,29 @@ final class FeedStream {
                 throw gap(update.instrument, last, update.sequence);
             }
             sequences.put(update.instrument, update.sequence);
-            advanceTo(update.position - 1);
-            deliveredOfNext++;
-            era = Math.max(era, Era.of(update.epoch));
+            count(update.position, update.epoch);
             return true;
+        }
+
+        /** The same for a notice. */
+        boolean takeNotice(FeedNotice notice) {
+            if (notice.position() <= position || skips(notice.position())) {
+                return false;
+            }
+            count(notice.position(), notice.epoch());
+            return true;
+        }
+
+        private boolean skips(long itsPosition) {
+            boolean wasDelivered = itsPosition == position + 1 && toSkip > 0;
+            toSkip -= wasDelivered ? 1 : 0;
+            return wasDelivered;
+        }
+
+        private void count(long itsPosition, int epoch) {
+            advanceTo(itsPosition - 1);
+            deliveredOfNext++;
+            era = Math.max(era, Era.of(epoch));
         }
     }
 }

@@ -7,6 +7,7 @@ import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedLimitsDecoder;
 import halyard.clientprotocol.sbe.FeedListedDecoder;
+import halyard.clientprotocol.sbe.FeedNoticeDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
@@ -54,6 +55,7 @@ final class GatewayFrames {
             "OpenOrders", OpenOrdersDecoder.BLOCK_LENGTH, OpenOrdersDecoder.OrdersDecoder.sbeBlockLength());
     private static final Layout ACCEPTED =
             new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
+    private static final Layout NOTICE = fixed("FeedNotice", FeedNoticeDecoder.BLOCK_LENGTH);
     private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout LATER_GENERATION = fixed("LaterGeneration", LaterGenerationDecoder.BLOCK_LENGTH);
@@ -113,6 +115,7 @@ final class GatewayFrames {
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
             case SubscribedDecoder.TEMPLATE_ID -> SUBSCRIBED;
             case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;
+            case FeedNoticeDecoder.TEMPLATE_ID -> NOTICE;
             default -> null; // A later version may say more.
         };
     }

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
@@ -67,6 +68,11 @@ final class MarketFeed implements FeedListener {
     @Override
     public void onUpdate(FeedUpdate update) {
         listener.onUpdate(MarketUpdate.of(update, listings.get()));
+    }
+
+    @Override
+    public void onNotice(FeedNotice notice) {
+        listener.onNotice(listings.get().symbolOf(notice.instrument()), notice);
     }
 
     @Override

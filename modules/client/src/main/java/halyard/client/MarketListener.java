@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.StatusChange;
 
@@ -16,6 +17,9 @@ public interface MarketListener {
 
     /** The instrument's next sequence number. */
     void onUpdate(MarketUpdate update);
+
+    /** An indicative or official price, a bust or a delisting, in its place among the updates. */
+    default void onNotice(String symbol, FeedNotice notice) {}
 
     /** The gateway refused the subscription, which has ended. The client goes on, and says so to {@code onNotice}. */
     default void onRefused(String reason) {}

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.book.OrderFilter;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.events.PublicEvents;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
@@ -37,6 +38,7 @@ final class ComparedShard {
     /** What the events have shown of each order, by instrument and order ID. */
     private final Map<List<Long>, Long> shown = new HashMap<>();
 
+    private final Map<Integer, SubscriberBook> published = new HashMap<>();
     private int fillIndex;
     private long groupsEnded;
 
@@ -65,6 +67,7 @@ final class ComparedShard {
                 .advance(Integer.MAX_VALUE);
         assertThat(orders.stream().sorted().toList()).isEqualTo(ordersOf(instrument));
         Market market = reference.market(instrument);
+        publicBook(instrument).assertShows(market.openOrders());
         MarketStatus status = engine.state.books.statusOf(instrument);
         assertThat(List.of(
                         status.phase(),
@@ -80,9 +83,16 @@ final class ComparedShard {
                 .toList();
     }
 
+    private SubscriberBook publicBook(int instrument) {
+        return published.computeIfAbsent(instrument, absent -> new SubscriberBook());
+    }
+
     private void onEvent(EventReader event) {
         assertThat(event.position).isEqualTo(groupsEnded + 1);
         groupsEnded += event.endsGroup ? 1 : 0;
+        if (PublicEvents.isSequenced(event)) {
+            publicBook(event.action.instrument).onEvent(event);
+        }
         String text = StepTexts.of(event);
         if (text != null) {
             told.add(text);

@@ -19,6 +19,7 @@ import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.core.streams.Sequences;
 import halyard.gateway.pool.PoolThread;
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -364,6 +365,13 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onFeedUpdate(FeedUpdate update) {
         server.feed.update(link, version, update);
+    }
+
+    @Override
+    public void onFeedNotice(FeedNotice notice) {
+        if (version.knowsShards()) {
+            server.feed.notice(link, notice);
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import halyard.clientprotocol.sbe.SubscribedEncoder;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
+import halyard.orders.FeedNotice;
 import halyard.orders.OpenOrder;
 import halyard.orders.Sharding;
 import halyard.runtime.Link;
@@ -50,6 +51,11 @@ final class FeedWriter {
             encoded.length = update.limit();
         }
         Frames.copy(link, encoded.frame, encoded.length);
+    }
+
+    void notice(Link link, FeedNotice notice) {
+        link.commit(NoticeWriter.encode(
+                link.claim(Frames.ROOM), notice, Sharding.shardOf(notice.instrument(), shardCount)));
     }
 
     void heartbeat(Link link, Sequences idle) {

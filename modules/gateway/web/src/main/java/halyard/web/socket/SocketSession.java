@@ -19,6 +19,7 @@ import halyard.gateway.core.streams.Rewind;
 import halyard.gateway.core.streams.Sequences;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.FeedNotice;
 import halyard.orders.Generation;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancel;
@@ -35,6 +36,7 @@ import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
+import halyard.web.json.Notices;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
@@ -286,6 +288,14 @@ final class SocketSession implements Client {
         Instrument instrument = listed(update.instrument);
         if (instrument != null) {
             connection.send(server.feed.update(update, instrument, shardOf(instrument)));
+        }
+    }
+
+    @Override
+    public void onFeedNotice(FeedNotice notice) {
+        Instrument instrument = wantsStatus ? listed(notice.instrument()) : null;
+        if (instrument != null) {
+            connection.send(Notices.of(notice, instrument, shardOf(instrument)));
         }
     }
 

@@ -6,6 +6,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
 import halyard.gateway.core.streams.SessionStart;
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -103,6 +104,8 @@ public interface Client {
     default void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {}
 
     void onFeedUpdate(FeedUpdate update);
+
+    default void onFeedNotice(FeedNotice notice) {}
 
     /** A subscribed instrument's listing, or a change of its state or limits, in its place among the updates. */
     default void onStatusChange(StatusChange change) {}

@@ -5,6 +5,7 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
+import halyard.orders.FeedNotice;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -222,6 +223,11 @@ public final class GuardedClient implements Client {
     @Override
     public void onStatusChange(StatusChange change) {
         tell(() -> client.onStatusChange(change));
+    }
+
+    @Override
+    public void onFeedNotice(FeedNotice notice) {
+        tell(() -> client.onFeedNotice(notice));
     }
 
     @Override

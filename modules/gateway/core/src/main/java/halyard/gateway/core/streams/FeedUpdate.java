@@ -1,16 +1,13 @@
 package halyard.gateway.core.streams;
 
-import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.orders.BookChange;
-import halyard.orders.Fill;
-import halyard.orders.Result;
+import halyard.events.PublicEvents;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The public events of one sequence number, or part of them. Mutable and reused. */
-public final class FeedUpdate {
+public final class FeedUpdate implements PublicEvents.Book {
     public enum Kind {
         ADD,
         REMOVE,
@@ -44,20 +41,24 @@ public final class FeedUpdate {
         return events.get(index);
     }
 
-    /** Adds what the public may know of the reader's current event. */
-    void add(EventReader reader) {
-        Result result = reader.result;
-        if (reader.kind == EventKind.FILL) {
-            Fill fill = reader.fill;
-            add(Kind.TRADE, fill.makerOrderId, result.side.opposite(), fill.price, fill.quantity);
-        } else if (result.change == BookChange.REMOVED || result.change == BookChange.MOVED) {
-            add(Kind.REMOVE, result.orderId, result.side, 0, 0);
-        } else if (result.change == BookChange.RESIZED) {
-            add(Kind.RESIZE, result.orderId, result.side, 0, result.openQuantity);
-        }
-        if (reader.endsStep && (result.change == BookChange.ADDED || result.change == BookChange.MOVED)) {
-            add(Kind.ADD, result.orderId, result.side, reader.action.price, result.openQuantity);
-        }
+    @Override
+    public void add(long orderId, Side side, long price, long quantity) {
+        append(Kind.ADD, orderId, side, price, quantity);
+    }
+
+    @Override
+    public void remove(long orderId, Side side) {
+        append(Kind.REMOVE, orderId, side, 0, 0);
+    }
+
+    @Override
+    public void resize(long orderId, Side side, long quantity) {
+        append(Kind.RESIZE, orderId, side, 0, quantity);
+    }
+
+    @Override
+    public void trade(long orderId, Side side, long price, long quantity) {
+        append(Kind.TRADE, orderId, side, price, quantity);
     }
 
     void seal(EventReader reader) {
@@ -70,7 +71,7 @@ public final class FeedUpdate {
         last = reader.endsStep;
     }
 
-    private void add(Kind kind, long orderId, Side side, long price, long quantity) {
+    private void append(Kind kind, long orderId, Side side, long price, long quantity) {
         if (eventCount == events.size()) {
             events.add(new Event());
         }

@@ -3,11 +3,13 @@ package halyard.gateway.core.streams;
 import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.events.PublicEvents;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Control;
+import halyard.orders.FeedNotice;
 import halyard.orders.Notice;
 import halyard.orders.Setting;
 import halyard.orders.StatusChange;
@@ -120,8 +122,11 @@ public final class Scan {
             } else if (event.kind == EventKind.ACTION || event.kind == EventKind.FILL) {
                 report();
                 observer.onEvent(event, buffer, start);
+            }
+            if (PublicEvents.isSequenced(event)) {
                 feed(event.offset() == block + EventBlock.length(buffer, block));
             }
+            publishNotice();
         }
         position = EventBlock.lastCompletePosition(buffer, block);
         offset += EventBlock.span(buffer, block);
@@ -215,12 +220,27 @@ public final class Scan {
         if (filtered.isEmpty() && audience.wholeFeeds().isEmpty()) {
             return;
         }
-        update.add(event);
+        PublicEvents.apply(event, update);
         if (event.endsStep || endsBlock) {
             update.seal(event);
             publish(audience.wholeFeeds());
             publish(filtered);
             update.eventCount = 0;
+        }
+    }
+
+    private void publishNotice() {
+        FeedNotice notice = PublicEvents.noticeOf(event);
+        if (notice == null) {
+            return;
+        }
+        for (List<Reader> readers : List.of(audience.wholeFeeds(), audience.feedsOf(notice.instrument()))) {
+            for (Reader reader : readers) {
+                if (reader.lacks(event.position, offset)) {
+                    reader.session.client.onFeedNotice(notice);
+                    checkBacklog(reader);
+                }
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import halyard.gateway.core.queries.View;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.ByteReader;
 import halyard.orders.InstrumentStatus;
+import halyard.orders.OpenOrder;
 import halyard.orders.RejectCause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,7 @@ final class SnapshotView extends View {
     @Override
     public void onViewPage(ViewPart part, boolean last, ByteReader orders) {
         do {
-            part.readOrders(orders, order -> true);
+            part.readOrders(orders, SnapshotView::keepShownPart);
             send(part, false, last && !orders.hasMore());
         } while (orders.hasMore());
         if (last) {
@@ -101,6 +102,12 @@ final class SnapshotView extends View {
     @Override
     public void onFailed(RejectCause cause) {
         retryLater();
+    }
+
+    /** Returns whether there is one. */
+    private static boolean keepShownPart(OpenOrder order) {
+        order.openQuantity = order.details.shownOf(order.openQuantity);
+        return order.openQuantity > 0;
     }
 
     private boolean wantsNone() {
