@@ -45,6 +45,10 @@ public final class ByteReader {
         return offset;
     }
 
+    public int remaining() {
+        return limit - offset;
+    }
+
     public boolean hasMore() {
         return offset < limit;
     }

@@ -70,6 +70,11 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
+    default void time(AckStage stage, boolean atPrimary, long tookNs, long bytes) {
+        loop().time(stage, atPrimary, tookNs, bytes);
+    }
+
+    @Override
     default void log(String line) {
         loop().log(line);
     }

@@ -61,6 +61,13 @@ public interface Loop {
      */
     Loop spawn(String name, Function<Loop, Duty> dutyFactory);
 
+    /**
+     * Notes for the node's metrics how long some bytes of actions or events took over a stage.
+     *
+     * @param atPrimary whether the replica concerned leads its shard
+     */
+    default void time(AckStage stage, boolean atPrimary, long tookNs, long bytes) {}
+
     /** Writes one line to the node's log. Not for the order path. */
     void log(String line);
 

@@ -43,6 +43,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private final Thread thread;
     private final ManualIoEventLoop events;
     private final Sockets sockets;
+    private final LoopMeter meter;
     private final Links links = new Links(this);
     private final List<ThreadWorker> workers = new CopyOnWriteArrayList<>();
     private final AtomicBoolean woken = new AtomicBoolean();
@@ -78,6 +79,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     NettyLoop(String name, long spinNs, Consumer<Throwable> onFailure, Transport transport) {
         this.name = name;
         logName = name;
+        meter = new LoopMeter(name);
         this.spinNs = spinNs;
         this.onFailure = onFailure;
         this.transport = transport;
@@ -264,6 +266,11 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     }
 
     @Override
+    public void time(AckStage stage, boolean atPrimary, long tookNs, long bytes) {
+        meter.of(stage, atPrimary).add(tookNs, bytes);
+    }
+
+    @Override
     public void log(String line) {
         logAs(logName, line);
     }
@@ -322,7 +329,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         logsLongTurns = true;
     }
 
-    /** Drops this loop's log lines. Call it before {@link #start}. */
+    /** Drops this loop's log lines and metrics. Call it before {@link #start}. */
     public void mute() {
         muted = true;
     }
@@ -356,10 +363,14 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
         guard(() -> {
             Threads.removeTimerSlack();
             Duty duty = Objects.requireNonNull(factory.get()).apply(this);
+            if (!muted) {
+                meter.open();
+            }
             started.complete(true);
             takeTurns(duty);
         });
         running = false;
+        meter.close();
         try {
             closeSockets();
         } finally {
@@ -383,7 +394,9 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
             boolean hurries = nowNs >= deadlineNs || nowNs < spinUntilNs;
             int handled = hurries ? events.runNow() : events.run(Math.min(deadlineNs - nowNs, MAX_SLEEP_NS));
             boolean hasWork = (woken.get() && woken.getAndSet(false)) || handled > 0;
-            if (hasWork || nanoTime() >= deadlineNs) {
+            boolean takesTurn = hasWork || nanoTime() >= deadlineNs;
+            if (takesTurn) {
+                meter.onTurn();
                 noteTime();
                 long beganNs = recentNs;
                 deadlineNs = finishTurn(duty);
@@ -400,6 +413,9 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
                 spinUntilNs = nanoTime() + spinNs;
             } else if (!hasWork && spinNs > 0 && hurries) {
                 Thread.yield(); // The scheduler may have put a worker behind this thread.
+            }
+            if (hurries && !takesTurn) {
+                meter.onEmptyPoll(nanoTime() - nowNs);
             }
         }
     }

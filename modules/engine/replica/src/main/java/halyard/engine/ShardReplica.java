@@ -9,6 +9,7 @@ import halyard.engine.matcher.SequencerView;
 import halyard.engine.matcher.ShardMatcher;
 import halyard.engine.sequencer.Admission;
 import halyard.engine.sequencer.Arrivals;
+import halyard.engine.sequencer.BatchTimes;
 import halyard.engine.sequencer.Controls;
 import halyard.engine.sequencer.Credits;
 import halyard.engine.sequencer.DiskSpace;
@@ -141,7 +142,7 @@ public final class ShardReplica implements Duty {
         Census census = matcherParts.matcher().census();
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
-        feed = new MatcherFeed(journal, crossing, pastStamps);
+        feed = new MatcherFeed(journal, crossing, pastStamps, new BatchTimes(loop, journal, replication));
         room = new Room(journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);

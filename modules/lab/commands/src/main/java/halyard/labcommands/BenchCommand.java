@@ -22,7 +22,7 @@ import picocli.CommandLine.Spec;
 
 @Command(
         name = "bench",
-        description = "Measures latency against the floor, and the highest rate that holds.",
+        description = "Measures latency against the floor, the highest rate that holds, and each stage's cost.",
         sortOptions = false)
 public final class BenchCommand implements Callable<Integer> {
     @Option(
@@ -36,8 +36,8 @@ public final class BenchCommand implements Callable<Integer> {
             names = "--profiles",
             paramLabel = "NAME",
             split = ",",
-            description =
-                    "profiles: which to run, and without --only no other part. Default: the spike and all its variants")
+            description = "profiles: which to run, and without --only no other part. stages and crowd run the first."
+                    + " Default: the spike and all its variants")
     List<String> profiles = new ArrayList<>();
 
     @Option(
@@ -65,7 +65,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--sessions",
             paramLabel = "N",
-            description = "sessions: order sessions, with a fifth as many feeds. Default: ${DEFAULT-VALUE}")
+            description =
+                    "sessions, crowd: order sessions. The first adds a fifth as many feeds. Default: ${DEFAULT-VALUE}")
     int sessions = 5_000;
 
     @Mixin

@@ -35,6 +35,7 @@ public final class Bench {
             case PROFILES -> new LatencyBench(rig).withEachProfile();
             case SESSIONS -> new LatencyBench(rig).withCrowd();
             case CAPACITY, EVEN, INSTRUMENT -> new CapacityBench(rig, part).run();
+            case STAGES, CROWD -> new StageBench(rig, part).run();
             case REPLAY -> new ReplayBench(rig).run();
         };
     }

@@ -16,6 +16,10 @@ public enum BenchPart {
     INSTRUMENT,
     /** Against the floor at the peak, with many sessions and feeds. */
     SESSIONS,
+    /** What each stage costs at the peak, and where an ack's time goes. */
+    STAGES,
+    /** The same with many sessions. */
+    CROWD,
     /** How fast a restarted replica matches its journal. */
     REPLAY;
 

@@ -3,6 +3,8 @@ package halyard.testbed;
 import halyard.flow.Phase;
 import halyard.flow.Profile;
 import halyard.flow.ProfileName;
+import halyard.orders.Site;
+import halyard.venue.Venue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * How big a bench is.
  *
  * @param rate the peak; the normal rate is a tenth of it
- * @param sessions the order sessions of the part with many
+ * @param sessions the order sessions of the parts with many
  * @param hold the first rate to hold, or null to find one by a ramp
  */
 public record BenchSize(
@@ -47,6 +49,11 @@ public record BenchSize(
     Profile profileAtPeak(ProfileName name) {
         return name.profile(Profile.freshSeed())
                 .withPhases(List.of(Phase.of(rate, fromNs() / 1e9), Phase.of(rate, seconds)));
+    }
+
+    /** Those of each firm in each site. */
+    int sessionsPerSite(Venue venue) {
+        return (sessions - 1) / (Site.COUNT * venue.firms().size()) + 1;
     }
 
     Phase phaseAt(int atRate) {

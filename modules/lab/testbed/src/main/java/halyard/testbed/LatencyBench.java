@@ -115,9 +115,7 @@ final class LatencyBench {
     private CrowdRun sendWithCrowd(Trial trial, Path folder) throws IOException {
         FloorReport floor = BestFloor.find(folder, size.rate(), size.seconds(), rig.narrator);
         int wholeFeeds = size.sessions() / SESSIONS_PER_WHOLE_FEED;
-        int perSite = (size.sessions() - 1)
-                        / (Site.COUNT * trial.cluster.venue().firms().size())
-                + 1;
+        int perSite = size.sessionsPerSite(trial.cluster.venue());
         List<Latency> delays = new ArrayList<>();
         trial.start();
         try (Audience audience = trial.audience()) {

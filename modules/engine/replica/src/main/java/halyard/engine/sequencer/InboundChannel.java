@@ -3,10 +3,12 @@ package halyard.engine.sequencer;
 import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
+import halyard.orders.ByteReader;
 import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
+import halyard.runtime.AckStage;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
 import halyard.shardprotocol.PresenceEntry;
@@ -117,7 +119,10 @@ final class InboundChannel {
     private void beginAttempts(int epoch, long sentNs, long fencesSeen, Request request, long nowNs) {
         InboundLink.requireGateway(link);
         long arrivedNs = transit.unhinderedArrival(sentNs, nowNs);
-        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, request.rest());
+        ByteReader attempts = request.rest();
+        desk.loop()
+                .time(AckStage.TO_SEQUENCER, desk.replication().isPrimary(), nowNs - arrivedNs, attempts.remaining());
+        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, attempts);
     }
 
     /** Returns false for a request that is the matcher's to answer, and that this link may make. */

@@ -15,10 +15,12 @@ public final class MatcherFeed {
     private final JournalReader reader;
     private final Mailbox.Sender batches;
     private final PastStamps pastStamps;
+    private final BatchTimes times;
     private final int mostAhead;
     private long sent;
 
-    public MatcherFeed(Journal journal, Crossing crossing, PastStamps pastStamps) {
+    public MatcherFeed(Journal journal, Crossing crossing, PastStamps pastStamps, BatchTimes times) {
+        this.times = times;
         this.pastStamps = pastStamps;
         this.journal = journal;
         reader = journal.newReader();
@@ -27,6 +29,7 @@ public final class MatcherFeed {
     }
 
     public void work(long matchedOffset) {
+        times.follow(matchedOffset);
         sent = Math.max(sent, matchedOffset);
         // The journal starts beyond that only when the matcher has jumped to a checkpoint, and its progress is on the
         // way.
@@ -46,6 +49,7 @@ public final class MatcherFeed {
             batches.commit(Crossing.BATCH, Long.BYTES + length);
             pastStamps.onFinal(sent, Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
             sent += length;
+            times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch));
         }
         batches.flush();
     }

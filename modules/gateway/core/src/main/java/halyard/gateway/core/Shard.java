@@ -30,6 +30,7 @@ import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.runtime.AckStage;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -184,6 +185,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             streams.onLiveBlock(buffer, block);
             if (block + EventBlock.length(buffer, block) == end) {
                 cursors.starts.past.onLiveBlock(buffer, block);
+                long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
+                context.loop()
+                        .time(AckStage.STAMP_TO_GATEWAY, from == replicas.primary(), ageMicros * 1000, end - start);
             }
         }
     }
