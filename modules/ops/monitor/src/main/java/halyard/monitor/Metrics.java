@@ -43,6 +43,7 @@ final class Metrics {
                 "When clients stop accepting its certificate.",
                 point -> security.certificateExpiry()
                         .ifPresent(expiry -> point.accept(labels, (double) expiry.getEpochSecond())));
+        ThreadMetrics.addTo(this, Labels.of("node", node, "site", site));
     }
 
     void gauge(String name, String help, Consumer<ObjDoubleConsumer<Labels>> points) {

@@ -6,12 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import halyard.runtime.AckStage;
+import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EngineMonitorTest {
@@ -42,6 +45,26 @@ class EngineMonitorTest {
         shard.world.runFor(100 * MS);
         assertThat(get("/readyz")).isEqualTo("not ready\n");
         assertThat(get("/metrics")).contains("halyard_replica_takeover_at_risk{shard=\"0\",site=\"south\"} 1.0");
+    }
+
+    @Test
+    void aRealLoopsCostAndTimesShowWhileItRuns() {
+        try (var real = new NettyLoop("timed", 0, failure -> {})) {
+            var turned = new CompletableFuture<Boolean>();
+            real.start(loop -> {
+                loop.time(AckStage.SYNC, true, 1_000_000, 300);
+                return nowNs -> turned.complete(true) ? nowNs : Long.MAX_VALUE;
+            });
+            turned.join();
+
+            assertThat(get("/metrics"))
+                    .contains(
+                            "halyard_thread_cpu_seconds_total{",
+                            "thread=\"timed\"",
+                            "role=\"primary\",site=\"south\",stage=\"sync\",le=\"9.17504E-4\"} 0\n",
+                            "role=\"primary\",site=\"south\",stage=\"sync\",le=\"0.001048576\"} 300\n");
+        }
+        assertThat(get("/metrics")).doesNotContain("timed");
     }
 
     @Test
