@@ -45,5 +45,5 @@ In the simulator, the old search reached a wrong order in 8 of 400 runs.
 
 - A text replace or reduce takes one more place in the ring. A binary attempt pays for a few tests of a null. Neither has been timed.
 - An amendment that goes to a primary which has just gone silent is in doubt, as a binary one is. It used to wait in the gateway, and get a reject.
-- A gateway that lags may answer `Invalid` for a sound chain with a failed request in it, if that was named in an earlier epoch or over a link that was never quick.
+- A gateway that lags may answer `Invalid` for a sound chain with a failed request in it, if that was named [within milliseconds of its use](bugs/chain-invalid-after-takeover.md).
 - The first version followed a later reuse if the gateway's clock was ahead, or deep in a pipeline. Holding dates to the replicas' times of day left two narrow cases, so [no time of day counts any more](bugs/rival-takes-id-in-flight.md).

@@ -10,7 +10,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel that named an invalid replace left the order resting](cancel-behind-invalid-replace.md)
 - [A cancel that named a rejected replace was refused for good](cancel-behind-rejected-replace.md)
 - [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
-- [After a takeover, a sound chain can be called invalid](chain-invalid-after-takeover.md) †
+- [After a takeover, a sound chain was called invalid](chain-invalid-after-takeover.md)
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
 - [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)

@@ -13,11 +13,11 @@ The amendment reached the other order.
 **Fix.**
 
 1. A name is dated by the gateway's monotonic clock. The primary finds that moment on its own, from the quickest trip each way, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
-   Only positions are compared.
+   Earlier moments are [dated by stamps](chain-invalid-after-takeover.md).
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
 
 **Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
-A status query has only its gateway's position to go by.
+A status query has only what its gateway has seen to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
 
 **Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.

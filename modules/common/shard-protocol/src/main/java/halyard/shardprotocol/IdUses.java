@@ -1,11 +1,12 @@
 package halyard.shardprotocol;
 
 import halyard.orders.ClientId;
+import org.jspecify.annotations.Nullable;
 
 /** What the client IDs of one account and instrument have been sequenced as. */
 public interface IdUses {
-    /** In place of a position that is not at hand. */
-    long NOT_KNOWN = Long.MIN_VALUE;
+    /** Where in the shard's history an ID was sequenced. */
+    record Place(long position, Stamp stamp) {}
 
     enum Use {
         /** The answer is not at hand. */
@@ -25,8 +26,8 @@ public interface IdUses {
     /** For an amendment, it sets {@code named} to the ID that was journaled as its reference. */
     Use of(ClientId id, ClientId named);
 
-    /** Of an ID that has been sequenced. */
-    default long positionOf(ClientId id) {
-        return NOT_KNOWN;
+    /** Of an ID that has been sequenced. It is null if that is not at hand. */
+    default @Nullable Place placeOf(ClientId id) {
+        return null;
     }
 }

@@ -6,7 +6,6 @@ import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongUnaryOperator;
 
 /**
  * How a text client named an order: the ID that it gave, then the ID which that request named, and so on back through the
@@ -17,12 +16,22 @@ public final class NameList {
 
     public static final long UNDATED = Long.MIN_VALUE;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (28 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (41 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
     private static final int HAS_EXPECTED = 32;
     private static final int HAS_ROOT = 64;
+
+    /** What had surely been sequenced by a time on the gateway's clock. */
+    public interface Dates {
+        Stamp stampAt(long gatewayNs);
+
+        /** It is more exact, but only a primary knows it, and only of its last seconds. */
+        default long positionAt(long gatewayNs) {
+            return 0;
+        }
+    }
 
     /** An ID, and when it was named. What was sequenced with it later may be another request. */
     static final class Name {
@@ -33,7 +42,8 @@ public final class NameList {
 
         /** On the gateway's monotonic clock. */
         long namedNs;
-
+        /** All up to this stamp had been sequenced by then. */
+        Stamp byStamp = Stamp.NONE;
         /** The request that was named is an amendment, so the time counts only for an amendment. */
         boolean isOfAmendment;
 
@@ -43,6 +53,7 @@ public final class NameList {
             byPosition = position;
             amendmentByPosition = position;
             namedNs = gatewayNs;
+            byStamp = Stamp.NONE;
             isOfAmendment = false;
         }
     }
@@ -89,12 +100,13 @@ public final class NameList {
         }
     }
 
-    /** {@code positionAt} gives a position that had been sequenced by a time at the gateway. */
-    public void turnDatesIntoPositions(LongUnaryOperator positionAt) {
+    /** Widens the limits of the dated names to what {@code dates} proves. The gateway does so, and then the primary. */
+    public void date(Dates dates) {
         for (int i = 0; i < size; i++) {
             Name name = get(i);
             if (name.namedNs != UNDATED) {
-                name.amendmentByPosition = Math.max(name.byPosition, positionAt.applyAsLong(name.namedNs));
+                name.byStamp = name.byStamp.orLater(dates.stampAt(name.namedNs));
+                name.amendmentByPosition = Math.max(name.byPosition, dates.positionAt(name.namedNs));
                 name.byPosition = name.isOfAmendment ? name.byPosition : name.amendmentByPosition;
             }
         }
@@ -107,6 +119,7 @@ public final class NameList {
             add(name.id, name.hasLimits, name.byPosition, name.namedNs);
             get(i).amendmentByPosition = name.amendmentByPosition;
             get(i).isOfAmendment = name.isOfAmendment;
+            get(i).byStamp = name.byStamp;
         }
         isCut = other.isCut;
         expected.set(other.expected);
@@ -131,6 +144,7 @@ public final class NameList {
                 out.writeWord(name.amendmentByPosition, Long.BYTES);
                 out.writeWord(name.namedNs, Long.BYTES);
                 out.writeByte(name.isOfAmendment ? 1 : 0);
+                name.byStamp.write(out);
             }
         }
     }
@@ -161,6 +175,7 @@ public final class NameList {
             name.amendmentByPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
             name.namedNs = name.hasLimits ? in.readWord(Long.BYTES) : UNDATED;
             name.isOfAmendment = name.hasLimits && in.readByte() != 0;
+            name.byStamp = name.hasLimits ? Stamp.read(in) : Stamp.NONE;
         }
     }
 

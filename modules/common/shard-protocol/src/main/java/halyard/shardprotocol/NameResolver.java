@@ -1,6 +1,7 @@
 package halyard.shardprotocol;
 
 import halyard.orders.ClientId;
+import halyard.shardprotocol.IdUses.Place;
 import halyard.shardprotocol.IdUses.Use;
 import halyard.shardprotocol.NameList.Name;
 
@@ -77,12 +78,12 @@ public final class NameResolver {
                 };
             }
             if (links > 0) {
-                long namedAt = uses.positionOf(id);
-                long namingAt = uses.positionOf(naming);
-                if (namedAt == IdUses.NOT_KNOWN || namingAt == IdUses.NOT_KNOWN) {
+                Place namedAt = uses.placeOf(id);
+                Place namingAt = uses.placeOf(naming);
+                if (namedAt == null || namingAt == null) {
                     return Resolution.PENDING;
                 }
-                if (namedAt > namingAt) {
+                if (namedAt.position() > namingAt.position()) {
                     return Resolution.AMBIGUOUS;
                 }
             }
@@ -99,10 +100,12 @@ public final class NameResolver {
         if (!name.hasLimits) {
             return found;
         }
-        long position = uses.positionOf(name.id);
-        if (position == IdUses.NOT_KNOWN) {
+        Place use = uses.placeOf(name.id);
+        if (use == null) {
             return Resolution.PENDING;
         }
-        return position <= (isAmendment ? name.amendmentByPosition : name.byPosition) ? found : Resolution.UNDECIDED;
+        boolean isInTime = use.position() <= (isAmendment ? name.amendmentByPosition : name.byPosition)
+                || ((isAmendment || !name.isOfAmendment) && use.stamp().compareTo(name.byStamp) <= 0);
+        return isInTime ? found : Resolution.UNDECIDED;
     }
 }

@@ -19,7 +19,6 @@ import halyard.engine.sequencer.KnownIds;
 import halyard.engine.sequencer.MatcherFeed;
 import halyard.engine.sequencer.MatcherView;
 import halyard.engine.sequencer.PastStamps;
-import halyard.engine.sequencer.PositionTimeline;
 import halyard.engine.sequencer.Room;
 import halyard.engine.sequencer.SequencedIds;
 import halyard.engine.sequencer.Sequencer;
@@ -69,7 +68,6 @@ public final class ShardReplica implements Duty {
     private final Admission admission;
     private final Controls controls;
     private final SessionWrites sessionWrites;
-    private final PositionTimeline timeline = new PositionTimeline();
     private final PastStamps pastStamps;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
@@ -166,8 +164,7 @@ public final class ShardReplica implements Duty {
                         files,
                         sessionWrites,
                         sequencer,
-                        pastStamps,
-                        timeline),
+                        pastStamps),
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();
@@ -193,7 +190,6 @@ public final class ShardReplica implements Duty {
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
         boolean more = matcher.read(admission, nowNs);
-        keepTimeline();
         sequencer.seal();
         sequencer.work();
         room.refresh();
@@ -268,14 +264,6 @@ public final class ShardReplica implements Duty {
     /** How often a question about an ID has gone to disk. */
     public long diskLookups() {
         return matcherParts.history().diskLookups();
-    }
-
-    private void keepTimeline() {
-        if (matcher.isServing(replication)) {
-            timeline.note(matcher.progress.position, loop.nanoTime());
-        } else {
-            timeline.forget();
-        }
     }
 
     private void feedMatcher(long nowNs) {

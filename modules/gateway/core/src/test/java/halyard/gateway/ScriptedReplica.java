@@ -405,9 +405,18 @@ final class ScriptedReplica implements Duty {
                 action.read(entries);
                 carrier.taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
                 if (entry.names != null) {
-                    entry.names.turnDatesIntoPositions(
-                            ns -> Objects.requireNonNull(sequenced.floorEntry(ns + carrier.aheadNs))
-                                    .getValue());
+                    entry.names.date(new NameList.Dates() {
+                        @Override
+                        public Stamp stampAt(long gatewayNs) {
+                            return Stamp.NONE;
+                        }
+
+                        @Override
+                        public long positionAt(long gatewayNs) {
+                            return Objects.requireNonNull(sequenced.floorEntry(gatewayNs + carrier.aheadNs))
+                                    .getValue();
+                        }
+                    });
                 }
                 Resolution names = entry.names == null || entry.names.size() == 0
                         ? Resolution.SEQUENCED

@@ -51,6 +51,7 @@ final class ScriptedShard {
     Stamp lastStamp = Stamp.NONE;
     long timeMicros;
 
+    private long stampsAheadMicros;
     private final LongSupplier nowMicros;
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
@@ -63,8 +64,10 @@ final class ScriptedShard {
         this.nowMicros = nowMicros;
     }
 
+    /** As a real primary's, its stamps follow a clock that is set back only in the next epoch. */
     private long nextMicros() {
-        lastStamp = new Stamp(epoch, timeMicros + nowMicros.getAsLong());
+        stampsAheadMicros = lastStamp.epoch() == epoch ? Math.max(stampsAheadMicros, timeMicros) : timeMicros;
+        lastStamp = new Stamp(epoch, stampsAheadMicros + nowMicros.getAsLong());
         return lastStamp.micros();
     }
 
@@ -105,12 +108,9 @@ final class ScriptedShard {
             }
 
             @Override
-            public long positionOf(ClientId id) {
-                return groupOf(id).position;
-            }
-
-            private Group groupOf(ClientId id) {
-                return Objects.requireNonNull(groups.get(new Key(account, instrument, id)));
+            public Place placeOf(ClientId id) {
+                Group group = Objects.requireNonNull(groups.get(new Key(account, instrument, id)));
+                return new Place(group.position, new Stamp(group.epoch, group.timeMicros));
             }
         };
         return new NameResolver().resolve(names, uses, firstId);

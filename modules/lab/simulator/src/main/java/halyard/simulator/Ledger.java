@@ -12,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,14 +30,11 @@ final class Ledger {
     /** The last batch that was synced in each life that a witness has vouched for. */
     private final Map<Long, Node> syncedByLife = new HashMap<>();
 
-    private final Map<Integer, Long> startsNsByEpoch = new HashMap<>();
-    private final LongSupplier clock;
     private final Tally tally;
     private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
 
-    Ledger(Tally tally, LongSupplier clock) {
-        this.clock = clock;
+    Ledger(Tally tally) {
         this.tally = tally;
         lastFinal.isFinal = true;
         nodes.put(key(0, 0), lastFinal);
@@ -47,11 +43,6 @@ final class Ledger {
     /** The look to take at a replica after each of its turns. */
     Runnable watch(Site site, ShardReplica replica) {
         return closed ? () -> {} : new Watcher(site, replica);
-    }
-
-    /** When a journal first held each epoch's start record. */
-    Map<Integer, Long> startsNsByEpoch() {
-        return Map.copyOf(startsNsByEpoch);
     }
 
     /** Stops watching, because final batches are about to be lost on purpose. */
@@ -69,7 +60,6 @@ final class Ledger {
             var node = new Node(parent, end, Batch.epoch(buffer, batch));
             nodes.put(key, node);
             if (node.epoch != parent.epoch) {
-                startsNsByEpoch.putIfAbsent(node.epoch, clock.getAsLong());
                 laterStarts.add(node);
                 requireLaterEpochsToKeepAllThatIsFinal();
             }

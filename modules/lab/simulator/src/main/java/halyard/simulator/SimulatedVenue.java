@@ -84,7 +84,7 @@ final class SimulatedVenue {
         onLog(this::requireNoAlarm);
         world.onLog(line -> logListeners.forEach(listener -> listener.accept(line)));
         ledgers = IntStream.range(0, shardCount)
-                .mapToObj(shard -> new Ledger(tally, world::nowNs))
+                .mapToObj(shard -> new Ledger(tally))
                 .toList();
         venue = describe(world.random().nextLong(), shardCount, shardsInAnEngine, gatewaysInASite);
         for (EngineNode node : venue.engines()) {
@@ -113,11 +113,6 @@ final class SimulatedVenue {
     void acceptLoss() {
         lossAccepted = true;
         ledgers.forEach(Ledger::close);
-    }
-
-    /** For each shard, when each of its epochs began. */
-    List<Map<Integer, Long>> epochStartsNs() {
-        return ledgers.stream().map(Ledger::startsNsByEpoch).toList();
     }
 
     boolean isLossAccepted() {

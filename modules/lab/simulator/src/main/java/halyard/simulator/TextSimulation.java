@@ -66,7 +66,7 @@ final class TextSimulation {
         venue.settle();
         TrueHistory history = readHistory();
         runUntil(() -> clients.haveCaughtUp(history));
-        clients.audit(history, venue.epochStartsNs());
+        clients.audit(history);
         return venue.tally;
     }
 

@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,9 +30,15 @@ final class ChainAcrossTakeoverTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("chain-invalid-after-takeover")
     void soItDoesUnderAPrimaryThatHasStartedSince() {
         venue.replicas.forEach(Scenario::restartProcess);
+
+        assertThat(healAndCancel()).startsWith("HTTP/1.1 200").contains("\"cancelled\"");
+    }
+
+    @Test
+    void andAfterEveryEnginesMachineHasRebooted() {
+        venue.replicas.forEach(Scenario::restart);
 
         assertThat(healAndCancel()).startsWith("HTTP/1.1 200").contains("\"cancelled\"");
     }

@@ -13,13 +13,24 @@ import org.junit.jupiter.api.Test;
 final class ReplayedReceiptTest extends Scenario {
     @Test
     void afterTheReplayItsReceiptIsARepeat() {
-        assertThat(resubmitAfterARestart(500 * MS).repeat()).isTrue();
+        assertThat(resubmitAfterARestart(Site.NORTH, 200 * MS, 500 * MS).repeat())
+                .isTrue();
+    }
+
+    @Test
+    void afterARestartInWestRightAfterTheAckItsReceiptIsARepeat() {
+        for (long downNs = 0; downNs < 80 * MS; downNs += 4 * MS) {
+            assertThat(resubmitAfterARestart(Site.WEST, downNs, 0).repeat())
+                    .as("restarted %d ns after the ack", downNs)
+                    .isTrue();
+            resubmitAfterARestart(Site.NORTH, 200 * MS, 500 * MS);
+        }
     }
 
     @Test
     void duringTheReplayItsReceiptIsARepeat() {
         for (long pauseNs = 0; pauseNs < 2 * MS; pauseNs += MS / 50) {
-            assertThat(resubmitAfterARestart(pauseNs).repeat())
+            assertThat(resubmitAfterARestart(Site.NORTH, 200 * MS, pauseNs).repeat())
                     .as("resubmitted %d ns after the start", pauseNs)
                     .isTrue();
         }
@@ -76,14 +87,14 @@ final class ReplayedReceiptTest extends Scenario {
         return client;
     }
 
-    private Answer resubmitAfterARestart(long pauseNs) {
+    private Answer resubmitAfterARestart(Site home, long downNs, long pauseNs) {
         Cursors saved = clientAt(north).core().reportCursors();
         Action order = order();
         ack(north, order);
         clientAt(north).leave();
-        world.runFor(200 * MS);
+        world.runFor(downNs);
 
-        SimulatedClient restarted = venue.newClient(Site.NORTH, 1, saved);
+        SimulatedClient restarted = venue.newClient(home, 1, saved);
         venue.clients.set(0, restarted);
         world.runFor(pauseNs);
         return ack(restarted, order);

@@ -11,6 +11,8 @@ import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.NameResolver;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Stamp;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves an order's names from the books and the history. It is pending while that needs the disk. */
 final class MatchedNames implements IdUses {
@@ -60,8 +62,8 @@ final class MatchedNames implements IdUses {
     }
 
     @Override
-    public long positionOf(ClientId id) {
-        return read(id) ? stored.position : NOT_KNOWN;
+    public @Nullable Place placeOf(ClientId id) {
+        return read(id) ? new Place(stored.position, new Stamp(stored.epoch, stored.timeMicros)) : null;
     }
 
     private boolean read(ClientId id) {

@@ -10,9 +10,9 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
+import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a frame's attempts in small groups, so that their ID lookups share their cache misses. */
@@ -61,7 +61,7 @@ public final class Arrivals {
     }
 
     /** Returns whether the frame has more. Throws {@link MalformedDataException}. */
-    boolean readGroup(LongUnaryOperator positionAtSendersTime) {
+    boolean readGroup(NameList.Dates dates) {
         while (count < group.length && in.hasMore()) {
             entry.read(in);
             Attempt attempt = next(entry.attempt, entry.resubmission, entry.graceMs);
@@ -74,7 +74,7 @@ public final class Arrivals {
             attempt.generation = generationOf(action, entry.generation);
             attempt.isShared = entry.isShared;
             if (entry.names != null) {
-                entry.names.turnDatesIntoPositions(positionAtSendersTime);
+                entry.names.date(dates);
             }
             attempt.setNames(action.hasRef() ? entry.names : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;

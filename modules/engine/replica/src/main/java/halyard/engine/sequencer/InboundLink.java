@@ -12,6 +12,7 @@ import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
 import halyard.shardprotocol.ChannelLink;
+import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Bool;
@@ -34,7 +35,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -58,8 +58,7 @@ public final class InboundLink implements LinkHandler {
             VenueFiles files,
             SessionWrites sessionWrites,
             Sequencer sequencer,
-            PastStamps pastStamps,
-            PositionTimeline timeline) {}
+            PastStamps pastStamps) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
     /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
@@ -76,7 +75,7 @@ public final class InboundLink implements LinkHandler {
     private final UnsafeBuffer inner = new UnsafeBuffer();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
-    private final LongUnaryOperator positionAtSendersTime = this::positionAt;
+    private final NameList.Dates dates = new SendersDates();
     private final Int2ObjectHashMap<InboundChannel> channels = new Int2ObjectHashMap<>();
     /** A turn visits only these, so that it costs the same however many workers a gateway has. */
     private final List<InboundChannel> busyChannels = new ArrayList<>();
@@ -176,7 +175,7 @@ public final class InboundLink implements LinkHandler {
         boolean more = true;
         for (boolean first = true; more; first = false) {
             try {
-                more = first ? read(frame) : desk.arrivals.readGroup(positionAtSendersTime);
+                more = first ? read(frame) : desk.arrivals.readGroup(dates);
             } catch (RuntimeException e) {
                 desk.arrivals.discard();
                 Request.refuse(e, replies, desk.loop);
@@ -239,7 +238,7 @@ public final class InboundLink implements LinkHandler {
         if (!wasBusy && channel.isBusy()) {
             busyChannels.add(channel);
         }
-        return more && desk.arrivals.readGroup(positionAtSendersTime);
+        return more && desk.arrivals.readGroup(dates);
     }
 
     private InboundChannel newChannel(Link carrier, long itsDialer) {
@@ -253,10 +252,16 @@ public final class InboundLink implements LinkHandler {
         channels.values().forEach(action);
     }
 
-    /** What was matched by then reaches further back, and into earlier epochs. */
-    private long positionAt(long senderNs) {
-        long ownNs = transit.timeAt(senderNs);
-        return Math.max(desk.sequencer.positionAt(ownNs), desk.timeline.positionAt(ownNs));
+    private final class SendersDates implements NameList.Dates {
+        @Override
+        public Stamp stampAt(long gatewayNs) {
+            return desk.pastStamps.reachedBy(transit.timeAt(gatewayNs));
+        }
+
+        @Override
+        public long positionAt(long gatewayNs) {
+            return desk.sequencer.positionAt(transit.timeAt(gatewayNs));
+        }
     }
 
     private void onCommand(List<Control> controls, OptionalLong rulesHash) {

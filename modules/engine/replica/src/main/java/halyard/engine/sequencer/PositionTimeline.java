@@ -3,40 +3,29 @@ package halyard.engine.sequencer;
 import org.agrona.collections.LongArrayList;
 
 /**
- * How far this replica had come at each recent moment, by its own clock, which is never set. No moment is given a position
+ * How far this primary had come at each recent moment, by its own clock, which is never set. No moment is given a position
  * that was reached only later.
  */
-public final class PositionTimeline {
+final class PositionTimeline {
     static final long UNKNOWN = -1;
 
     /** Each such span keeps only its last sample. */
     private final long spanNs;
 
     private final int maxSamples;
-    /** A replica that was cut off has few samples, and must not be the only one to remember a moment. */
-    private final long maxAgeNs;
 
     private final LongArrayList timesNs = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
     /** The lists are a ring once they are full. */
     private long count;
 
-    private long notedNs;
-
-    /** Over eight minutes of a busy shard, in 2 MB. */
-    public PositionTimeline() {
-        this(4_000_000, 1 << 17);
-    }
-
     PositionTimeline(long spanNs, int maxSamples) {
         this.spanNs = spanNs;
         this.maxSamples = maxSamples;
-        maxAgeNs = (maxSamples - 2) * spanNs;
     }
 
     /** {@code nowNs} must have been read after the position was. */
-    public void note(long position, long nowNs) {
-        notedNs = nowNs;
+    void note(long position, long nowNs) {
         if (count > 0 && position == positions.getLong(indexOf(count - 1))) {
             return;
         }
@@ -53,8 +42,8 @@ public final class PositionTimeline {
         }
     }
 
-    /** For a replica that doesn't serve, whose position says nothing of its shard's. */
-    public void forget() {
+    /** For one that no longer leads, since another may give its last positions to other entries. */
+    void forget() {
         count = 0;
     }
 
@@ -69,7 +58,7 @@ public final class PositionTimeline {
                 high = middle;
             }
         }
-        return clockNs < notedNs - maxAgeNs ? UNKNOWN : found;
+        return found;
     }
 
     private int indexOf(long sample) {

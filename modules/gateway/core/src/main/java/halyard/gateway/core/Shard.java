@@ -31,6 +31,7 @@ import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
+import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -81,7 +82,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         eventFilter = new EventFilter();
         replicas = new Replicas(context, index, eventFilter, this);
         queries = new Queries(context, index, replicas);
-        names = new NameChecks(context.loop(), queries);
+        names = new NameChecks(context.loop(), queries, this::stampSeenBy);
         fresh = new FreshRounds(queries);
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);
@@ -292,5 +293,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (event.endsStep) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);
         }
+    }
+
+    private Stamp stampSeenBy(long clockNs) {
+        return cursors.starts.past.seenBy(clockNs);
     }
 }

@@ -7,7 +7,6 @@ import halyard.simulator.text.Request.Answer;
 import halyard.simulator.text.Request.Flaw;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +22,8 @@ final class ChainAudit {
     private final TextVenue venue;
     private final SentRequests sent;
     private final TrueHistory history;
-    /** For each shard, when each of its epochs began. */
-    private final List<Map<Integer, Long>> epochStartsNs;
 
-    ChainAudit(TextVenue venue, TrueHistory history, List<Map<Integer, Long>> epochStartsNs) {
-        this.epochStartsNs = epochStartsNs;
+    ChainAudit(TextVenue venue, TrueHistory history) {
         this.venue = venue;
         this.history = history;
         sent = venue.sent;
@@ -185,29 +181,7 @@ final class ChainAudit {
             return false;
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
-        return promised == null
-                || wasNamedAcrossATakeover(request)
-                || sent.usesOf(promised).get(0).action.hasRef();
-    }
-
-    /** A later primary may not know whether a link was sequenced before or after a failed request named it. */
-    private boolean wasNamedAcrossATakeover(Request request) {
-        Request naming = request;
-        while (naming.action.hasRef() && history.entry(naming.namedId) == null) {
-            naming = sent.usesOf(naming.namedId).get(0);
-        }
-        Sequenced link = history.entry(naming.namedId);
-        return link != null
-                && epochStartsNs.get(link.shard()).entrySet().stream()
-                        .anyMatch(start -> start.getKey() > link.epoch() && start.getValue() < request.answeredNs)
-                && !sent.wasAckedBefore(request.namedId, request.sentNs)
-                && history.entries().stream()
-                        .filter(entry -> entry.shard() == link.shard() && entry.epoch() == link.epoch())
-                        .noneMatch(entry -> sent.sourcesOf(entry).stream()
-                                        .mapToLong(source -> source.sentNs)
-                                        .min()
-                                        .orElse(0)
-                                > request.answeredNs);
+        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */

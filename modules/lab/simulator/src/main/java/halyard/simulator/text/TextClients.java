@@ -4,7 +4,6 @@ import halyard.client.GatewayAddress;
 import halyard.simulator.text.Findings.Promise;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 
 /** The FIX, WebSocket and HTTP clients of one run, their trading, and the audits of what they hear. */
 public final class TextClients {
@@ -50,7 +49,7 @@ public final class TextClients {
     }
 
     /** Throws if any promise was broken. */
-    public void audit(TrueHistory history, List<Map<Integer, Long>> epochStartsNs) {
+    public void audit(TrueHistory history) {
         for (AuditedClient client : clients) {
             venue.findings.require(
                     client.isSettled(), Promise.ONE_ANSWER_IN_TIME, () -> client + " still lacks a logon or an answer");
@@ -61,7 +60,7 @@ public final class TextClients {
                 .questions()
                 .forEach(question ->
                         new FixReportAudit(venue, history, question.connection.toString(), 0).checkStatus(question));
-        new ChainAudit(venue, history, epochStartsNs).check();
+        new ChainAudit(venue, history).check();
         venue.findings.throwIfAny();
     }
 }

@@ -28,6 +28,7 @@ public final class NameChecks {
 
     private final Loop loop;
     private final Queries queries;
+    private final NameList.Dates dates;
     private final List<Check> awaitingRound = new ArrayList<>();
     private final ArrayDeque<Check> awaitingTurn = new ArrayDeque<>();
     private boolean isRoundUnderWay;
@@ -35,7 +36,8 @@ public final class NameChecks {
     private int asked;
     private int pending;
 
-    public NameChecks(Loop loop, Queries queries) {
+    public NameChecks(Loop loop, Queries queries, NameList.Dates dates) {
+        this.dates = dates;
         this.loop = loop;
         this.queries = queries;
     }
@@ -56,6 +58,7 @@ public final class NameChecks {
     /** Lists the names of an amendment's order. The list stays empty if its reference is known to be the first ID. */
     public void list(RequestNote note, NameList names) {
         note.listNames(names, loop.recentNanoTime());
+        names.date(dates);
     }
 
     /** The same. If there are too many, it returns false, and checks the failed requests among them. */

@@ -76,9 +76,13 @@ public final class PastPositions {
         timeline.note(proven.epoch(), proven.micros(), loop.nanoTime());
     }
 
-    /** What this gateway can prove by itself. */
+    /** What this gateway can prove by itself, of a time on its own clock. */
+    public Stamp seenBy(long clockNs) {
+        return timeline.reachedBy(clockNs);
+    }
+
     Stamp seenBy(Moment moment) {
-        return moment.clockId() == loop.clockId() ? timeline.reachedBy(moment.clockNs()) : Stamp.NONE;
+        return moment.clockId() == loop.clockId() ? seenBy(moment.clockNs()) : Stamp.NONE;
     }
 
     /** {@code proven} is known to lie before the moment. */
