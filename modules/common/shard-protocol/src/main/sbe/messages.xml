@@ -156,6 +156,25 @@
   <sbe:message name="Markets" id="211">
     <data name="statuses" id="1" type="Bytes" description="MarketStatus.write, for each instrument of the request"/>
   </sbe:message>
+  <sbe:message name="ChangeRisk" id="290" description="Answered by RiskVerdict once it is matched, or by QueryFailed, after which it may still stand.">
+    <field name="request" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
+    <data name="firmRequest" id="3" type="Bytes" description="FirmRequest.write"/>
+  </sbe:message>
+  <sbe:message name="RiskVerdict" id="291">
+    <field name="request" id="1" type="int64"/>
+    <field name="verdict" id="2" type="uint8" description="The ordinal of FirmRequest.Verdict"/>
+  </sbe:message>
+  <sbe:message name="QueryRisk" id="292" description="Answered by RiskState, or by QueryFailed.">
+    <field name="request" id="1" type="int64"/>
+    <field name="firm" id="2" type="int32"/>
+    <field name="account" id="3" type="int32"/>
+    <field name="instrument" id="4" type="int32"/>
+  </sbe:message>
+  <sbe:message name="RiskState" id="293">
+    <field name="request" id="1" type="int64"/>
+    <data name="risk" id="2" type="Bytes" description="AccountRisk.write"/>
+  </sbe:message>
   <sbe:message name="Filter" id="19" description="From now until Unfollow, this link's Events and HistoryPages are excerpts with only the groups of its topics. Answered by Filtered.">
     <field name="version" id="1" type="int64" description="Echoed. It is 0 in all but the last message of a long change."/>
     <group name="added" id="2">

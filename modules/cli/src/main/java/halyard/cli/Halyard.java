@@ -2,6 +2,7 @@ package halyard.cli;
 
 import halyard.admin.AuctionCommand;
 import halyard.admin.CredentialsCommand;
+import halyard.admin.DeskCommand;
 import halyard.admin.EndOfDayCommand;
 import halyard.admin.FirmCommand;
 import halyard.admin.HandoverCommand;
@@ -10,6 +11,7 @@ import halyard.admin.InstrumentCommand;
 import halyard.admin.KeyCommand;
 import halyard.admin.RecoverCommand;
 import halyard.admin.ResumeCommand;
+import halyard.admin.RiskCommand;
 import halyard.admin.UnfinishedException;
 import halyard.admin.UpgradeCommand;
 import halyard.admin.VenueCommand;
@@ -67,6 +69,8 @@ import picocli.CommandLine.TypeConversionException;
             InstrumentCommand.class,
             AuctionCommand.class,
             FirmCommand.class,
+            RiskCommand.class,
+            DeskCommand.class,
             EndOfDayCommand.class,
             FlowCommand.class,
             FloorCommand.class,
@@ -82,9 +86,21 @@ public final class Halyard {
 
     /** The operator's commands that change a venue, for which exit status 1 says that they have not. */
     private static final Set<String> CHANGING = Set.of(
-            "init", "credentials", "key", "venue", "handover", "resume", "instrument", "auction", "firm", "end-of-day");
+            "init",
+            "credentials",
+            "key",
+            "venue",
+            "handover",
+            "resume",
+            "instrument",
+            "auction",
+            "firm",
+            "risk",
+            "desk",
+            "end-of-day");
 
-    private static final Set<String> READING = Set.of("key list", "instrument show", "auction show", "firm show");
+    private static final Set<String> READING =
+            Set.of("key list", "instrument show", "auction show", "firm show", "risk show");
 
     public static void main(String[] args) {
         int status = CommandLine.ExitCode.SOFTWARE;

@@ -12,6 +12,7 @@ public sealed interface Control
         permits Setting,
                 MarketControl,
                 Notice,
+                FirmRequest,
                 Control.StartMassCancel,
                 Control.Disconnect,
                 Control.Signature,

@@ -39,6 +39,7 @@ final class ControlCodec {
 
     private static final int MARKET = 0x70;
     private static final int NOTICE = 0x71;
+    private static final int FIRM_REQUEST = 0x72;
 
     private static final TradingState[] STATES = TradingState.values();
 
@@ -78,6 +79,10 @@ final class ControlCodec {
         } else if (control instanceof MarketControl market) {
             out.writeByte(MARKET);
             MarketControlCodec.write(market, out);
+        } else if (control instanceof FirmRequest request) {
+            write(out, FIRM_REQUEST, request.firm());
+            request.id().write(out);
+            MarketControlCodec.write(request.control(), out);
         } else if (control instanceof Notice notice) {
             out.writeByte(NOTICE);
             NoticeCodec.write(notice, out);
@@ -92,6 +97,7 @@ final class ControlCodec {
             return switch (tag) {
                 case MARKET -> MarketControlCodec.read(in);
                 case NOTICE -> NoticeCodec.read(in);
+                case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
                 case LISTING -> readListing(in);
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);

@@ -22,6 +22,8 @@ import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.RejectDecoder;
 import halyard.shardprotocol.sbe.RepeatDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
+import halyard.shardprotocol.sbe.RiskStateDecoder;
+import halyard.shardprotocol.sbe.RiskVerdictDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.shardprotocol.sbe.UndecidedDecoder;
@@ -80,6 +82,8 @@ public final class ReplicaFrames {
             case ViewPageDecoder.TEMPLATE_ID -> holds(frame, header, ViewPageDecoder.BLOCK_LENGTH, BYTES);
             case FreshDecoder.TEMPLATE_ID -> holds(frame, header, FreshDecoder.BLOCK_LENGTH, NO_DATA);
             case SessionsDecoder.TEMPLATE_ID -> holds(frame, header, SessionsDecoder.BLOCK_LENGTH, BYTES);
+            case RiskVerdictDecoder.TEMPLATE_ID -> holds(frame, header, RiskVerdictDecoder.BLOCK_LENGTH, NO_DATA);
+            case RiskStateDecoder.TEMPLATE_ID -> holds(frame, header, RiskStateDecoder.BLOCK_LENGTH, BYTES);
             case PastStampsDecoder.TEMPLATE_ID -> holds(frame, header, PastStampsDecoder.BLOCK_LENGTH, BYTES);
 
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);

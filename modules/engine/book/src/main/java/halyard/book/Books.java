@@ -1,5 +1,6 @@
 package halyard.book;
 
+import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -7,6 +8,8 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.orders.FirmRequest;
+import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
 @SuppressWarnings(
@@ -45,6 +49,7 @@ public final class Books {
     private final Busts busts;
     private final Desk desk;
     private final DueEntries dueEntries;
+    private final ObeyedRequests obeyed = new ObeyedRequests();
 
     /** The seed keeps clients from choosing IDs that collide. It affects neither results nor the state hash. */
     public Books(long hashSeed) {
@@ -196,6 +201,39 @@ public final class Books {
         return use;
     }
 
+    public AccountRisk riskOf(int firm, int account, int instrument, long position) {
+        int session = SessionKey.of(firm, 0);
+        var risk = new AccountRisk(
+                position,
+                resting.exposures().use(session, account, instrument, Side.BUY).clamped(),
+                resting.exposures().use(session, account, instrument, Side.SELL).clamped(),
+                parts.refusals().setBy(MarketControl.Authority.FIRM).restrictionOf(firm, account, instrument),
+                parts.refusals().setBy(MarketControl.Authority.OPERATOR).restrictionOf(firm, account, instrument),
+                parts.protections().settingOf(instrument, account),
+                parts.protections().isFrozen(instrument, account));
+        Reference.reachabilityFence(resting);
+        return risk;
+    }
+
+    /** What would become of a firm's request now. */
+    public FirmRequest.Verdict verdictOn(FirmRequest request) {
+        if (obeyed.contains(request)) {
+            return FirmRequest.Verdict.REPEATED;
+        }
+        int owner = rules().definitions().directory().firmOf(request.account());
+        if (owner != 0 && owner != request.firm()) {
+            return FirmRequest.Verdict.NOT_OWNED;
+        }
+        boolean fits = request.control() instanceof MarketControl.Protect setting
+                ? parts.protections().hasRoomFor(setting)
+                : parts.refusals().hasRoomFor(request.control());
+        return fits ? FirmRequest.Verdict.DONE : FirmRequest.Verdict.NO_ROOM;
+    }
+
+    public ObeyedRequests obeyedRequests() {
+        return obeyed;
+    }
+
     public MarketStatus statusOf(int instrument) {
         Market market = markets.of(instrument);
         long book = resting.existingBook(instrument);
@@ -310,6 +348,7 @@ public final class Books {
                 + resting.exposures().hash()
                 + parts.refusals().hash()
                 + parts.protections().hash()
+                + obeyed.hash()
                 + busts.hash();
     }
 
@@ -326,7 +365,11 @@ public final class Books {
         }
         out.writeByte(0);
         EncodedLists.writeCounted(markets.all(), Markets::write, out);
-        EncodedLists.writeCounted(parts.refusals().limitsAndBlocks(), Control::write, out);
+        EncodedLists.writeCounted(
+                Stream.<Control>concat(parts.refusals().limitsAndBlocks().stream(), obeyed.all())
+                        .toList(),
+                Control::write,
+                out);
         resting.exposures().writeFirms(out);
         parts.protections().write(out);
         busts.write(out);
@@ -343,8 +386,15 @@ public final class Books {
         for (int left = in.readVarInt(); left > 0; left--) {
             resting.market(BooksLoader.checked(in.readVarInt())).read(in);
         }
-        EncodedLists.readCounted(in, from -> Control.read(from, MarketControl.class))
-                .forEach(parts.refusals()::set);
+        for (Control kept : EncodedLists.readCounted(in, Control::read)) {
+            if (kept instanceof FirmRequest request) {
+                obeyed.add(request);
+            } else if (kept instanceof MarketControl row) {
+                parts.refusals().set(row);
+            } else {
+                throw new MalformedDataException("a limit, a block or a firm's request was expected");
+            }
+        }
         resting.exposures().readFirms(in);
         parts.protections().read(in);
         busts.read(in);

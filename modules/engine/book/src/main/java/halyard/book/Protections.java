@@ -12,6 +12,7 @@ import java.util.List;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /** Market-maker protection: which accounts' quotes in an instrument have traded too much, too fast. */
 final class Protections {
@@ -58,13 +59,23 @@ final class Protections {
     /** A new setting counts from nothing, and ends no freeze. Returns false if there is no room for it. */
     boolean set(Protect setting) {
         Window old = windows.get(key(setting.instrument(), setting.account()));
-        if (old == null && windows.size() == MAX_SETTINGS) {
+        if (!hasRoomFor(setting)) {
             return false;
         }
         if (old == null || !old.setting.equals(setting)) {
             restart(setting, old == null ? 0 : old.frozenUntilMicros);
         }
         return true;
+    }
+
+    boolean hasRoomFor(Protect setting) {
+        return windows.size() < MAX_SETTINGS || windows.containsKey(key(setting.instrument(), setting.account()));
+    }
+
+    @Nullable
+    Protect settingOf(int instrument, int account) {
+        Window window = windows.get(key(instrument, account));
+        return window == null ? null : window.setting;
     }
 
     void unfreeze(int instrument, int account) {

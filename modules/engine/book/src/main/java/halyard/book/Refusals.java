@@ -50,8 +50,8 @@ final class Refusals {
     boolean hasRoomFor(MarketControl control) {
         return control instanceof MarketControl.LimitRisk row
                 ? setBy(row.by()).hasRoomFor(row)
-                : control instanceof MarketControl.BlockAccount block
-                        && setBy(block.by()).hasRoomFor(block);
+                : !(control instanceof MarketControl.BlockAccount block)
+                        || setBy(block.by()).hasRoomFor(block);
     }
 
     /** Takes a risk limit or an account's block. */
@@ -166,7 +166,7 @@ final class Refusals {
         return exposures.lacksRoomFor(action) ? Outcome.REFUSED_TOO_MANY : null;
     }
 
-    private RiskLimits setBy(MarketControl.Authority authority) {
+    RiskLimits setBy(MarketControl.Authority authority) {
         return authority == MarketControl.Authority.FIRM ? ofFirms : ofOperator;
     }
 

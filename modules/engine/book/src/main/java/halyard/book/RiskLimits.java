@@ -3,6 +3,7 @@ package halyard.book;
 import static halyard.orders.MarketControl.EVERY;
 import static halyard.orders.MarketControl.UNLIMITED;
 
+import halyard.orders.AccountRisk;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.Authority;
 import halyard.orders.MarketControl.BlockAccount;
@@ -67,6 +68,12 @@ final class RiskLimits {
         }
         MarketControl.RiskLimit limit = row == null ? null : row.limit();
         return limit == null ? UNLIMITED : side == Side.BUY ? limit.maxLong() : limit.maxShort();
+    }
+
+    AccountRisk.Restriction restrictionOf(int firm, int account, int instrument) {
+        var most = new MarketControl.RiskLimit(
+                limit(firm, account, instrument, Side.BUY), limit(firm, account, instrument, Side.SELL));
+        return new AccountRisk.Restriction(most, blocks(account));
     }
 
     /** The controls that would set it all again, in no set order. */

@@ -4,8 +4,11 @@ import halyard.engine.matcher.MatchedState;
 import halyard.events.EventReader;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
+import halyard.orders.AccountRisk;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.EncodedLists;
+import halyard.orders.FirmRequest;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
@@ -44,6 +47,8 @@ import halyard.shardprotocol.sbe.RefusalEncoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
 import halyard.shardprotocol.sbe.ReplicaStatusEncoder;
+import halyard.shardprotocol.sbe.RiskStateEncoder;
+import halyard.shardprotocol.sbe.RiskVerdictEncoder;
 import halyard.shardprotocol.sbe.SessionsEncoder;
 import halyard.shardprotocol.sbe.ShardRulesEncoder;
 import halyard.shardprotocol.sbe.UndecidedEncoder;
@@ -324,6 +329,23 @@ public final class Replies {
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .request(request)
                 .position(position)
+                .limit());
+    }
+
+    public void firmVerdict(long request, FirmRequest.Verdict verdict) {
+        link.commit(new RiskVerdictEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .request(request)
+                .verdict((short) verdict.ordinal())
+                .limit());
+    }
+
+    public void risk(long request, AccountRisk risk) {
+        byte[] bytes = EncodedLists.encode(List.of(risk), AccountRisk::write);
+        link.commit(new RiskStateEncoder()
+                .wrapAndApplyHeader(claim(bytes.length), 0, header)
+                .request(request)
+                .putRisk(bytes, 0, bytes.length)
                 .limit());
     }
 

@@ -10,6 +10,11 @@ final class Effects {
         possible = true;
     }
 
+    /** For a command that has learned that all it sent came to nothing. */
+    void clear() {
+        possible = false;
+    }
+
     /** Only a refusal shows that a request has had no effect. Returns the answer. */
     ReplicaLink.Answer note(ReplicaLink.Answer answer) {
         if (answer.accepted() || answer.inDoubt()) {

@@ -1,5 +1,6 @@
 package halyard.admin;
 
+import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
@@ -26,6 +28,7 @@ import picocli.CommandLine.Parameters;
         synopsisSubcommandLabel = "VERB",
         subcommands = {
             InstrumentCommand.ListNew.class,
+            InstrumentCommand.Delist.class,
             InstrumentCommand.Halt.class,
             InstrumentCommand.CancelOnly.class,
             InstrumentCommand.Open.class,
@@ -65,6 +68,24 @@ public final class InstrumentCommand {
         }
     }
 
+    @Command(
+            name = "delist",
+            description = "Ends a halted instrument for good, and cancels its orders. Its symbol stays taken.")
+    static final class Delist extends RulesCommand {
+        @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
+        String symbol = "";
+
+        @Override
+        void run(Venue venue, VenueOperator operator, PrintWriter out) {
+            Instrument instrument = operator.instrument(symbol);
+            if (operator.rules(operator.shardOf(instrument.id())).stateOf(instrument.id()) != TradingState.HALTED) {
+                throw new ClusterException("a delisting can't be undone, so halt " + instrument.symbol() + " first");
+            }
+            new MarketDesk(operator).delist(instrument.id());
+            out.println(instrument.symbol() + " is delisted.");
+        }
+    }
+
     /** Gives some instruments, or all, their settings. */
     abstract static class Change extends RulesCommand {
         @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
@@ -87,6 +108,9 @@ public final class InstrumentCommand {
         List<Setting> beforeNaming(List<Instrument> instruments, Rules rules) {
             return List.of();
         }
+
+        /** Throws if a shard has declined the change. */
+        void requireObeyed(List<Instrument> named, VenueOperator operator) {}
 
         /** Names the instruments that a change of all has left as they were. */
         void showExceptions(PrintWriter out) {}
@@ -130,6 +154,7 @@ public final class InstrumentCommand {
                     }
                 }
                 afterChange(() -> show(named, operator, out));
+                requireObeyed(named, operator);
                 if (!unknown.isEmpty()) {
                     throw new ClusterException(unknown.get(0).getMessage()
                             + " (the instruments shown obey; the command is safe to run again)");
@@ -163,6 +188,24 @@ public final class InstrumentCommand {
                 stricter.compute(each.symbol(), (symbol, earlier) -> result == state ? null : result);
             }
             return settings;
+        }
+
+        @Override
+        void requireObeyed(List<Instrument> named, VenueOperator operator) {
+            if (state != TradingState.HALTED) {
+                Map<Integer, MarketStatus> markets = operator.markets(named);
+                List<String> ended = named.stream()
+                        .filter(each ->
+                                Objects.requireNonNull(markets.get(each.id())).isDelisted())
+                        .map(Instrument::symbol)
+                        .toList();
+                if (ended.size() == named.size()) {
+                    operator.effects().clear();
+                }
+                if (!ended.isEmpty()) {
+                    throw new ClusterException("delisted, and so halted for good: " + String.join(", ", ended));
+                }
+            }
         }
 
         @Override
@@ -269,6 +312,7 @@ public final class InstrumentCommand {
     }
 
     private static void show(List<Instrument> instruments, VenueOperator operator, PrintWriter out) {
+        Map<Integer, MarketStatus> markets = operator.markets(instruments);
         var rows = new ArrayList<List<String>>();
         rows.add(List.of("symbol", "id", "shard", "tick", "lot", "state", "max-quantity", "min-price", "max-price"));
         for (Instrument each : instruments) {
@@ -284,7 +328,9 @@ public final class InstrumentCommand {
                     each.lot().toString(),
                     operator.isUnlisted(each)
                             ? "unlisted"
-                            : rules.stateOf(each.id()).word(),
+                            : Objects.requireNonNull(markets.get(each.id())).isDelisted()
+                                    ? "delisted"
+                                    : rules.stateOf(each.id()).word(),
                     format(each.lot(), limits.maxQuantity(), widest.maxQuantity()),
                     format(each.tick(), limits.minPrice(), widest.minPrice()),
                     format(each.tick(), limits.maxPrice(), widest.maxPrice())));

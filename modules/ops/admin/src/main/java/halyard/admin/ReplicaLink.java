@@ -3,6 +3,7 @@ package halyard.admin;
 import halyard.events.EventBlock;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
+import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
@@ -33,11 +34,13 @@ import halyard.shardprotocol.sbe.QueryLevelsEncoder;
 import halyard.shardprotocol.sbe.QueryMarketsEncoder;
 import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
+import halyard.shardprotocol.sbe.QueryRiskEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
+import halyard.shardprotocol.sbe.RiskStateDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.venue.Venue;
 import java.io.EOFException;
@@ -88,6 +91,12 @@ public final class ReplicaLink implements AutoCloseable {
     record Levels(int inForce, int engine, int gateways) {}
 
     record Reading(Rules rules, int lastRetiredInstrument) {}
+
+    record Page(long offset, DirectBuffer blocks) {}
+
+    interface Question<T> {
+        T putTo(ReplicaLink link) throws IOException;
+    }
 
     private final BlockingLink connection;
     private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
@@ -196,17 +205,7 @@ public final class ReplicaLink implements AutoCloseable {
     static OptionalLong timeOf(Venue venue, int shard, Site site, long position) {
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
-            link.send(new ReadHistoryEncoder()
-                    .wrapAndApplyHeader(link.out, 0, link.header)
-                    .request(0)
-                    .position(position)
-                    .historyOffset(-1)
-                    .encodedLength());
-            var blocks = new UnsafeBuffer();
-            new HistoryPageDecoder()
-                    .wrapAndApplyHeader(
-                            link.receive(HistoryPageDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
-                    .wrapBlocks(blocks);
+            DirectBuffer blocks = link.readHistory(position, -1).blocks();
             for (int block = 0; block < blocks.capacity(); block += EventBlock.length(blocks, block)) {
                 if (EventBlock.lastCompletePosition(blocks, block) >= position) {
                     return OptionalLong.of(EventBlock.timeMicros(blocks, block));
@@ -297,20 +296,58 @@ public final class ReplicaLink implements AutoCloseable {
         }
     }
 
-    /** As of all that was final before the call. Empty if the replica doesn't answer, or can't be sure of that. */
-    static Optional<List<MarketStatus>> markets(Venue venue, int shard, Site site, List<Integer> instruments) {
+    /** Empty if the replica doesn't answer. */
+    static <T> Optional<T> ask(Venue venue, int shard, Site site, Question<T> question) {
         try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
             link.greet(venue, shard, site);
-            link.awaitFresh();
-            var statuses = new ArrayList<MarketStatus>();
-            for (int from = 0; from < instruments.size(); from += MarketStatus.MAX_IN_A_MESSAGE) {
-                statuses.addAll(link.askMarkets(
-                        instruments.subList(from, Math.min(instruments.size(), from + MarketStatus.MAX_IN_A_MESSAGE))));
-            }
-            return Optional.of(statuses);
+            return Optional.of(question.putTo(link));
         } catch (IOException e) {
             return Optional.empty();
         }
+    }
+
+    /** As of all that was final before the call. */
+    List<MarketStatus> markets(List<Integer> instruments) throws IOException {
+        awaitFresh();
+        var statuses = new ArrayList<MarketStatus>();
+        for (int from = 0; from < instruments.size(); from += MarketStatus.MAX_IN_A_MESSAGE) {
+            statuses.addAll(askMarkets(
+                    instruments.subList(from, Math.min(instruments.size(), from + MarketStatus.MAX_IN_A_MESSAGE))));
+        }
+        return statuses;
+    }
+
+    /** As of all that was final before the call. */
+    AccountRisk risk(int firm, int account, int instrument) throws IOException {
+        awaitFresh();
+        send(new QueryRiskEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .request(0)
+                .firm(firm)
+                .account(account)
+                .instrument(instrument)
+                .encodedLength());
+        var bytes = new UnsafeBuffer();
+        new RiskStateDecoder()
+                .wrapAndApplyHeader(receive(RiskStateDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                .wrapRisk(bytes);
+        return AccountRisk.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+    }
+
+    /** From a block's offset, or with -1 from shortly before a position. The page is valid until the next request. */
+    Page readHistory(long position, long historyOffset) throws IOException {
+        send(new ReadHistoryEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .request(0)
+                .position(position)
+                .historyOffset(historyOffset)
+                .encodedLength());
+        var page = new HistoryPageDecoder()
+                .wrapAndApplyHeader(
+                        receive(HistoryPageDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder());
+        var blocks = new UnsafeBuffer();
+        page.wrapBlocks(blocks);
+        return new Page(page.historyOffset(), blocks);
     }
 
     @Override
@@ -357,7 +394,7 @@ public final class ReplicaLink implements AutoCloseable {
                 new ByteReader().wrap(bytes, 0, bytes.capacity()), instruments.size(), MarketStatus::read);
     }
 
-    private long awaitFresh() throws IOException {
+    long awaitFresh() throws IOException {
         send(new QueryFreshEncoder()
                 .wrapAndApplyHeader(out, 0, header)
                 .request(0)

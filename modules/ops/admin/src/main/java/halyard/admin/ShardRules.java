@@ -95,10 +95,15 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     }
 
     List<MarketStatus> markets(List<Integer> instruments) {
+        return ask(link -> link.markets(instruments));
+    }
+
+    /** Puts a question to the primary, and again to the next if that fails. */
+    <T> T ask(ReplicaLink.Question<T> question) {
         return Wait.poll(
                         PRIMARY_LIMIT,
                         () -> Optional.ofNullable(state().primary())
-                                .flatMap(site -> ReplicaLink.markets(venue, shard, site, instruments)),
+                                .flatMap(site -> ReplicaLink.ask(venue, shard, site, question)),
                         Optional::isPresent)
                 .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()));
     }

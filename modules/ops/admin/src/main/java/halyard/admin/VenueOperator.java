@@ -117,6 +117,11 @@ public final class VenueOperator {
         return firmsWith(allRules());
     }
 
+    /** The same while some shards don't answer, since every shard is told of every firm. */
+    List<Firm> firmsInReach() {
+        return firmsWith(rulesInReach(shards()).values());
+    }
+
     private List<Firm> firmsWith(Collection<Rules> journals) {
         var byId = new LinkedHashMap<Integer, Firm>();
         venue.firms().forEach(firm -> byId.put(firm.id(), firm));
@@ -160,8 +165,7 @@ public final class VenueOperator {
     public Firm firm(String name) {
         Predicate<Firm> exact = firm -> firm.name().equals(name);
         return venue.firms().stream().filter(exact).findAny().orElseGet(() -> {
-            // Every shard is told of every firm.
-            List<Firm> alike = firmsWith(rulesInReach(shards()).values()).stream()
+            List<Firm> alike = firmsInReach().stream()
                     .filter(firm -> firm.name().equalsIgnoreCase(name))
                     .toList();
             if (alike.size() == 1) {
@@ -269,10 +273,16 @@ public final class VenueOperator {
     }
 
     /** Returns once every shard concerned has made them final. */
-    public void journal(List<MarketControl.OfInstrument> controls) {
+    public void journal(List<? extends MarketControl> controls) {
         Map<Integer, List<MarketControl>> byShard = new TreeMap<>();
-        controls.forEach(control -> byShard.computeIfAbsent(shardOf(control.instrument()), first -> new ArrayList<>())
-                .add(control));
+        for (MarketControl control : controls) {
+            int instrument = control instanceof MarketControl.OfInstrument named
+                    ? named.instrument()
+                    : control instanceof MarketControl.LimitRisk row ? row.instrument() : MarketControl.EVERY;
+            for (int shard : instrument == MarketControl.EVERY ? shards() : List.of(shardOf(instrument))) {
+                byShard.computeIfAbsent(shard, first -> new ArrayList<>()).add(control);
+            }
+        }
         changeShards(byShard.keySet(), shard -> {
             rules(shard); // It throws if the venue file means other instruments by these IDs.
             shard(shard).journal(byShard.getOrDefault(shard, List.of()));
@@ -362,7 +372,7 @@ public final class VenueOperator {
         return new Seed(venue).instrumentsWith(rules.definitions(), shard).stream();
     }
 
-    private ShardRules shard(int shard) {
+    ShardRules shard(int shard) {
         return new ShardRules(venue, shard, effects);
     }
 

@@ -5,6 +5,7 @@ import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.FirmRequest;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
@@ -45,6 +46,10 @@ final class ControlMatcher {
         } else if (control instanceof MarketControl market) {
             events.control(market);
             run(market, state);
+        } else if (control instanceof FirmRequest request
+                && state.books.verdictOn(request) == FirmRequest.Verdict.DONE) {
+            state.books.obeyedRequests().add(request);
+            apply(request.control(), state, epoch, timeMicros);
         } else if (control instanceof Setting setting && state.books.declines(setting)) {
             events.control(new Notice.Declined(
                     setting.subject(), state.books.sequence(setting.subject()), Notice.Reason.DELISTED));

@@ -18,6 +18,7 @@ import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.QueryMarketsDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryRiskDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
@@ -114,6 +115,7 @@ final class Follower {
             case QueryRulesDecoder.TEMPLATE_ID -> queries.queryRules();
 
             case QueryMarketsDecoder.TEMPLATE_ID -> queries.queryMarkets(request.rest());
+            case QueryRiskDecoder.TEMPLATE_ID -> queries.queryRisk(request.as(new QueryRiskDecoder()));
             case QuerySessionsDecoder.TEMPLATE_ID ->
                 queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));

@@ -16,6 +16,7 @@ import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Topic;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.shardprotocol.sbe.QueryRiskDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
@@ -144,6 +145,17 @@ final class Queries {
                     instruments, (instrument, out) -> books.statusOf(instrument).write(out)));
         } else {
             replies.queryFailed(0);
+        }
+    }
+
+    void queryRisk(QueryRiskDecoder query) {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing()) {
+            replies.risk(
+                    query.request(),
+                    state.books.riskOf(query.firm(), query.account(), query.instrument(), state.position));
+        } else {
+            replies.queryFailed(query.request());
         }
     }
 

@@ -3,6 +3,7 @@ package halyard.engine.sequencer;
 import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
+import halyard.orders.FirmRequest;
 import halyard.orders.HistoryCut;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl;
@@ -67,6 +68,7 @@ public final class Controls {
     private final Admission admission;
     private final Guards guards;
     private final Leases leases;
+    private final FirmRequests firmRequests;
 
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
     /** The epoch that the commands belong to, or 0. */
@@ -87,6 +89,7 @@ public final class Controls {
         this.sequencer = sequencer;
         this.admission = admission;
         guards = sequencer.guards();
+        firmRequests = new FirmRequests(matcher, sequencer);
         leases = new Leases(sequencer, admission);
     }
 
@@ -105,6 +108,14 @@ public final class Controls {
                 command.rulesHash = rulesHash;
             }
             commands.add(command);
+        }
+    }
+
+    void onFirmRequest(long number, int inEpoch, FirmRequest request, Replies replies, long nowNs) {
+        if (isOpen() && inEpoch == epoch) {
+            firmRequests.add(number, request, replies, nowNs);
+        } else {
+            replies.queryFailed(number);
         }
     }
 
@@ -147,6 +158,7 @@ public final class Controls {
 
             commands.forEach(Command::abandon);
             commands.clear();
+            firmRequests.abandon();
         }
         if (epoch == 0 && admission.isOpen()) {
             epoch = admission.epoch();
@@ -160,6 +172,13 @@ public final class Controls {
             disconnect(guards.look(nowNs));
         }
         long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
+        if (!firmRequests.isEmpty()) {
+            deadline = nowNs + RETRY_NS;
+            // An operator's signature covers the controls that follow it.
+            if (commands.stream().allMatch(command -> command.lastBatch == 0 || command.left.isEmpty())) {
+                firmRequests.work(nowNs);
+            }
+        }
         journalSweeps();
         return Math.min(deadline, guards.nextLookNs());
     }

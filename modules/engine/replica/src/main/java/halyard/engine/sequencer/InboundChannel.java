@@ -4,7 +4,9 @@ import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
 import halyard.orders.ByteReader;
+import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.orders.FirmRequest;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
@@ -13,6 +15,7 @@ import halyard.runtime.Link;
 import halyard.runtime.Role;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
 import halyard.shardprotocol.sbe.CopyHistoryDecoder;
@@ -141,6 +144,7 @@ final class InboundChannel {
                         EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
                 desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
             }
+            case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
             case PresenceDecoder.TEMPLATE_ID -> {
                 InboundLink.requireGateway(link);
                 onPresence(request.as(new PresenceDecoder()), request, nowNs);
@@ -164,6 +168,16 @@ final class InboundChannel {
             }
         }
         return true;
+    }
+
+    private void onFirmRequest(ChangeRiskDecoder message, Request request, long nowNs) {
+        InboundLink.requireGateway(link);
+        FirmRequest asked = Control.read(request.rest(), FirmRequest.class);
+        if (desk.sessionWrites().admitsOneOf(asked.firm())) {
+            desk.controls().onFirmRequest(message.request(), message.epoch(), asked, replies, nowNs);
+        } else {
+            replies.queryFailed(message.request());
+        }
     }
 
     private void onPresence(PresenceDecoder presence, Request request, long nowNs) {

@@ -56,6 +56,11 @@ public final class SessionWrites {
         messages.add(message);
     }
 
+    /** A firm's risk controls share its values' ration of a nearly full disk. */
+    boolean admitsOneOf(int firm) {
+        return room.admitsSessionValue(firm);
+    }
+
     /** Returns the next deadline. */
     public long work(long nowNs) {
         if (messages.isEmpty()) {

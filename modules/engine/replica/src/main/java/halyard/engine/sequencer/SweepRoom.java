@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.orders.Control;
+import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
@@ -41,6 +42,8 @@ final class SweepRoom {
             add(batchOffset, block.firm());
         } else if (control instanceof MarketControl.BlockAccount block) {
             add(batchOffset, block.firm());
+        } else if (control instanceof FirmRequest request) {
+            note(request.control(), batchOffset);
         } else if (control instanceof MarketControl.Delist) {
             add(batchOffset, NO_FIRM);
         }

@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.events.EventReader;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.directory.DirectoryCopies;
 import halyard.gateway.core.directory.Instruments;
@@ -7,6 +8,7 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
+import halyard.gateway.core.queries.QuotePull;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.NumberClaim;
@@ -94,7 +96,7 @@ public final class GatewayCore implements Duty {
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules));
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules, this::onControl));
         directory = new DirectoryCopies(context, logins, shards);
     }
 
@@ -423,6 +425,11 @@ public final class GatewayCore implements Duty {
     private void replace(Shard outdated) {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
-        shards[outdated.index] = new Shard(context, outdated.index, outdated.latestEra(), named, update, this::onRules);
+        shards[outdated.index] =
+                new Shard(context, outdated.index, outdated.latestEra(), named, update, this::onRules, this::onControl);
+    }
+
+    private void onControl(Shard shard, EventReader event) {
+        QuotePull.onControl(this, shard, event);
     }
 }

@@ -34,6 +34,7 @@ import halyard.runtime.AckStage;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -60,6 +61,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
 
     private final Context context;
     private final Runnable onRules;
+    private final BiConsumer<Shard, EventReader> onControl;
 
     private final EventBlock blocks = new EventBlock();
     private int era;
@@ -72,7 +74,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             int era,
             Int2ObjectHashMap<Session> sessions,
             FeedUpdate update,
-            Runnable onRules) {
+            Runnable onRules,
+            BiConsumer<Shard, EventReader> onControl) {
+        this.onControl = onControl;
         this.onRules = onRules;
         this.context = context;
 
@@ -287,6 +291,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
             massCancels.onEvent(event);
+            onControl.accept(this, event);
             return;
         }
         acks.onEvent(event, buffer, start, streams);

@@ -39,7 +39,7 @@ public final class ShardRules {
         return definitions.isSeeded() && directory().isInForce();
     }
 
-    Directory directory() {
+    public Directory directory() {
         return definitions.directory();
     }
 

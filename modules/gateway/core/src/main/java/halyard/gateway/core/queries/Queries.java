@@ -7,9 +7,11 @@ import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.AnswerCheck;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.EncodedLists;
+import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
@@ -22,6 +24,8 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.RiskStateDecoder;
+import halyard.shardprotocol.sbe.RiskVerdictDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
 import halyard.shardprotocol.sbe.ViewStartDecoder;
@@ -111,6 +115,9 @@ public final class Queries {
         switch (header.templateId()) {
             case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
             case SessionsDecoder.TEMPLATE_ID -> onSessions(new SessionsDecoder().wrapAndApplyHeader(frame, 0, header));
+            case RiskVerdictDecoder.TEMPLATE_ID ->
+                onVerdict(new RiskVerdictDecoder().wrapAndApplyHeader(frame, 0, header));
+            case RiskStateDecoder.TEMPLATE_ID -> onRisk(new RiskStateDecoder().wrapAndApplyHeader(frame, 0, header));
             case PastStampsDecoder.TEMPLATE_ID ->
                 onPastStamps(new PastStampsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
@@ -252,6 +259,22 @@ public final class Queries {
         in.wrap(answer.buffer(), answer.limit() + SessionsDecoder.recordsHeaderLength(), answer.recordsLength());
         if (query != null) {
             query.onSessions(EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, SessionRecord::read));
+        }
+    }
+
+    private void onVerdict(RiskVerdictDecoder answer) {
+        Query query = waiting(answer.request());
+        if (query != null) {
+            query.onVerdict(ByteReader.constant(FirmRequest.Verdict.values(), answer.verdict()));
+        }
+    }
+
+    private void onRisk(RiskStateDecoder answer) {
+        in.wrap(answer.buffer(), answer.limit() + RiskStateDecoder.riskHeaderLength(), answer.riskLength());
+        AccountRisk risk = AccountRisk.read(in);
+        Query query = waitingUnlessStale(answer.request(), risk.position());
+        if (query != null) {
+            query.onRisk(risk);
         }
     }
 

@@ -3,8 +3,10 @@ package halyard.gateway.core.queries;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
@@ -92,6 +94,10 @@ public abstract class Query {
     public void onFresh(long position) {}
 
     public void onSessions(List<SessionRecord> records) {}
+
+    public void onVerdict(FirmRequest.Verdict verdict) {}
+
+    public void onRisk(AccountRisk risk) {}
 
     public void onPastStamps(List<Stamp> stamps) {}
 

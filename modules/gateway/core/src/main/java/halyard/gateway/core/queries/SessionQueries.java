@@ -82,7 +82,7 @@ public final class SessionQueries {
                 && shard.queries.admits(session.firmId());
     }
 
-    private boolean admit(long request, Shard shard) {
+    boolean admit(long request, Shard shard) {
         if (!hasRoom(shard)) {
             session.reject(request, RejectCause.OVERLOAD, null);
             return false;

@@ -3,6 +3,7 @@ package halyard.gateway.core.uplink;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.EncodedLists;
+import halyard.orders.FirmRequest;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
@@ -11,6 +12,7 @@ import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.ChangeRiskEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
@@ -21,6 +23,7 @@ import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
+import halyard.shardprotocol.sbe.QueryRiskEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
@@ -215,6 +218,26 @@ public final class ReplicaRequests extends LinkRequests {
                 .request(request)
                 .epoch(epoch)
                 .putValues(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void changeRisk(long request, int epoch, FirmRequest change) {
+        byte[] bytes = EncodedLists.encode(List.of(change), FirmRequest::write);
+        commit(new ChangeRiskEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .epoch(epoch)
+                .putFirmRequest(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void queryRisk(long request, int firm, int account, int instrument) {
+        commit(new QueryRiskEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .request(request)
+                .firm(firm)
+                .account(account)
+                .instrument(instrument)
                 .limit());
     }
 

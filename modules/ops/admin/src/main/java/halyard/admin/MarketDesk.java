@@ -1,0 +1,69 @@
+package halyard.admin;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import java.util.List;
+import org.agrona.collections.MutableLong;
+import org.jspecify.annotations.Nullable;
+
+/** What an operator does to single orders, trades and instruments. Each is safe to repeat. Failures are {@link ClusterException}s. */
+public record MarketDesk(VenueOperator operator) {
+    /** @param sequence the number that the bust took */
+    public record Busted(MarketControl.Bust trade, long sequence, boolean isRepeat) {}
+
+    /** Cancels the order whose new had this ID, or a quote's two sides. Returns false if none was open. */
+    public boolean cancel(int instrument, int account, ClientId id) {
+        var cancel = new MarketControl.Cancel(instrument, account, id, 0);
+        ShardHistory history = historyOf(instrument);
+        long before = history.end();
+        operator.journal(List.of(cancel, cancel));
+        return history.find(
+                        before + 1,
+                        history.end(),
+                        event -> event.kind == EventKind.ACTION
+                                        && event.cancelCause == CancelCause.OPERATOR
+                                        && event.action.instrument == instrument
+                                        && event.action.account == account
+                                        && event.action.refId.equals(id)
+                                ? cancel
+                                : null)
+                .isPresent();
+    }
+
+    /** @param index the trade's among the fills of its sequence number, from 0 */
+    public Busted bust(int instrument, long sequence, int index) {
+        ShardHistory history = historyOf(instrument);
+        MarketControl.Bust trade = history.findTrade(instrument, sequence, index)
+                .orElseThrow(() -> new ClusterException("there is no such trade; 'halyard journal trades' lists them"));
+        long before = history.end();
+        operator.journal(List.of(trade));
+        var position = new MutableLong();
+        return history.find(before + 1, history.end(), event -> {
+                    if (event.kind == EventKind.CONTROL && trade.equals(event.control)) {
+                        position.set(event.position);
+                    }
+                    return event.position == position.get() ? outcomeOf(trade, event) : null;
+                })
+                .orElseThrow(() -> new ClusterException("the shard declined the bust"));
+    }
+
+    /** Halts it for good. The cancels of its orders follow. */
+    public void delist(int instrument) {
+        operator.journal(List.of(new MarketControl.Delist(instrument)));
+    }
+
+    private static @Nullable Busted outcomeOf(MarketControl.Bust trade, EventReader event) {
+        if (event.kind == EventKind.BUST) {
+            return new Busted(trade, event.result.sequence, false);
+        }
+        return event.control instanceof Notice.RepeatedBust repeat ? new Busted(trade, repeat.first(), true) : null;
+    }
+
+    private ShardHistory historyOf(int instrument) {
+        return new ShardHistory(operator.shard(operator.shardOf(instrument)));
+    }
+}
