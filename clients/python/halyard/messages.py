@@ -12,6 +12,7 @@ Json = dict[str, Any]
 Side = Literal["buy", "sell"]
 TimeInForce = Literal["gtc", "ioc", "fok", "post", "day", "day_post"]
 TradingState = Literal["open", "cancel_only", "halted"]
+Phase = Literal["continuous", "opening", "reopening", "closing", "volatility", "held"]
 
 _T = TypeVar("_T")
 
@@ -33,11 +34,12 @@ class TradingStatus:
     max_quantity: Decimal | None
     min_price: Decimal | None
     max_price: Decimal | None
+    phase: Phase = "continuous"
 
 
 @dataclass(frozen=True)
 class StatusChange:
-    """By its kind, it has a tick and a lot, a state, or all three limits."""
+    """By its kind, it has a tick and a lot, a state and a phase, or all three limits."""
 
     instrument: str
     kind: Literal["listed", "state", "limits"]
@@ -50,6 +52,7 @@ class StatusChange:
     max_quantity: Decimal | None
     min_price: Decimal | None
     max_price: Decimal | None
+    phase: Phase | None = None
 
 
 @dataclass(frozen=True)

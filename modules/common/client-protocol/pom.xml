@@ -12,6 +12,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>halyard</groupId>
+      <artifactId>halyard-orders</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.agrona</groupId>
       <artifactId>agrona</artifactId>
     </dependency>

@@ -28,6 +28,10 @@
       <validValue name="CANCEL">1</validValue>
       <validValue name="REDUCE">2</validValue>
       <validValue name="REPLACE">3</validValue>
+      <validValue name="BID" sinceVersion="4">4</validValue>
+      <validValue name="OFFER" sinceVersion="4">5</validValue>
+      <validValue name="TRIGGER" sinceVersion="4">6</validValue>
+      <validValue name="CUT" sinceVersion="4">7</validValue>
     </enum>
     <enum name="SideCode" encodingType="uint8">
       <validValue name="BUY">0</validValue>
@@ -68,7 +72,13 @@
       <validValue name="REFUSED_BLOCKED">11</validValue>
       <validValue name="REFUSED_TOO_LARGE">12</validValue>
       <validValue name="REFUSED_PRICE_BAND">13</validValue>
+      <validValue name="PARKED" sinceVersion="4">14</validValue>
       <validValue name="REFUSED_PHASE" sinceVersion="4">15</validValue>
+      <validValue name="REFUSED_EXPIRED" sinceVersion="4">16</validValue>
+      <validValue name="REFUSED_STOP_PRICE" sinceVersion="4">17</validValue>
+      <validValue name="REFUSED_FROZEN" sinceVersion="4">18</validValue>
+      <validValue name="REFUSED_RISK" sinceVersion="4">19</validValue>
+      <validValue name="REFUSED_TOO_MANY" sinceVersion="4">20</validValue>
     </enum>
     <enum name="CauseCode" encodingType="uint8">
       <validValue name="OVERLOAD">0</validValue>
@@ -86,6 +96,27 @@
       <validValue name="DISCONNECT">2</validValue>
       <validValue name="BLOCK">3</validValue>
       <validValue name="END_OF_DAY" sinceVersion="3">4</validValue>
+      <validValue name="EXPIRY" sinceVersion="4">5</validValue>
+      <validValue name="END_OF_AUCTION" sinceVersion="4">6</validValue>
+      <validValue name="PROTECTION" sinceVersion="4">7</validValue>
+      <validValue name="OPERATOR" sinceVersion="4">8</validValue>
+      <validValue name="DELISTING" sinceVersion="4">9</validValue>
+      <validValue name="SELF_TRADE" sinceVersion="4">10</validValue>
+      <validValue name="REQUOTE" sinceVersion="4">11</validValue>
+    </enum>
+    <enum name="SelfTradeCode" encodingType="uint8">
+      <validValue name="CANCEL_INCOMING">0</validValue>
+      <validValue name="CANCEL_RESTING">1</validValue>
+      <validValue name="CANCEL_BOTH">2</validValue>
+      <validValue name="DECREMENT">3</validValue>
+    </enum>
+    <enum name="PhaseCode" encodingType="uint8">
+      <validValue name="CONTINUOUS">0</validValue>
+      <validValue name="OPENING">1</validValue>
+      <validValue name="REOPENING">2</validValue>
+      <validValue name="CLOSING">3</validValue>
+      <validValue name="VOLATILITY">4</validValue>
+      <validValue name="HELD">5</validValue>
     </enum>
     <enum name="TradingStateCode" encodingType="uint8">
       <validValue name="OPEN">0</validValue>
@@ -166,6 +197,41 @@
     <field name="attemptTag" id="13" type="int32" sinceVersion="4" description="Below 2^29. It is journaled with the action. With 0 the gateway picks one."/>
     <data name="clientId" id="10" type="Id"/>
     <data name="refId" id="11" type="Id"/>
+  </sbe:message>
+  <sbe:message name="SubmitWithTerms" id="120" sinceVersion="4" description="A Submit with five more fields. Of those, a REPLACE may have only the stop price.">
+    <field name="request" id="1" type="int64"/>
+    <field name="price" id="2" type="int64"/>
+    <field name="quantity" id="3" type="int64"/>
+    <field name="account" id="4" type="int32"/>
+    <field name="instrument" id="5" type="int32"/>
+    <field name="kind" id="6" type="KindCode"/>
+    <field name="side" id="7" type="SideCode"/>
+    <field name="timeInForce" id="8" type="TimeInForceCode"/>
+    <field name="resubmission" id="9" type="Bool"/>
+    <field name="deadlineNs" id="12" type="int64"/>
+    <field name="attemptTag" id="13" type="int32"/>
+    <field name="stopPrice" id="14" type="int64" description="In ticks, or 0."/>
+    <field name="peak" id="15" type="int64" description="The most that an iceberg shows, or 0."/>
+    <field name="expiresMicros" id="16" type="int64" description="Since 1970, or 0. The time in force must be GTC."/>
+    <field name="selfTrade" id="17" type="SelfTradeCode"/>
+    <field name="auctionOnly" id="18" type="Bool" description="The time in force must be GTC."/>
+    <data name="clientId" id="10" type="Id"/>
+    <data name="refId" id="11" type="Id"/>
+  </sbe:message>
+  <sbe:message name="MassQuote" id="121" sinceVersion="4" description="Each entry is an attempt of its own, and is answered as a Submit is.">
+    <field name="account" id="1" type="int32"/>
+    <field name="resubmission" id="2" type="Bool"/>
+    <group name="entries" id="3" description="1 to 100, each of another instrument.">
+      <field name="request" id="4" type="int64"/>
+      <field name="deadlineNs" id="5" type="int64"/>
+      <field name="bidPrice" id="6" type="int64"/>
+      <field name="bidQuantity" id="7" type="int64" description="What is to be open. 0 removes the side."/>
+      <field name="offerPrice" id="8" type="int64"/>
+      <field name="offerQuantity" id="9" type="int64"/>
+      <field name="instrument" id="10" type="int32"/>
+      <field name="attemptTag" id="11" type="int32"/>
+    </group>
+    <data name="clientId" id="12" type="Id"/>
   </sbe:message>
   <sbe:message name="OrderStatusRequest" id="4">
     <field name="request" id="1" type="int64"/>
@@ -266,7 +332,7 @@
       <field name="era" id="8" type="uint16" description="Of the history that these positions are in."/>
     </group>
   </sbe:message>
-  <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not).">
+  <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not) but a CUT.">
     <field name="position" id="1" type="int64"/>
     <field name="reportNumber" id="2" type="int64" description="0 on a repeat, which is outside the session's stream."/>
     <field name="sequence" id="3" type="int64"/>
@@ -307,6 +373,24 @@
     <field name="shard" id="17" type="uint16" sinceVersion="4"/>
     <data name="clientId" id="16" type="Id" description="The order's name: the ID of its new."/>
   </sbe:message>
+  <sbe:message name="BustReport" id="122" sinceVersion="4" description="Final. An operator has undone one of the session's fills.">
+    <field name="position" id="1" type="int64"/>
+    <field name="reportNumber" id="2" type="int64"/>
+    <field name="sequence" id="3" type="int64" description="The bust's own."/>
+    <field name="timeMicros" id="4" type="int64"/>
+    <field name="orderId" id="5" type="int64"/>
+    <field name="price" id="6" type="int64"/>
+    <field name="quantity" id="7" type="int64"/>
+    <field name="tradeSequence" id="8" type="int64" description="With fillIndex and maker, it names the FillReport."/>
+    <field name="epoch" id="9" type="int32"/>
+    <field name="account" id="10" type="int32"/>
+    <field name="instrument" id="11" type="int32"/>
+    <field name="fillIndex" id="12" type="int32"/>
+    <field name="side" id="13" type="SideCode"/>
+    <field name="maker" id="14" type="Bool"/>
+    <field name="shard" id="15" type="uint16"/>
+    <data name="clientId" id="16" type="Id"/>
+  </sbe:message>
   <sbe:message name="Reject" id="26" description="This attempt, or this query, was not sequenced and never will be. It may be sent again.">
     <field name="request" id="1" type="int64"/>
     <field name="retryAfterMs" id="2" type="int32"/>
@@ -329,6 +413,11 @@
     <field name="filledQuantity" id="6" type="int64"/>
     <field name="side" id="7" type="SideCode" description="While open."/>
     <field name="status" id="8" type="StatusCode"/>
+    <field name="stopPrice" id="9" type="int64" sinceVersion="4" description="While it is parked."/>
+    <field name="peak" id="10" type="int64" sinceVersion="4"/>
+    <field name="expiresMicros" id="11" type="int64" sinceVersion="4"/>
+    <field name="selfTrade" id="12" type="SelfTradeCode" sinceVersion="4"/>
+    <field name="auctionOnly" id="13" type="Bool" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="OpenOrders" id="30" description="Part of one shard's answer, true at position.">
     <field name="request" id="1" type="int64"/>
@@ -344,6 +433,12 @@
       <field name="instrument" id="11" type="int32"/>
       <field name="session" id="12" type="uint16"/>
       <field name="side" id="13" type="SideCode"/>
+      <field name="stopPrice" id="15" type="int64" sinceVersion="4"/>
+      <field name="peak" id="16" type="int64" sinceVersion="4"/>
+      <field name="expiresMicros" id="17" type="int64" sinceVersion="4"/>
+      <field name="selfTrade" id="18" type="SelfTradeCode" sinceVersion="4"/>
+      <field name="auctionOnly" id="19" type="Bool" sinceVersion="4"/>
+      <field name="quote" id="20" type="Bool" sinceVersion="4"/>
       <data name="clientId" id="14" type="Id"/>
     </group>
   </sbe:message>
@@ -419,7 +514,7 @@
       <field name="shard" id="8" type="uint16"/>
     </group>
   </sbe:message>
-  <sbe:message name="SnapshotStatuses" id="36" sinceVersion="3" description="Between a snapshot's first and last part. Instruments that are open without limits are left out.">
+  <sbe:message name="SnapshotStatuses" id="36" sinceVersion="3" description="Between a snapshot's first and last part. Instruments that trade continuously without limits are left out.">
     <field name="shard" id="1" type="uint16"/>
     <group name="instruments" id="2">
       <field name="maxQuantity" id="3" type="int64"/>
@@ -427,6 +522,7 @@
       <field name="maxPrice" id="5" type="int64"/>
       <field name="instrument" id="6" type="int32"/>
       <field name="state" id="7" type="TradingStateCode"/>
+      <field name="phase" id="8" type="PhaseCode" sinceVersion="4"/>
     </group>
   </sbe:message>
   <sbe:message name="FeedListed" id="37" sinceVersion="3" description="An instrument was listed here. An earlier Listing has its terms.">
@@ -436,13 +532,14 @@
     <field name="instrument" id="4" type="int32"/>
     <field name="shard" id="5" type="uint16" sinceVersion="4"/>
   </sbe:message>
-  <sbe:message name="FeedState" id="38" sinceVersion="3" description="An instrument's state from here on.">
+  <sbe:message name="FeedState" id="38" sinceVersion="3" description="An instrument's state and phase from here on.">
     <field name="position" id="1" type="int64"/>
     <field name="timeMicros" id="2" type="int64"/>
     <field name="epoch" id="3" type="int32"/>
     <field name="instrument" id="4" type="int32"/>
     <field name="state" id="5" type="TradingStateCode"/>
     <field name="shard" id="6" type="uint16" sinceVersion="4"/>
+    <field name="phase" id="7" type="PhaseCode" sinceVersion="4"/>
   </sbe:message>
   <sbe:message name="FeedLimits" id="39" sinceVersion="3" description="An instrument's limits from here on. Each end is allowed, and the widest are 10^12 lots and 1 to 10^15 ticks.">
     <field name="position" id="1" type="int64"/>

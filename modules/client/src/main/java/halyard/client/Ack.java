@@ -1,13 +1,16 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.KindCode;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Outcome;
+import halyard.orders.StepKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** An action's final ack. Reused: valid only during the callback. */
 public final class Ack {
@@ -21,7 +24,10 @@ public final class Ack {
     public int account;
     public int instrument;
     public ActionKind kind = ActionKind.NEW;
-    /** Empty for a cancel that the venue made. */
+    /** A quote's two sides are new orders, and a trigger is a replace. */
+    public StepKind step = StepKind.ACTION;
+
+    /** Empty for a cancel or a trigger that the venue made. */
     public final ClientId clientId = new ClientId();
     /** Empty for a new order. */
     public final ClientId refId = new ClientId();
@@ -48,10 +54,17 @@ public final class Ack {
 
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
+    private @Nullable Ack offer;
 
     /** One of the {@link #fillCount} fills that the action made. They are all here in {@link ClientListener#onAcked}. */
     public FillReport fill(int index) {
         return fills.get(Objects.checkIndex(index, fillsHeld));
+    }
+
+    /** Of a quote, {@link ClientListener#onAcked} gets the bid's ack, and this is then the other side's. */
+    public Ack offer() {
+        offer = offer == null ? new Ack() : offer;
+        return offer;
     }
 
     void read(AckDecoder in) {
@@ -62,7 +75,7 @@ public final class Ack {
         timeMicros = in.timeMicros();
         account = in.account();
         instrument = in.instrument();
-        kind = Wire.kind(in.kindRaw());
+
         outcome = Wire.outcome(in.outcomeRaw());
         orderId = in.orderId();
         openQuantity = in.openQuantity();
@@ -73,6 +86,7 @@ public final class Ack {
         attemptTag = in.attemptTag();
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
         cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
+        readKind(in.kindRaw());
         fillsHeld = 0;
     }
 
@@ -96,8 +110,24 @@ public final class Ack {
     }
 
     void clear() {
+        step = StepKind.ACTION;
         fillCount = 0;
         fillsHeld = 0;
+    }
+
+    private void readKind(int code) {
+        if (code == KindCode.BID.value() || code == KindCode.OFFER.value()) {
+            kind = ActionKind.NEW;
+            step = code == KindCode.BID.value() ? StepKind.BID : StepKind.OFFER;
+        } else if (code == KindCode.TRIGGER.value()) {
+            kind = ActionKind.REPLACE;
+            step = StepKind.TRIGGER;
+        } else {
+            kind = code != KindCode.CUT.value()
+                    ? Wire.kind(code)
+                    : openQuantity > 0 ? ActionKind.REDUCE : ActionKind.CANCEL;
+            step = clientId.isEmpty() ? StepKind.CANCEL : StepKind.ACTION;
+        }
     }
 
     @Override

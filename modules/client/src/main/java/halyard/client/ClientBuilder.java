@@ -18,6 +18,8 @@ public final class ClientBuilder {
     Consumer<Execution> onFill;
 
     Consumer<Cancellation> onCancel = cancellation -> {};
+    Consumer<Restatement> onRestated = restatement -> {};
+    Consumer<Bust> onBust = bust -> {};
     Consumer<String> onNotice = line -> {};
     Consumer<HistoryChange> onHistoryChanged = change -> {};
     Consumer<Receipt> onKept = receipt -> {};
@@ -120,9 +122,21 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Hears each of the session's orders that a mass cancel, a disconnect or a block takes, once and in order. */
+    /** Hears each of the session's orders that the venue cancels, for any cause, once and in order. */
     public ClientBuilder onCancel(Consumer<Cancellation> listener) {
         onCancel = listener;
+        return this;
+    }
+
+    /** Hears each trigger of the session's stops, and each decrement of its resting orders, once and in order. */
+    public ClientBuilder onRestated(Consumer<Restatement> listener) {
+        onRestated = listener;
+        return this;
+    }
+
+    /** Hears each of the session's fills that an operator undoes, once and in order. */
+    public ClientBuilder onBust(Consumer<Bust> listener) {
+        onBust = listener;
         return this;
     }
 

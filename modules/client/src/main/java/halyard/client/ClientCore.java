@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
 import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
@@ -356,6 +357,7 @@ public final class ClientCore implements Duty {
                 case OriginalDecoder.TEMPLATE_ID -> reports.onOriginal();
                 case EarlierDecoder.TEMPLATE_ID -> reports.onEarlier();
                 case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
+                case BustReportDecoder.TEMPLATE_ID -> reports.onBust(frame, Objects.requireNonNull(listing));
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case RejectDecoder.TEMPLATE_ID -> onReject(frame);
                 case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);

@@ -18,6 +18,15 @@ public interface ClientListener {
     /** The next fill in the session's report stream, as maker or taker. Each comes exactly once. */
     default void onFill(FillReport fill) {}
 
+    /**
+     * The next report is of a resting order that lost some or all of its quantity to another order of its account: by
+     * self-trade prevention, or to a new quote. It has that order's sequence number, and may come among its fills.
+     */
+    default void onCut(Ack cut) {}
+
+    /** The next report undoes one of the session's fills. */
+    default void onBust(Bust bust) {}
+
     default void onConnected(GatewayAddress gateway, Listing listing) {}
 
     /** An instrument has been listed since the logon. */

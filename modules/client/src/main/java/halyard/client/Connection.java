@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.clientprotocol.TermsFields;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.EntitlementsDecoder;
@@ -16,6 +17,7 @@ import halyard.clientprotocol.sbe.PollEncoder;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.StartFromEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
+import halyard.clientprotocol.sbe.SubmitWithTermsEncoder;
 import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.orders.Action;
 import halyard.orders.MalformedDataException;
@@ -115,6 +117,7 @@ final class Connection implements LinkHandler {
     private boolean answersPolls;
     private Owner owner;
     private @Nullable Listing listing;
+    private @Nullable QuoteBatch quotes;
     private String firstLogon = "";
     private int gatewayVersion;
     private int reach = -1;
@@ -212,10 +215,8 @@ final class Connection implements LinkHandler {
     }
 
     MutableDirectBuffer claim(int variableLength) {
-        if (pings.isPolling()) {
-            expectFrame(loop.nanoTime());
-        }
-        pings.onRequest(loop.recentNanoTime());
+        onRequest();
+        sendQuotes();
         return link.claim(FIXED_ROOM + variableLength);
     }
 
@@ -224,6 +225,7 @@ final class Connection implements LinkHandler {
     }
 
     void flush() {
+        sendQuotes();
         link.flush();
     }
 
@@ -234,6 +236,14 @@ final class Connection implements LinkHandler {
 
     /** The deadline is in the loop's time, or {@link Long#MAX_VALUE} for none. */
     void submit(long request, Action action, boolean resubmission, long actionDeadlineNs) {
+        long expiryNs = actionDeadlineNs == Long.MAX_VALUE ? 0 : inGatewayTime(actionDeadlineNs);
+        if (action.isQuote()) {
+            onRequest();
+            quotes = quotes == null ? new QuoteBatch() : quotes;
+            quotes.add(request, action, resubmission, expiryNs, link);
+            loop.wake();
+            return;
+        }
         MutableDirectBuffer frame = claim(0);
         submit.wrapAndApplyHeader(frame, 0, header)
                 .request(request)
@@ -246,7 +256,14 @@ final class Connection implements LinkHandler {
                 .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
                 .resubmission(Wire.bool(resubmission))
                 .attemptTag(action.attemptTag)
-                .deadlineNs(actionDeadlineNs == Long.MAX_VALUE ? 0 : inGatewayTime(actionDeadlineNs));
+                .deadlineNs(expiryNs);
+        if (action.hasTerms()) {
+            // A SubmitWithTerms begins with the same fields.
+            header.templateId(SubmitWithTermsEncoder.TEMPLATE_ID).blockLength(SubmitWithTermsEncoder.BLOCK_LENGTH);
+            TermsFields.write(
+                    action.terms(), frame, submit.offset() + SubmitWithTermsEncoder.stopPriceEncodingOffset());
+            submit.limit(submit.offset() + SubmitWithTermsEncoder.BLOCK_LENGTH);
+        }
         if (!action.hasRef()) {
             action.refId.clear();
         }
@@ -267,6 +284,7 @@ final class Connection implements LinkHandler {
     }
 
     long work(long nowNs) {
+        sendQuotes();
         if (heard && listing != null) {
             if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS
                     || unheardNs > Pings.INTERVAL_NS + STALL_NS) {
@@ -364,6 +382,19 @@ final class Connection implements LinkHandler {
     @Override
     public void onClosed(Link closed) {
         end(Disconnect.Cause.CLOSED, listing == null ? "could not connect" : "the connection broke");
+    }
+
+    private void onRequest() {
+        if (pings.isPolling()) {
+            expectFrame(loop.nanoTime());
+        }
+        pings.onRequest(loop.recentNanoTime());
+    }
+
+    private void sendQuotes() {
+        if (quotes != null) {
+            quotes.send(link);
+        }
     }
 
     private void read(DirectBuffer frame, int length) {

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
@@ -40,6 +41,8 @@ final class GatewayFrames {
             "MassCancelled", MassCancelledDecoder.BLOCK_LENGTH, MassCancelledDecoder.ShardsDecoder.sbeBlockLength());
     private static final Layout FILL =
             new Layout("FillReport", FillReportDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
+    private static final Layout BUST_REPORT =
+            new Layout("BustReport", BustReportDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout CLOSE = new Layout("Close", CloseDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout INVALID = new Layout("Invalid", InvalidDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout LISTING = Layout.withIdInEachEntry(
@@ -96,6 +99,7 @@ final class GatewayFrames {
             case AckDecoder.TEMPLATE_ID -> ACK;
             case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
+            case BustReportDecoder.TEMPLATE_ID -> BUST_REPORT;
             case FeedUpdateDecoder.TEMPLATE_ID -> UPDATE;
             case HeartbeatDecoder.TEMPLATE_ID -> HEARTBEAT;
             case SnapshotPartDecoder.TEMPLATE_ID -> SNAPSHOT;

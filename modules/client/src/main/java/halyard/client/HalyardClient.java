@@ -2,13 +2,15 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
+import halyard.orders.MassQuote;
 import halyard.orders.RejectCause;
+import halyard.orders.StepKind;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +38,8 @@ public final class HalyardClient implements AutoCloseable {
     private final ClientSettings settings;
     private final @Nullable Consumer<Execution> onFill;
     private final Consumer<Cancellation> onCancel;
+    private final Consumer<Restatement> onRestated;
+    private final Consumer<Bust> onBust;
     private final Consumer<String> onNotice;
     private final Consumer<HistoryChange> onHistoryChanged;
     private final Consumer<Receipt> onKept;
@@ -59,6 +63,8 @@ public final class HalyardClient implements AutoCloseable {
         this.settings = settings;
         onFill = builder.onFill;
         onCancel = builder.onCancel;
+        onRestated = builder.onRestated;
+        onBust = builder.onBust;
         onNotice = builder.onNotice;
         onHistoryChanged = builder.onHistoryChanged;
         onKept = builder.onKept;
@@ -93,6 +99,20 @@ public final class HalyardClient implements AutoCloseable {
     /** Like {@link #submit}, for an ID that may have been used before: after a restart, or an unknown fate. */
     public CompletableFuture<Receipt> resubmit(Request request) {
         return submit(request, true);
+    }
+
+    /**
+     * Sets an account's quotes in up to 100 instruments, under one new ID. Each entry succeeds or fails by itself.
+     *
+     * @throws IllegalArgumentException if any entry is malformed, or a symbol comes twice. Then none is sent.
+     */
+    public List<CompletableFuture<QuoteReceipt>> quote(int account, String clientId, List<Quote> quotes) {
+        return quoteAll(account, clientId, quotes, false);
+    }
+
+    /** Like {@link #quote}, for an ID that may have been used before. */
+    public List<CompletableFuture<QuoteReceipt>> resubmitQuotes(int account, String clientId, List<Quote> quotes) {
+        return quoteAll(account, clientId, quotes, true);
     }
 
     /**
@@ -219,15 +239,38 @@ public final class HalyardClient implements AutoCloseable {
     }
 
     private CompletableFuture<Receipt> submit(Request request, boolean reused) {
+        requireSession();
+        return mayYetBeListed(request.symbol()) ? noGateway() : send(request.toAction(listing()), reused);
+    }
+
+    private List<CompletableFuture<QuoteReceipt>> quoteAll(
+            int account, String clientId, List<Quote> quotes, boolean reused) {
+        requireSession();
+        if (quotes.stream().map(Quote::symbol).anyMatch(this::mayYetBeListed)) {
+            return Collections.nCopies(quotes.size(), noGateway());
+        }
+        List<Action> actions = quotes.stream()
+                .map(quote -> quote.toAction(account, clientId, listing()))
+                .toList();
+        String problem = MassQuote.problem(actions.size(), entry -> actions.get(entry).instrument);
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return actions.stream()
+                .map(action -> this.<QuoteReceipt>send(action, reused))
+                .toList();
+    }
+
+    private void requireSession() {
         if (settings.session() == 0) {
             throw new IllegalStateException("only a client with a session can submit; set one in the builder");
         }
-        if (mayYetBeListed(request.symbol())) {
-            return noGateway();
-        }
-        Action action = request.toAction(listing());
+    }
+
+    private <T> CompletableFuture<T> send(Action action, boolean reused) {
         long submittedNs = loop.nanoTime();
-        return call(Submissions.limitFor(action.kind, settings.window()), (Call<Receipt> call) -> {
+        return call(Submissions.limitFor(action.kind, settings.window()), (Call<T> call) -> {
+            call.isQuote = action.isQuote();
             if (!core.submit(action, call.tag, reused, submittedNs, submittedNs)) {
                 call.onFailure(windowFull);
             }
@@ -328,6 +371,7 @@ public final class HalyardClient implements AutoCloseable {
     private final class Call<T> implements Reply<T> {
         final long tag = lastTag.incrementAndGet();
         final CompletableFuture<T> future = new CompletableFuture<>();
+        boolean isQuote;
 
         @Override
         public void onAnswer(T answer) {
@@ -352,9 +396,15 @@ public final class HalyardClient implements AutoCloseable {
         @Override
         @SuppressWarnings("unchecked") // Only a submission's tag is ever acked.
         public void onAcked(long tag, Ack ack) {
-            var call = (Call<Receipt>) calls.get(tag);
+            var call = (Call<Record>) calls.get(tag);
             if (call != null) {
-                call.onAnswer(Receipt.of(ack, listing()));
+                Receipt receipt = Receipt.of(ack, listing());
+                call.onAnswer(
+                        !call.isQuote
+                                ? receipt
+                                : new QuoteReceipt(
+                                        receipt,
+                                        ack.step == StepKind.BID ? Receipt.of(ack.offer(), listing()) : receipt));
             }
         }
 
@@ -375,8 +425,25 @@ public final class HalyardClient implements AutoCloseable {
 
         @Override
         public void onReport(Ack ack) {
-            if (ack.cancelCause != CancelCause.NONE && handover.awaitProgram()) {
+            if (!ack.clientId.isEmpty() || !handover.awaitProgram()) {
+                return;
+            }
+            if (ack.kind == ActionKind.CANCEL) {
                 onCancel.accept(Cancellation.of(ack, listing()));
+            } else {
+                onRestated.accept(Restatement.of(ack, listing()));
+            }
+        }
+
+        @Override
+        public void onCut(Ack cut) {
+            onReport(cut);
+        }
+
+        @Override
+        public void onBust(Bust bust) {
+            if (handover.awaitProgram()) {
+                onBust.accept(bust);
             }
         }
 

@@ -3,7 +3,7 @@ package halyard.client;
 import halyard.orders.OrderStatus;
 import halyard.orders.Side;
 
-/** What had become of an order at a position of its shard. The side and price mean something while it is open. */
+/** What had become of an order at a position of its shard. The side, price and terms mean something while it is open. */
 public record OrderState(
         OrderStatus status,
         long position,
@@ -11,4 +11,5 @@ public record OrderState(
         Side side,
         long price,
         long openQuantity,
-        long filledQuantity) {}
+        long filledQuantity,
+        Terms terms) {}

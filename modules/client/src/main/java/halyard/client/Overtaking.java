@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.runtime.HashChains;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ final class Overtaking {
         }
     }
 
+    /** All of an account's quotes in an instrument are about the same two orders. */
+    private static final ClientId ANY_QUOTE = new ClientId();
+
     private final long seed;
     private final int session;
     private final SubmissionTable table;
@@ -51,8 +55,10 @@ final class Overtaking {
         submission.serial = ++lastSerial;
         submission.overtaken = false;
         if (takesPart(submission)) {
-            submission.orderHash =
-                    action.hasRef() ? action.refId.quickHash(seed, action.account, action.instrument) : submission.hash;
+            ClientId name = action.isQuote() ? ANY_QUOTE : action.refId;
+            submission.orderHash = action.hasRef() || action.isQuote()
+                    ? name.quickHash(seed, action.account, action.instrument)
+                    : submission.hash;
             byOrder.add((int) submission.orderHash, submission.slot);
         }
     }

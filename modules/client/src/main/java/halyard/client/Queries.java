@@ -119,7 +119,8 @@ final class Queries {
                     Wire.side(in.sideRaw()),
                     in.price(),
                     in.openQuantity(),
-                    in.filledQuantity()));
+                    in.filledQuantity(),
+                    Terms.read(frame, in.offset() + OrderStatusReplyDecoder.stopPriceEncodingOffset())));
         }
     }
 
@@ -128,7 +129,9 @@ final class Queries {
         if (!(find(in.request()) instanceof OrdersQuery query)) {
             return;
         }
-        for (var order : in.orders()) {
+        for (var order = in.orders(); order.hasNext(); ) {
+            int entry = in.limit();
+            order.next();
             query.orders.add(new RestingOrder(
                     order.account(),
                     order.instrument(),
@@ -140,7 +143,9 @@ final class Queries {
                     Wire.side(order.sideRaw()),
                     order.price(),
                     order.openQuantity(),
-                    order.filledQuantity()));
+                    order.filledQuantity(),
+                    Terms.read(frame, entry + OpenOrdersDecoder.OrdersDecoder.stopPriceEncodingOffset()),
+                    order.quoteRaw() != 0));
         }
         if (in.lastRaw() != 0) {
             query.orders.sort(

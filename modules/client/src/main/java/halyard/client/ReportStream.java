@@ -1,9 +1,10 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
-import halyard.orders.CancelCause;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
@@ -25,6 +26,7 @@ final class ReportStream {
     private final AckDecoder ackDecoder = new AckDecoder();
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final FillReport fill = new FillReport();
+    private final Ack cut = new Ack();
     private Shard[] shards = {};
     private long venueId;
     // Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if this client
@@ -100,14 +102,17 @@ final class ReportStream {
         ackDecoder.wrapAndApplyHeader(frame, 0, header);
         Shard shard = shardOf(ackDecoder.instrument());
         boolean inStream = ackDecoder.reportNumber() != 0;
-        Ack ack = inStream ? shard.streamed : shard.repeated;
-        if (!ack.isWhole()) {
-            throw new MalformedDataException("an ack came before the last one's fills");
-        }
         if (inStream) {
             requireNext(shard, ackDecoder.reportNumber());
         }
-        ack.read(ackDecoder);
+        if (inStream && ackDecoder.kindRaw() == KindCode.CUT.value()) {
+            cut.read(ackDecoder);
+            shard.pass(cut.position, cut.reportNumber, cut.epoch);
+            listener.onCut(cut);
+            return;
+        }
+        AnswerAssembler answer = inStream ? shard.streamed : shard.repeated;
+        Ack ack = answer.read(ackDecoder);
         ack.repeat &= !nextIsOriginal;
         ack.isEarlier = nextIsEarlier;
         nextIsOriginal = false;
@@ -119,9 +124,18 @@ final class ReportStream {
         } else {
             shard.noteRepeat(ack.position, ack.epoch);
         }
-        if (ack.isWhole()) {
-            deliver(ack);
+        if (answer.isWhole()) {
+            deliver(answer.first);
         }
+    }
+
+    void onBust(DirectBuffer frame, Listing listing) {
+        var in = new BustReportDecoder().wrapAndApplyHeader(frame, 0, header);
+        Shard shard = shardOf(in.instrument());
+        requireNext(shard, Wire.positive(in.reportNumber()));
+        Bust bust = Bust.of(in, listing);
+        shard.pass(bust.position(), in.reportNumber(), bust.epoch());
+        listener.onBust(bust);
     }
 
     void onFill(DirectBuffer frame) {
@@ -136,12 +150,9 @@ final class ReportStream {
             shard.pass(fill.position, fill.reportNumber, fill.epoch);
             listener.onFill(fill);
         }
-        Ack ack = inStream ? shard.streamed : shard.repeated;
-        if (ack.awaits(fill)) {
-            ack.add(fill);
-            if (ack.isWhole()) {
-                deliver(ack);
-            }
+        AnswerAssembler answer = inStream ? shard.streamed : shard.repeated;
+        if (answer.take(fill) && answer.isWhole()) {
+            deliver(answer.first);
         }
     }
 
@@ -166,7 +177,7 @@ final class ReportStream {
 
     private void deliver(Ack whole) {
         if (whole.reportNumber != 0
-                && whole.cancelCause == CancelCause.NONE
+                && !whole.clientId.isEmpty()
                 && !start.undone().isEmpty()
                 && start.haveUndone(
                         Sharding.shardOf(whole.instrument, shards.length), whole.position, Era.of(whole.epoch))) {
@@ -191,8 +202,8 @@ final class ReportStream {
     }
 
     private static final class Shard {
-        final Ack streamed = new Ack();
-        final Ack repeated = new Ack();
+        final AnswerAssembler streamed = new AnswerAssembler();
+        final AnswerAssembler repeated = new AnswerAssembler();
         long position = NONE;
         long number;
         int era;

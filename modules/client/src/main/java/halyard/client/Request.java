@@ -2,8 +2,10 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +24,22 @@ public record Request(
         Side side,
         TimeInForce timeInForce,
         long price,
-        long quantity) {
+        long quantity,
+        Terms terms) {
+
+    /** An action with no further terms. */
+    public Request(
+            ActionKind kind,
+            int account,
+            String symbol,
+            String clientId,
+            @Nullable String refId,
+            Side side,
+            TimeInForce timeInForce,
+            long price,
+            long quantity) {
+        this(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity, Terms.PLAIN);
+    }
 
     /** A good-till-cancelled limit order. */
     public static Request limit(int account, String symbol, String clientId, Side side, long quantity, long price) {
@@ -56,7 +73,54 @@ public record Request(
     }
 
     public Request with(TimeInForce timeInForce) {
-        return new Request(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity);
+        return new Request(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity, terms);
+    }
+
+    /** Parks a new order until a trade reaches this price. On a replace, it is a parked order's new stop price. */
+    public Request withStop(long stopPrice) {
+        requirePositive(stopPrice, "a stop price must be at least 1 tick");
+        return waiting(new Terms(stopPrice, terms.peak(), terms.expiry(), terms.selfTrade(), terms.auctionOnly()));
+    }
+
+    /** Makes it an iceberg, which shows this much at a time. */
+    public Request withPeak(long peak) {
+        requirePositive(peak, "a peak must be at least 1 lot");
+        return with(new Terms(terms.stopPrice(), peak, terms.expiry(), terms.selfTrade(), terms.auctionOnly()));
+    }
+
+    /** The venue cancels it at this time, which is at most 360 days ahead. */
+    public Request goodTill(Instant expiry) {
+        return with(new Terms(
+                terms.stopPrice(),
+                terms.peak(),
+                Objects.requireNonNull(expiry),
+                terms.selfTrade(),
+                terms.auctionOnly()));
+    }
+
+    /** It is taken only in a call, and the uncross cancels what is left of it. */
+    public Request forAuction() {
+        return waiting(new Terms(terms.stopPrice(), terms.peak(), terms.expiry(), terms.selfTrade(), true));
+    }
+
+    public Request with(SelfTradeMode selfTrade) {
+        return with(new Terms(terms.stopPrice(), terms.peak(), terms.expiry(), selfTrade, terms.auctionOnly()));
+    }
+
+    private Request with(Terms other) {
+        return new Request(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity, other);
+    }
+
+    /** With these terms a market order is no longer ioc. */
+    private Request waiting(Terms other) {
+        boolean isMarket = price == Action.MARKET_PRICE && timeInForce == TimeInForce.IOC;
+        return with(other).with(isMarket ? TimeInForce.GTC : timeInForce);
+    }
+
+    private static void requirePositive(long value, String rule) {
+        if (value < 1) {
+            throw new IllegalArgumentException(rule);
+        }
     }
 
     /** Throws {@link IllegalArgumentException} if it is malformed. */
@@ -71,6 +135,7 @@ public record Request(
         action.timeInForce = Objects.requireNonNull(timeInForce, "timeInForce");
         action.price = price;
         action.quantity = quantity;
+        terms.giveTo(action);
         String problem = action.problem();
         if (problem != null) {
             throw new IllegalArgumentException(problem);

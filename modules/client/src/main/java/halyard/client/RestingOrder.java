@@ -14,4 +14,6 @@ public record RestingOrder(
         Side side,
         long price,
         long openQuantity,
-        long filledQuantity) {}
+        long filledQuantity,
+        Terms terms,
+        boolean quote) {}

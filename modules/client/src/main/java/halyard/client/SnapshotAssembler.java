@@ -39,7 +39,8 @@ final class SnapshotAssembler {
                     Wire.state(each.stateRaw()),
                     each.maxQuantity(),
                     each.minPrice(),
-                    each.maxPrice()));
+                    each.maxPrice(),
+                    Wire.phase(each.phaseRaw())));
         }
     }
 

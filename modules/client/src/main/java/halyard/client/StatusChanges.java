@@ -33,7 +33,7 @@ final class StatusChanges {
 
     private static StatusChange state(FeedStateDecoder in) {
         var setting = new Setting.Trading(in.instrument(), Wire.state(in.stateRaw()));
-        return new StatusChange(in.position(), in.epoch(), in.timeMicros(), setting);
+        return new StatusChange(in.position(), in.epoch(), in.timeMicros(), setting, Wire.phase(in.phaseRaw()));
     }
 
     private static StatusChange limits(FeedLimitsDecoder in) {

@@ -5,6 +5,7 @@ import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MarketPhase;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
@@ -27,6 +28,10 @@ final class Wire {
 
     static TradingState state(int code) {
         return constant(STATES, code);
+    }
+
+    static MarketPhase phase(int code) {
+        return constant(MarketPhase.values(), code);
     }
 
     static ActionKind kind(int code) {

@@ -25,6 +25,7 @@ import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.OriginalEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.SelfTradeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.SnapshotPartEncoder;
@@ -276,6 +277,11 @@ final class ScriptedGateway implements Duty {
                 .filledQuantity(0)
                 .side(SideCode.SELL)
                 .status(status)
+                .stopPrice(0)
+                .peak(0)
+                .expiresMicros(0)
+                .selfTrade(SelfTradeCode.CANCEL_INCOMING)
+                .auctionOnly(Bool.NO)
                 .limit());
     }
 
@@ -296,6 +302,12 @@ final class ScriptedGateway implements Duty {
                 .instrument(instrument)
                 .session(1)
                 .side(SideCode.BUY)
+                .stopPrice(0)
+                .peak(0)
+                .expiresMicros(0)
+                .selfTrade(SelfTradeCode.CANCEL_INCOMING)
+                .auctionOnly(Bool.NO)
+                .quote(Bool.NO)
                 .clientId(clientId);
         session.commit(out.limit());
     }

@@ -153,6 +153,26 @@ public final class EventReader {
         return false;
     }
 
+    /** Whether this event begins the answer to a client's action. */
+    public boolean beginsAnswer() {
+        return kind == EventKind.ACTION && (stepKind == StepKind.ACTION || stepKind == StepKind.BID);
+    }
+
+    /** The limit that the latest step's action asked for. Of a quote, it is that side's. */
+    public long price() {
+        return stepKind == StepKind.OFFER ? action.terms().offerPrice : action.price;
+    }
+
+    /** Likewise its quantity. */
+    public long quantity() {
+        return stepKind == StepKind.OFFER ? action.terms().offerQuantity : action.quantity;
+    }
+
+    /** Why the latest step makes cuts. */
+    public CancelCause cutCause() {
+        return action.isQuote() ? CancelCause.REQUOTE : CancelCause.SELF_TRADE;
+    }
+
     /** The trade of a {@link EventKind#BUST}, whose instrument and sequence number are in the action and the result. */
     public MarketControl.Bust bust() {
         if (control instanceof MarketControl.Bust bust) {

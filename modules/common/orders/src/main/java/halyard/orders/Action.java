@@ -96,6 +96,24 @@ public final class Action {
         }
     }
 
+    public void clearTerms() {
+        hasTerms = false;
+    }
+
+    /** Makes this one entry of a {@link MassQuote}. Each quantity is what is to be open, and 0 removes that side. */
+    public void setQuote(long bidPrice, long bidQuantity, long offerPrice, long offerQuantity) {
+        kind = ActionKind.NEW;
+        side = Side.BUY;
+        timeInForce = TimeInForce.DAY;
+        price = bidPrice;
+        quantity = bidQuantity;
+        hasTerms = true;
+        ownTerms().clear();
+        terms.quote = true;
+        terms.offerPrice = offerPrice;
+        terms.offerQuantity = offerQuantity;
+    }
+
     /** See {@link OrderTerms#quote}. */
     public boolean isQuote() {
         return hasTerms && terms.quote;

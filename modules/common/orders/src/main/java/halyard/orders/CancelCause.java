@@ -19,12 +19,21 @@ public enum CancelCause {
     PROTECTION,
     /** An operator cancelled this one order. */
     OPERATOR,
-    DELISTING;
+    DELISTING,
+    /** An incoming order of its account reached it. Only a {@link Cut} has this cause or the next. */
+    SELF_TRADE,
+    /** It was a quote, and the account's next one took its place. */
+    REQUOTE;
 
     private static final CancelCause[] ALL = values();
 
     /** Throws {@link MalformedDataException} for an unknown code. */
     public static CancelCause of(int code) {
         return ByteReader.constant(ALL, code);
+    }
+
+    /** The nearest cause that a client of release 0.2.0 knows. */
+    public CancelCause inRelease02() {
+        return this == EXPIRY || this == END_OF_AUCTION ? END_OF_DAY : compareTo(END_OF_DAY) > 0 ? MASS_CANCEL : this;
     }
 }

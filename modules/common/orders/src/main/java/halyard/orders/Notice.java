@@ -11,8 +11,8 @@ public sealed interface Notice extends Control {
     record PhaseChange(int instrument, long sequence, TradingPhase phase, CallKind kind, TradingState state)
             implements Notice {}
 
-    /** The state in force, told shortly after an uncross or a delisting has changed it. */
-    record StateChange(int instrument, long sequence, TradingState state) implements Notice {}
+    /** The state and phase in force: told with a state that is set during a call, and shortly after any change that had no position to itself. */
+    record StateChange(int instrument, long sequence, TradingState state, MarketPhase phase) implements Notice {}
 
     /** What an uncross would give now. If that is nothing, the price is 0 and it has the best limits, with 0 for a side that has none. */
     record Indicative(int instrument, long sequence, long price, long demand, long supply, long bid, long offer)

@@ -31,7 +31,8 @@ final class NoticeCodec {
                     STATE_CHANGE,
                     change.instrument(),
                     change.sequence(),
-                    change.state().ordinal());
+                    change.state().ordinal(),
+                    change.phase().ordinal());
         } else if (notice instanceof Notice.Indicative indicative) {
             ControlCodec.write(out, INDICATIVE, indicative.instrument(), indicative.sequence(), indicative.price());
             out.writeWord(indicative.demand(), Long.BYTES);
@@ -77,7 +78,11 @@ final class NoticeCodec {
                         readConstant(CallKind.values(), in),
                         readConstant(TradingState.values(), in));
             case STATE_CHANGE ->
-                new Notice.StateChange(in.readVarInt(), in.readVarLong(), readConstant(TradingState.values(), in));
+                new Notice.StateChange(
+                        in.readVarInt(),
+                        in.readVarLong(),
+                        readConstant(TradingState.values(), in),
+                        readConstant(MarketPhase.values(), in));
             case INDICATIVE ->
                 new Notice.Indicative(
                         in.readVarInt(),

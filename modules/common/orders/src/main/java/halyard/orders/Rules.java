@@ -2,6 +2,7 @@ package halyard.orders;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -88,13 +89,10 @@ public final class Rules {
         return tradings.containsKey(instrument) || limits.containsKey(instrument);
     }
 
-    /** Of each instrument that is not open without limits, by rising ID. */
-    public List<InstrumentStatus> restrictedStatuses() {
+    /** The instruments that are not open without limits, some of them twice. */
+    public IntStream restricted() {
         return Stream.concat(tradings.keySet().stream(), limits.keySet().stream())
-                .distinct()
-                .sorted()
-                .map(this::statusOf)
-                .toList();
+                .mapToInt(Integer::intValue);
     }
 
     public Setting.DayEnd lastDayEnd() {

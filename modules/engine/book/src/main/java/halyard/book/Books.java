@@ -9,6 +9,7 @@ import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.FirmRequest;
+import halyard.orders.InstrumentStatus;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
@@ -25,6 +26,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** All the order books of one shard. Deterministic, for one thread, and free of garbage once it has grown. */
@@ -232,6 +234,20 @@ public final class Books {
 
     public ObeyedRequests obeyedRequests() {
         return obeyed;
+    }
+
+    /** Of each instrument that is not trading continuously without limits, by rising ID. With none named, it looks at all. */
+    public List<InstrumentStatus> restrictedStatuses(int[] instruments) {
+        IntStream candidates = instruments.length > 0
+                ? IntStream.of(instruments)
+                : IntStream.concat(rules().restricted(), markets.all().stream().mapToInt(market -> market.instrument));
+        return candidates
+                .distinct()
+                .sorted()
+                .mapToObj(instrument ->
+                        rules().statusOf(instrument).in(markets.of(instrument).publicPhase()))
+                .filter(status -> !status.equals(InstrumentStatus.unrestricted(status.instrument())))
+                .toList();
     }
 
     public MarketStatus statusOf(int instrument) {

@@ -70,6 +70,10 @@ final class Desk {
         } else if (market.isHeldByBand
                 && (after.minPrice() < before.minPrice() || after.maxPrice() > before.maxPrice())) {
             phases.enter(market, resting.book(instrument), market.phase);
+            market.owesStateChange = true;
+        }
+        if (setting instanceof Setting.Trading) {
+            tellState(market); // By itself, the setting would say that trading is continuous.
         }
         return changed;
     }
@@ -131,10 +135,14 @@ final class Desk {
     private void announceState(Market market) {
         if (market.owesStateChange) {
             market.owesStateChange = false;
-            long sequence = Book.sequence(resting.book(market.instrument));
-            steps.listener.onNotice(
-                    new Notice.StateChange(market.instrument, sequence, rules.stateOf(market.instrument)));
+            tellState(market);
         }
+    }
+
+    private void tellState(Market market) {
+        long sequence = Book.sequence(resting.book(market.instrument));
+        steps.listener.onNotice(new Notice.StateChange(
+                market.instrument, sequence, rules.stateOf(market.instrument), market.publicPhase()));
     }
 
     private Setting.Limits bandOf(int instrument) {

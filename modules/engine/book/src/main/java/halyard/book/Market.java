@@ -8,6 +8,7 @@ import halyard.orders.Control;
 import halyard.orders.Corridor;
 import halyard.orders.EncodedLists;
 import halyard.orders.MarketControl;
+import halyard.orders.MarketPhase;
 import halyard.orders.Notice;
 import halyard.orders.TradingPhase;
 import java.util.Arrays;
@@ -78,6 +79,10 @@ final class Market {
 
     TradingPhase shownPhase() {
         return isHeldByBand ? TradingPhase.HELD : phase;
+    }
+
+    MarketPhase publicPhase() {
+        return MarketPhase.of(shownPhase(), callKind());
     }
 
     CallKind callKind() {

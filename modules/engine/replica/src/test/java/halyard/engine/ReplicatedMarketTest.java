@@ -13,6 +13,7 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
+import halyard.orders.MarketPhase;
 import halyard.orders.MassCancel;
 import halyard.orders.Notice;
 import halyard.orders.OrderTerms;
@@ -93,8 +94,7 @@ class ReplicatedMarketTest {
                 judge.reference.apply(event.timeMicros, input).forEach(step -> expected.addAll(StepTexts.of(step)));
                 kinds.add(input.getClass());
             }
-            if (StepTexts.of(event) != null
-                    && !(event.kind == EventKind.CONTROL && event.control instanceof Notice.StateChange)) {
+            if (StepTexts.of(event) != null) {
                 told.add(StepTexts.of(event));
             }
             kinds.add(event.stepKind);
@@ -137,7 +137,7 @@ class ReplicatedMarketTest {
                         - draw.extraMicros())
                 .isBetween(0L, 20_000L);
         assertThat(only(controls, Notice.StateChange.class))
-                .isEqualTo(new Notice.StateChange(1, 3, TradingState.CANCEL_ONLY));
+                .isEqualTo(new Notice.StateChange(1, 3, TradingState.CANCEL_ONLY, MarketPhase.CONTINUOUS));
         assertThat(positions.get(Notice.StateChange.class)).isGreaterThan(positions.get(Notice.OfficialPrice.class));
         assertThat(link.rules())
                 .contains(

@@ -70,7 +70,10 @@ final class StepTexts {
         Fill fill = event.fill;
         return switch (event.kind) {
             case EPOCH_START -> null;
-            case CONTROL -> event.control instanceof Notice notice ? notice.toString() : null;
+            case CONTROL ->
+                event.control instanceof Notice notice && !(notice instanceof Notice.StateChange)
+                        ? notice.toString()
+                        : null;
             case BUST ->
                 text(
                         event.action.instrument,

@@ -17,7 +17,8 @@ class TradingStatusTest extends VenueTest {
     @Test
     void aQueryInAnySiteReflectsAChangeThatHasJustReturned() {
         change(new Setting.Trading(2, TradingState.HALTED), new Setting.Limits(2, Action.MAX_QUANTITY, 4, 41));
-        String odd = "{'instrument':'ODD','state':'halted','max_quantity':null,'min_price':'1.00','max_price':'10.25'}";
+        String odd =
+                "{'instrument':'ODD','state':'halted','phase':'continuous','max_quantity':null,'min_price':'1.00','max_price':'10.25'}";
 
         assertHas(
                 venue.caller(Site.WEST, 1)
@@ -47,7 +48,7 @@ class TradingStatusTest extends VenueTest {
             JsonNode statuses = stream.await(message -> message.has("statuses"));
             assertHas(
                     statuses,
-                    "{'type':'snapshot_statuses','statuses':[{'instrument':'I5','state':'cancel_only',"
+                    "{'type':'snapshot_statuses','statuses':[{'instrument':'I5','state':'cancel_only','phase':'continuous',"
                             + "'max_quantity':null,'min_price':null,'max_price':null}]}");
             position = statuses.get("position").asText();
         }

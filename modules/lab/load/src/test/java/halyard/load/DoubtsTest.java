@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.SelfTradeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.clientprotocol.sbe.StatusCode;
@@ -134,6 +135,11 @@ class DoubtsTest {
             shedBeforeAck = Math.min(shedBeforeAck, 6);
             link.commit(new OrderStatusReplyEncoder()
                     .wrapAndApplyHeader(link.claim(ROOM), 0, header)
+                    .stopPrice(0)
+                    .peak(0)
+                    .expiresMicros(0)
+                    .selfTrade(SelfTradeCode.CANCEL_INCOMING)
+                    .auctionOnly(Bool.NO)
                     .request(query.request())
                     .position(1)
                     .side(SideCode.BUY)

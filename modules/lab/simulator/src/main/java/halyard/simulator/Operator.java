@@ -1,7 +1,8 @@
 package halyard.simulator;
 
 import halyard.fakeruntime.FakeLoop;
-import halyard.orders.Setting;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -92,8 +93,9 @@ final class Operator implements LinkHandler {
     }
 
     /** Returns at once. {@code then} later hears the replica's objection, or an empty text. */
-    static void changeRules(SimulatedVenue venue, SimulatedReplica at, List<Setting> settings, Consumer<String> then) {
-        byte[] bytes = Setting.encode(settings);
+    static void changeRules(
+            SimulatedVenue venue, SimulatedReplica at, List<? extends Control> settings, Consumer<String> then) {
+        byte[] bytes = EncodedLists.encode(settings, Control::write);
         var operator = new Operator(
                 venue.venue,
                 at.shard,

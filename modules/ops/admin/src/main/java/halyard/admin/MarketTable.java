@@ -1,9 +1,9 @@
 package halyard.admin;
 
 import halyard.orders.CallKind;
+import halyard.orders.MarketPhase;
 import halyard.orders.MarketStatus;
 import halyard.orders.Notice;
-import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import halyard.venue.Instrument;
 import java.io.PrintWriter;
@@ -46,7 +46,7 @@ final class MarketTable {
         var row = new ArrayList<>(List.of(
                 instrument.symbol(),
                 state.word(),
-                word(market.phase() == TradingPhase.CALL ? market.kind() : market.phase()),
+                word(MarketPhase.of(market.phase(), market.kind())),
                 now.price() == 0 ? NONE : auction(instrument, volume, now.price()),
                 price(instrument, market.lastPrice()),
                 price(instrument, market.staticReference())));

@@ -4,14 +4,11 @@ import halyard.book.Books;
 import halyard.book.OrderFilter;
 import halyard.engine.Replies;
 import halyard.orders.ByteWriter;
-import halyard.orders.InstrumentStatus;
 import halyard.orders.OpenOrder;
-import halyard.orders.Rules;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.collections.IntHashSet;
 
@@ -102,11 +99,7 @@ final class PagedView {
     }
 
     private void sendStatuses(int[] instruments) {
-        Rules rules = books.rules();
-        Stream<InstrumentStatus> statuses = instruments.length == 0
-                ? rules.restrictedStatuses().stream()
-                : Arrays.stream(instruments).filter(rules::restricts).mapToObj(rules::statusOf);
-        statuses.forEach(status -> status.write(out));
+        books.restrictedStatuses(instruments).forEach(status -> status.write(out));
         if (out.offset() > 0) {
             replies.viewStatuses(request, filling, out.offset());
             out.wrap(filling, 0);

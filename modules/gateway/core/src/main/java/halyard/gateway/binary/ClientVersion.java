@@ -1,6 +1,7 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import java.nio.ByteOrder;
@@ -31,8 +32,18 @@ record ClientVersion(int number) {
         return number > BEFORE_SHARDS;
     }
 
+    /** Whether it knows calls, orders with terms, and all that comes of them. */
+    boolean knowsTerms() {
+        return knowsShards();
+    }
+
     Outcome nearestTo(Outcome outcome) {
-        return outcome == Outcome.REFUSED_PHASE && !knowsShards() ? Outcome.REFUSED_CANCEL_ONLY : outcome;
+        return knowsTerms() ? outcome : outcome.inRelease02();
+    }
+
+    CancelCause nearestTo(CancelCause cause) {
+        CancelCause nearest = knowsTerms() ? cause : cause.inRelease02();
+        return isOldest() && nearest == CancelCause.END_OF_DAY ? CancelCause.MASS_CANCEL : nearest;
     }
 
     boolean knowsEntitlements() {
@@ -44,6 +55,14 @@ record ClientVersion(int number) {
         if (!knowsShards()) {
             shorten(message.buffer(), MessageHeaderEncoder.blockLengthEncodingOffset(), lengthInVersion3);
             message.limit(MessageHeaderEncoder.ENCODED_LENGTH + lengthInVersion3);
+        }
+    }
+
+    /** The same for the entry of a message's first group that starts at {@code entry}. */
+    void endEntry(MessageEncoderFlyweight message, int entry, int lengthInVersion3) {
+        if (!knowsShards()) {
+            shorten(message.buffer(), MessageHeaderEncoder.ENCODED_LENGTH + message.sbeBlockLength(), lengthInVersion3);
+            message.limit(entry + lengthInVersion3);
         }
     }
 

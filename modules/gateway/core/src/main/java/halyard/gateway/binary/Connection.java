@@ -314,6 +314,18 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
+    public void onCut(EventReader event) {
+        tellNewListings();
+        server.reports.cut(link, version, event);
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        tellNewListings();
+        server.reports.bust(link, version, event, own);
+    }
+
+    @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         server.reports.reject(link, request, version.nearestTo(cause), retryAfterMs, trySite);
     }
@@ -330,12 +342,12 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
-        server.reports.orderStatus(link, request, position, status, order);
+        server.reports.orderStatus(link, version, request, position, status, order);
     }
 
     @Override
     public void onOpenOrders(long request, ViewPart part, boolean last) {
-        server.reports.openOrders(link, request, part, last);
+        server.reports.openOrders(link, version, request, part, last);
     }
 
     @Override
@@ -351,7 +363,7 @@ final class Connection implements LinkHandler, Client {
     @Override
     public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
         if (!version.isOldest()) {
-            server.statuses.snapshot(link, shard, restricted);
+            server.statuses.snapshot(link, version, shard, restricted);
         }
     }
 

@@ -1,6 +1,9 @@
 package halyard.gateway.binary;
 
+import halyard.clientprotocol.TermsFields;
 import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.BustReportEncoder;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.EarlierEncoder;
@@ -22,6 +25,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
@@ -30,6 +34,7 @@ import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.orders.StepKind;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +55,7 @@ final class ReportWriter {
     private final OrderStatusReplyEncoder orderStatus = new OrderStatusReplyEncoder();
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
+    private final ClientId noId = new ClientId();
     private final int shardCount;
 
     ReportWriter(int shardCount) {
@@ -57,34 +63,71 @@ final class ReportWriter {
     }
 
     void ack(Link link, ClientVersion version, long request, EventReader event, boolean repeat) {
-        boolean isUnknown = version.isOldest() && event.cancelCause == CancelCause.END_OF_DAY;
-        CancelCause cause = isUnknown ? CancelCause.MASS_CANCEL : event.cancelCause;
         Action action = event.action;
         Result result = event.result;
-        MutableDirectBuffer frame = link.claim(Frames.ROOM);
-        ack.wrapAndApplyHeader(frame, 0, header)
-                .position(event.position)
-                .reportNumber(repeat ? 0 : event.reportNumber)
-                .sequence(result.sequence)
-                .timeMicros(event.timeMicros)
+        beginAck(link, event, repeat ? 0 : event.reportNumber)
                 .orderId(result.orderId)
                 .openQuantity(result.openQuantity)
                 .filledQuantity(result.filledQuantity)
-                .epoch(event.epoch)
                 .account(action.account)
-                .instrument(action.instrument)
                 .fillCount(result.fillCount)
-                .kind(KindCode.get((short) action.kind.ordinal()))
+                .kind(kindOf(event, version))
                 .outcome(OutcomeCode.get(
                         (short) version.nearestTo(result.outcome).ordinal()))
                 .repeat(Frames.bool(repeat))
-                .cancelCause(CancelCauseCode.get((short) cause.ordinal()))
+                .cancelCause(CancelCauseCode.get(
+                        (short) version.nearestTo(event.cancelCause).ordinal()))
                 .request(request)
-                .attemptTag(action.attemptTag)
-                .shard(Sharding.shardOf(action.instrument, shardCount));
-        version.endBlock(ack, AckEncoder.requestEncodingOffset());
-        int refId = Frames.putId(frame, ack.limit(), action.clientId);
-        link.commit(Frames.putId(frame, refId, action.refId));
+                .attemptTag(action.attemptTag);
+        ClientId id = action.clientId;
+        if (!version.knowsTerms()) {
+            // It takes a cut for an ack, which may not come among the fills that another has announced.
+            ack.fillCount(result.cutCount > 0 && !repeat ? 0 : result.fillCount);
+            id = event.stepKind == StepKind.TRIGGER ? standInId(event.reportNumber) : id;
+        }
+        endAck(link, version, id, action.refId);
+    }
+
+    void cut(Link link, ClientVersion version, EventReader event) {
+        OpenOrder order = event.cut.order;
+        boolean isOpen = order.openQuantity > 0;
+        boolean isReduce = isOpen && !version.knowsTerms();
+        CancelCause cause = isReduce ? CancelCause.NONE : version.nearestTo(event.cutCause());
+        beginUnaskedAck(link, event, event.reportNumber)
+                .orderId(order.orderId)
+                .openQuantity(order.openQuantity)
+                .filledQuantity(order.filledQuantity)
+                .account(order.account)
+                .kind(version.knowsTerms() ? KindCode.CUT : isOpen ? KindCode.REDUCE : KindCode.CANCEL)
+                .outcome(isOpen ? OutcomeCode.RESTED : OutcomeCode.CANCELLED)
+                .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
+        endAck(link, version, isReduce ? standInId(event.reportNumber) : noId, order.clientId);
+    }
+
+    void bust(Link link, ClientVersion version, EventReader event, OwnFill own) {
+        if (!version.knowsTerms()) {
+            passOver(link, version, event, own);
+            return;
+        }
+        MarketControl.Bust trade = event.bust();
+        var bust = new BustReportEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .position(event.position)
+                .reportNumber(own.reportNumber)
+                .sequence(event.result.sequence)
+                .timeMicros(event.timeMicros)
+                .orderId(own.orderId)
+                .price(trade.price())
+                .quantity(trade.quantity())
+                .tradeSequence(trade.sequence())
+                .epoch(event.epoch)
+                .account(own.account)
+                .instrument(trade.instrument())
+                .fillIndex(own.index)
+                .side(Frames.side(own.side))
+                .maker(Frames.bool(own.maker))
+                .shard(Sharding.shardOf(trade.instrument(), shardCount));
+        link.commit(Frames.putId(bust.buffer(), bust.limit(), own.orderName));
     }
 
     void earlier(Link link) {
@@ -160,8 +203,9 @@ final class ReportWriter {
                 .limit());
     }
 
-    void orderStatus(Link link, long request, long position, OrderStatus status, OpenOrder order) {
-        link.commit(orderStatus
+    void orderStatus(
+            Link link, ClientVersion version, long request, long position, OrderStatus status, OpenOrder order) {
+        orderStatus
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .request(request)
                 .position(position)
@@ -170,11 +214,16 @@ final class ReportWriter {
                 .openQuantity(order.openQuantity)
                 .filledQuantity(order.filledQuantity)
                 .side(Frames.side(order.side))
-                .status(StatusCode.get((short) status.ordinal()))
-                .limit());
+                .status(StatusCode.get((short) status.ordinal()));
+        TermsFields.write(
+                order.details.terms,
+                orderStatus.buffer(),
+                orderStatus.offset() + OrderStatusReplyEncoder.stopPriceEncodingOffset());
+        version.endBlock(orderStatus, OrderStatusReplyEncoder.stopPriceEncodingOffset());
+        link.commit(orderStatus.limit());
     }
 
-    void openOrders(Link link, long request, ViewPart part, boolean last) {
+    void openOrders(Link link, ClientVersion version, long request, ViewPart part, boolean last) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM + part.orderCount * OPEN_ORDER_ROOM);
         var orders = openOrders
                 .wrapAndApplyHeader(frame, 0, header)
@@ -185,6 +234,7 @@ final class ReportWriter {
                 .ordersCount(part.orderCount);
         for (int i = 0; i < part.orderCount; i++) {
             OpenOrder order = part.order(i);
+            int entry = openOrders.limit();
             orders.next()
                     .orderId(order.orderId)
                     .price(order.price)
@@ -193,9 +243,65 @@ final class ReportWriter {
                     .account(order.account)
                     .instrument(order.instrument)
                     .session(SessionKey.number(order.session))
-                    .side(Frames.side(order.side));
+                    .side(Frames.side(order.side))
+                    .quote(Frames.bool(order.details.terms.quote));
+            int terms = OpenOrdersEncoder.OrdersEncoder.stopPriceEncodingOffset();
+            TermsFields.write(order.details.terms, frame, entry + terms);
+            version.endEntry(openOrders, entry, terms);
             openOrders.limit(Frames.putId(frame, openOrders.limit(), order.clientId));
         }
         link.commit(openOrders.limit());
+    }
+
+    /** Takes up a report's number with a refused reduce that names no order. */
+    private void passOver(Link link, ClientVersion version, EventReader event, OwnFill own) {
+        beginUnaskedAck(link, event, own.reportNumber)
+                .orderId(0)
+                .openQuantity(0)
+                .filledQuantity(0)
+                .account(own.account)
+                .kind(KindCode.REDUCE)
+                .outcome(OutcomeCode.REFUSED_NO_OPEN_ORDER)
+                .cancelCause(CancelCauseCode.NONE);
+        ClientId id = standInId(own.reportNumber);
+        endAck(link, version, id, id);
+    }
+
+    private AckEncoder beginUnaskedAck(Link link, EventReader event, long reportNumber) {
+        return beginAck(link, event, reportNumber)
+                .fillCount(0)
+                .repeat(Bool.NO)
+                .request(AckEncoder.requestNullValue())
+                .attemptTag(Action.NO_ATTEMPT);
+    }
+
+    private AckEncoder beginAck(Link link, EventReader event, long reportNumber) {
+        return ack.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .position(event.position)
+                .reportNumber(reportNumber)
+                .sequence(event.result.sequence)
+                .timeMicros(event.timeMicros)
+                .epoch(event.epoch)
+                .instrument(event.action.instrument)
+                .shard(Sharding.shardOf(event.action.instrument, shardCount));
+    }
+
+    private void endAck(Link link, ClientVersion version, ClientId clientId, ClientId refId) {
+        version.endBlock(ack, AckEncoder.requestEncodingOffset());
+        link.commit(Frames.putId(ack.buffer(), Frames.putId(ack.buffer(), ack.limit(), clientId), refId));
+    }
+
+    /** To an older client, an ack with no ID is a cancel. With this one, it is the amendment of another client of the session. */
+    private static ClientId standInId(long reportNumber) {
+        return ClientId.of("venue:" + reportNumber);
+    }
+
+    private static KindCode kindOf(EventReader event, ClientVersion version) {
+        return switch (version.knowsTerms() ? event.stepKind : StepKind.ACTION) {
+            case BID -> KindCode.BID;
+            case OFFER -> KindCode.OFFER;
+            case TRIGGER -> KindCode.TRIGGER;
+            default -> KindCode.get((short) event.action.kind.ordinal());
+        };
     }
 }

@@ -1,6 +1,7 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.Layout;
+import halyard.clientprotocol.TermsFields;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
@@ -8,6 +9,7 @@ import halyard.clientprotocol.sbe.GenerationDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
+import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
@@ -15,6 +17,7 @@ import halyard.clientprotocol.sbe.PingDecoder;
 import halyard.clientprotocol.sbe.PollDecoder;
 import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.session.Deadline;
@@ -24,6 +27,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
+import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import java.util.ArrayList;
@@ -59,6 +63,8 @@ final class RequestReader {
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout POLL = new Layout("Poll", PollDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
+    private static final Layout SUBMIT_WITH_TERMS =
+            new Layout("SubmitWithTerms", SubmitWithTermsDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
     private static final Layout SUBMIT_WITHOUT_TAG = submitLayout(SubmitDecoder.attemptTagEncodingOffset());
     private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
     private static final Layout ORDER_STATUS =
@@ -89,6 +95,8 @@ final class RequestReader {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final SubmitDecoder submit = new SubmitDecoder();
     private final Action action = new Action();
+    private final OrderTerms terms = new OrderTerms();
+    private final QuoteReader quotes = new QuoteReader();
     private final Deadline deadline = new Deadline();
     private DirectBuffer frame = new UnsafeBuffer();
 
@@ -109,6 +117,8 @@ final class RequestReader {
         Layout layout = switch (header.templateId()) {
             case SubmitDecoder.TEMPLATE_ID ->
                 hasTags() ? SUBMIT : hasDeadlines() ? SUBMIT_WITHOUT_TAG : SUBMIT_WITHOUT_DEADLINE;
+            case SubmitWithTermsDecoder.TEMPLATE_ID -> SUBMIT_WITH_TERMS;
+            case MassQuoteDecoder.TEMPLATE_ID -> QuoteReader.LAYOUT;
             case PingDecoder.TEMPLATE_ID -> PING;
             case PollDecoder.TEMPLATE_ID -> POLL;
             case LogonDecoder.TEMPLATE_ID -> LOGON;
@@ -162,7 +172,8 @@ final class RequestReader {
 
     void dispatch(Session session, Connection connection) {
         switch (header.templateId()) {
-            case SubmitDecoder.TEMPLATE_ID -> submit(session, connection);
+            case SubmitDecoder.TEMPLATE_ID, SubmitWithTermsDecoder.TEMPLATE_ID -> submit(session, connection);
+            case MassQuoteDecoder.TEMPLATE_ID -> quotes.dispatch(frame, header, session, connection);
             case OrderStatusRequestDecoder.TEMPLATE_ID -> {
                 var query = new OrderStatusRequestDecoder().wrapAndApplyHeader(frame, 0, header);
                 readId(query.limit(), action.clientId);
@@ -209,8 +220,10 @@ final class RequestReader {
     }
 
     private void submit(Session session, Connection connection) {
-        submit.wrapAndApplyHeader(frame, 0, header);
+        // A SubmitWithTerms begins with the same fields.
+        submit.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
         String problem = codeProblem();
+        problem = problem == null ? readTerms() : problem;
         if (problem != null) {
             connection.onInvalid(submit.request(), problem);
             return;
@@ -253,9 +266,27 @@ final class RequestReader {
                 connection.stamp(deadline, false));
     }
 
+    private @Nullable String readTerms() {
+        if (header.templateId() == SubmitDecoder.TEMPLATE_ID) {
+            action.clearTerms();
+            return null;
+        }
+        String problem =
+                TermsFields.read(frame, submit.offset() + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
+        action.setTerms(terms);
+        return problem;
+    }
+
+    static @Nullable String problemOfTag(int attemptTag) {
+        return (attemptTag & ~Action.MAX_ATTEMPT_TAG) == 0
+                ? null
+                : "the attempt tag must be 0 to " + Action.MAX_ATTEMPT_TAG;
+    }
+
     private @Nullable String codeProblem() {
-        if (hasTags() && (submit.attemptTag() & ~Action.MAX_ATTEMPT_TAG) != 0) {
-            return "the attempt tag must be 0 to " + Action.MAX_ATTEMPT_TAG;
+        String problem = hasTags() ? problemOfTag(submit.attemptTag()) : null;
+        if (problem != null) {
+            return problem;
         }
         if (submit.kindRaw() >= KINDS.length) {
             return "the kind must be 0 to 3";

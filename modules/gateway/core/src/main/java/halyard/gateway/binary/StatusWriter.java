@@ -4,9 +4,11 @@ import halyard.clientprotocol.sbe.FeedLimitsEncoder;
 import halyard.clientprotocol.sbe.FeedListedEncoder;
 import halyard.clientprotocol.sbe.FeedStateEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.clientprotocol.sbe.PhaseCode;
 import halyard.clientprotocol.sbe.SnapshotStatusesEncoder;
 import halyard.clientprotocol.sbe.TradingStateCode;
 import halyard.orders.InstrumentStatus;
+import halyard.orders.MarketPhase;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.StatusChange;
@@ -25,16 +27,22 @@ final class StatusWriter {
         this.shardCount = shardCount;
     }
 
-    void snapshot(Link link, int shard, List<InstrumentStatus> statuses) {
+    void snapshot(Link link, ClientVersion version, int shard, List<InstrumentStatus> statuses) {
         int room = Frames.ROOM + statuses.size() * SnapshotStatusesEncoder.InstrumentsEncoder.sbeBlockLength();
         var message = new SnapshotStatusesEncoder().wrapAndApplyHeader(link.claim(room), 0, header);
         var group = message.shard(shard).instrumentsCount(statuses.size());
-        statuses.forEach(status -> group.next()
-                .maxQuantity(status.maxQuantity())
-                .minPrice(status.minPrice())
-                .maxPrice(status.maxPrice())
-                .instrument(status.instrument())
-                .state(code(status.state())));
+        int lengthInVersion3 = SnapshotStatusesEncoder.InstrumentsEncoder.phaseEncodingOffset();
+        for (InstrumentStatus status : statuses) {
+            int entry = message.limit();
+            group.next()
+                    .maxQuantity(status.maxQuantity())
+                    .minPrice(status.minPrice())
+                    .maxPrice(status.maxPrice())
+                    .instrument(status.instrument())
+                    .state(code(version, status.state(), status.phase()))
+                    .phase(code(status.phase()));
+            version.endEntry(message, entry, lengthInVersion3);
+        }
         link.commit(message.limit());
     }
 
@@ -51,7 +59,8 @@ final class StatusWriter {
                     .timeMicros(change.timeMicros())
                     .epoch(change.epoch())
                     .instrument(change.instrument())
-                    .state(code(trading.state()))
+                    .state(code(version, trading.state(), change.phase()))
+                    .phase(code(change.phase()))
                     .shard(shard);
             version.endBlock(message, FeedStateEncoder.shardEncodingOffset());
             return message.limit();
@@ -81,7 +90,13 @@ final class StatusWriter {
         return message.limit();
     }
 
-    private static TradingStateCode code(TradingState state) {
-        return TradingStateCode.get((short) state.ordinal());
+    /** An older client knows no calls. Told "open", it would take a crossed book for one that it can trade with. */
+    private static TradingStateCode code(ClientVersion version, TradingState state, MarketPhase phase) {
+        boolean hidesCall = !version.knowsTerms() && phase.isCall() && state == TradingState.OPEN;
+        return hidesCall ? TradingStateCode.CANCEL_ONLY : TradingStateCode.get((short) state.ordinal());
+    }
+
+    private static PhaseCode code(MarketPhase phase) {
+        return PhaseCode.get((short) phase.ordinal());
     }
 }

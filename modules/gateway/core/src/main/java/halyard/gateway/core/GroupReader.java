@@ -6,9 +6,14 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Side;
+import halyard.orders.StatusChange;
 import halyard.orders.StepKind;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads events, and keeps the running totals that the fills of a step need. */
 public final class GroupReader {
@@ -19,6 +24,8 @@ public final class GroupReader {
         private final StepKind stepKind;
         private final int fillsRead;
         private final long takerOpenQuantity;
+        private final long takerFilledQuantity;
+        private final @Nullable StatusChange statusChange;
 
         private Progress(GroupReader reader) {
             action.set(reader.event.action);
@@ -26,6 +33,8 @@ public final class GroupReader {
             stepKind = reader.event.stepKind;
             fillsRead = reader.fillsRead;
             takerOpenQuantity = reader.takerOpenQuantity;
+            takerFilledQuantity = reader.takerFilledQuantity;
+            statusChange = reader.statusChange;
         }
     }
 
@@ -34,6 +43,8 @@ public final class GroupReader {
     private final OwnFill own = new OwnFill();
     private int fillsRead;
     private long takerOpenQuantity;
+    private long takerFilledQuantity;
+    private @Nullable StatusChange statusChange;
 
     public boolean next() {
         if (!event.next()) {
@@ -42,11 +53,22 @@ public final class GroupReader {
         if (event.kind == EventKind.FILL) {
             fillsRead++;
             takerOpenQuantity -= event.fill.quantity;
-        } else {
+            takerFilledQuantity += event.fill.quantity;
+        } else if (event.kind == EventKind.ACTION) {
             fillsRead = 0;
-            takerOpenQuantity = event.action.quantity - event.result.filledBefore;
+            takerFilledQuantity = event.result.filledBefore;
+            takerOpenQuantity = event.quantity() - takerFilledQuantity;
+        } else {
+            noteRare();
         }
         return true;
+    }
+
+    /** What the group that has just ended did to an instrument's status, if anything. */
+    public @Nullable StatusChange statusChange() {
+        return statusChange != null && event.endsGroup && statusChange.position() == event.position
+                ? statusChange
+                : null;
     }
 
     /** The current fill as the incoming order sees it. Valid until {@link #maker} is called. */
@@ -59,6 +81,7 @@ public final class GroupReader {
         own.side = event.result.side;
         own.orderName = action.hasRef() ? action.refId : action.clientId;
         own.openQuantity = takerOpenQuantity;
+        own.filledQuantity = takerFilledQuantity;
         own.index = fillsRead - 1;
         own.reportNumber = event.reportNumber;
         return own;
@@ -82,8 +105,26 @@ public final class GroupReader {
         own.side = event.result.side.opposite();
         own.orderName = fill.makerId;
         own.openQuantity = fill.makerOpenQuantity;
+        own.filledQuantity = fill.makerFilledQuantity;
         own.index = fillsRead - 1;
         own.reportNumber = event.makerReportNumber;
+        return own;
+    }
+
+    /** The trade that the current bust undoes, as one of its sides saw it. Valid until the next call. */
+    public OwnFill busted(Side side) {
+        MarketControl.Bust trade = event.bust();
+        MarketControl.Party party = side == Side.BUY ? trade.buyer() : trade.seller();
+        own.maker = side != trade.takerSide();
+        own.session = party.session();
+        own.account = party.account();
+        own.orderId = party.orderId();
+        own.side = side;
+        own.orderName = party.id();
+        own.openQuantity = 0;
+        own.filledQuantity = 0;
+        own.index = trade.index();
+        own.reportNumber = side == Side.BUY ? event.reportNumber : event.makerReportNumber;
         return own;
     }
 
@@ -97,5 +138,16 @@ public final class GroupReader {
         event.stepKind = progress.stepKind;
         fillsRead = progress.fillsRead;
         takerOpenQuantity = progress.takerOpenQuantity;
+        takerFilledQuantity = progress.takerFilledQuantity;
+        statusChange = progress.statusChange;
+    }
+
+    private void noteRare() {
+        if (event.kind == EventKind.CUT && event.result.details.terms.selfTrade == SelfTradeMode.DECREMENT) {
+            takerOpenQuantity -= event.cut.quantity;
+        } else if (event.kind == EventKind.CONTROL) {
+            statusChange =
+                    StatusChange.after(statusChange, event.control, event.position, event.epoch, event.timeMicros);
+        }
     }
 }

@@ -14,6 +14,9 @@ public final class OwnFill {
     public ClientId orderName = new ClientId();
     /** What the order had left to fill just after the trade. */
     public long openQuantity;
+
+    /** What it had filled in its whole life by then. A bust has neither quantity. */
+    public long filledQuantity;
     /** Among the fills of the action that caused it, from 0. */
     public int index;
 
@@ -28,6 +31,7 @@ public final class OwnFill {
         copy.side = side;
         copy.orderName = orderName.copy();
         copy.openQuantity = openQuantity;
+        copy.filledQuantity = filledQuantity;
         copy.index = index;
         copy.reportNumber = reportNumber;
         return copy;

@@ -28,6 +28,7 @@ final class SecurityStatuses {
     private static final int READY = 17;
     private static final int NOT_AVAILABLE = 18;
     private static final int UNKNOWN = 20;
+    private static final int PRE_OPEN = 21;
 
     private final SessionContext context;
     private final Session session;
@@ -130,12 +131,15 @@ final class SecurityStatuses {
 
         private Draft write(InstrumentStatus status) {
             int code = switch (status.state()) {
-                case OPEN -> READY;
+                case OPEN -> status.phase().isCall() ? PRE_OPEN : READY;
                 case CANCEL_ONLY -> NOT_AVAILABLE;
                 case HALTED -> HALT;
             };
             Draft out = begin(id, instrument.symbol(), code)
                     .put(Tag.TRADING_STATE, status.state().name());
+            if (status.phase().isCall()) {
+                out.put(Tag.TRADING_SESSION_SUB_ID, status.phase().name());
+            }
             if (status.hasMaxPrice()) {
                 out.put(Tag.HIGH_PX, instrument.tick(), status.maxPrice());
             }

@@ -70,6 +70,7 @@ public final class Tag {
     public static final int SECURITY_LIST_REQUEST_TYPE = 559;
     public static final int SECURITY_REQUEST_RESULT = 560;
     public static final int ROUND_LOT = 561;
+    public static final int TRADING_SESSION_SUB_ID = 625;
     public static final int NEXT_EXPECTED_MSG_SEQ_NUM = 789;
     public static final int ORD_STATUS_REQ_ID = 790;
     public static final int LAST_LIQUIDITY_IND = 851;

@@ -20,7 +20,10 @@ public final class Statuses {
         for (InstrumentStatus status : statuses) {
             Instrument instrument = listing.apply(status.instrument());
             if (instrument != null) {
-                out.object().text("instrument", instrument.symbol()).name("state", status.state());
+                out.object()
+                        .text("instrument", instrument.symbol())
+                        .name("state", status.state())
+                        .name("phase", status.phase());
                 limits(out, status, instrument).end();
             }
         }
@@ -36,7 +39,7 @@ public final class Statuses {
                 .integer("epoch", change.epoch())
                 .wide("time_micros", change.timeMicros());
         if (change.setting() instanceof Setting.Trading trading) {
-            return out.text("kind", "state").name("state", trading.state());
+            return out.text("kind", "state").name("state", trading.state()).name("phase", change.phase());
         }
         if (change.setting() instanceof Setting.Limits set) {
             return limits(

@@ -1,6 +1,5 @@
 package halyard.gateway.core.orders;
 
-import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
@@ -54,16 +53,17 @@ public final class Acks {
         }
     }
 
-    /** Hears each action and fill of the live stream, which lies in the buffer from {@code start}. */
+    /** Hears each step, fill and cut of the live stream, which lies in the buffer from {@code start}. */
     public void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
-        if (event.kind == EventKind.ACTION && !event.action.isByVenue()) {
+        if (event.beginsAnswer()) {
             Session session = sessions.get(event.action.session);
             boolean awaited = session != null && settle(session, event, streams);
             if (!awaited && event.action.kind != ActionKind.CANCEL) {
                 noteForeign(session, event.action);
             }
         }
-        if (!awaitingCopy.isEmpty() && copy.append(buffer, start, event.endOfEvent() - start)) {
+        if (!awaitingCopy.isEmpty()
+                && copy.append(buffer, start, (event.endsAnswer ? event.endOfEvent() : event.offset()) - start)) {
             for (int i = 0; i < awaitingCopy.size(); i++) {
                 Attempt attempt = table.find(awaitingCopy.getLong(i));
                 if (attempt != null) {

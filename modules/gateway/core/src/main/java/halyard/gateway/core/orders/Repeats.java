@@ -8,6 +8,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.orders.Action;
+import halyard.orders.StepKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -95,7 +96,7 @@ public final class Repeats {
         Session session = attempt.owner();
         group.request = attempt.request;
         Firm firm = firms.computeIfAbsent(session.firmId(), (int absent) -> new Firm());
-        int fills = group.first().result.fillCount;
+        int fills = group.laterEvents();
         if (fills > EVENTS_A_TURN) {
             if (firm.longActions.size() >= MAX_LONG_ACTIONS) {
                 firm.longActions.clear();
@@ -206,7 +207,9 @@ public final class Repeats {
     private static boolean sendNext(RepeatedGroup group, Session session) {
         GroupReader reader = group.next();
         EventReader event = reader.event;
-        if (event.kind == EventKind.ACTION && group.isOriginal) {
+        if (event.kind == EventKind.ACTION && event.stepKind == StepKind.OFFER) {
+            session.client.onAck(event, true);
+        } else if (event.kind == EventKind.ACTION && group.isOriginal) {
             session.client.onOriginalAck(group.request, event);
         } else if (event.kind == EventKind.ACTION) {
             session.client.onRepeat(group.request, event);

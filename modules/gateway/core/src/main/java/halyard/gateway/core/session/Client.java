@@ -30,8 +30,8 @@ public interface Client {
     void onTick();
 
     /**
-     * The final answer to {@code event.action}, or a cancel that the venue made, which has no client ID. A repeat is
-     * outside the session's stream of reports.
+     * The final answer to {@code event.action}, or a cancel or trigger that the venue made, which has no client ID. A repeat is
+     * outside the session's stream of reports. A quote's offer always comes here, after its bid's ack and fills.
      */
     void onAck(EventReader event, boolean repeat);
 
@@ -70,6 +70,12 @@ public interface Client {
 
     /** One party's side of {@code event.fill}. */
     void onFill(EventReader event, OwnFill own, boolean repeat);
+
+    /** The report of {@code event.cut}, for the session of the order that was cut. It may lie among an ack's fills, and is in no repeat. */
+    default void onCut(EventReader event) {}
+
+    /** The report of {@code event.bust()}, for one party to the trade. */
+    default void onBust(EventReader event, OwnFill own) {}
 
     /** The final answer to {@link Session#massCancel}. Each order's cancel is an ack in its own session's reports. */
     default void onMassCancelled(long request, MassCancelResult result) {}

@@ -144,6 +144,22 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public void onCut(EventReader event) {
+        try {
+            if (!failed) {
+                client.onCut(event);
+            }
+        } catch (RuntimeException failure) {
+            fail(failure);
+        }
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        tell(() -> client.onBust(event, own));
+    }
+
+    @Override
     public void onMassCancelled(long request, MassCancelResult result) {
         tell(() -> client.onMassCancelled(request, result));
     }

@@ -158,7 +158,7 @@ public final class Session {
             action.refId.set(note.named());
         }
         boolean isUnderWay = false;
-        String problem = isNamed() ? action.problem() : "session 0 can't send actions";
+        String problem = isNamed() ? problemOf(action) : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
         } else if (FormerNotes.areTouchedBy(action)) {
@@ -453,6 +453,13 @@ public final class Session {
         revoked = cause == EndCause.REVOKED;
         close();
         client.onEnded(cause, reason);
+    }
+
+    private @Nullable String problemOf(Action action) {
+        String problem = action.problem();
+        return problem == null && action.hasTerms()
+                ? action.terms().problem(action, core.context.loop().wallMicros())
+                : problem;
     }
 
     private Action unreported(Action action) {

@@ -148,10 +148,10 @@ public final class Reader {
     }
 
     void tellAck(EventReader event) {
-        if (event.action.isByVenue()) {
-            session.client.onAck(event, false);
-        } else {
+        if (event.beginsAnswer()) {
             session.reportAck(shard, event);
+        } else {
+            session.client.onAck(event, false);
         }
     }
 

@@ -1,7 +1,6 @@
 package halyard.gateway.core.streams;
 
 import halyard.events.EventBlock;
-import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.shardprotocol.Topic;
@@ -177,7 +176,7 @@ final class Replay {
     }
 
     private void onEvent(EventReader event, DirectBuffer buffer, int start) {
-        if (event.kind == EventKind.ACTION && scan.sentAck()) {
+        if (event.beginsAnswer() && scan.sentAck()) {
             onLateAck.accept(event.action);
         }
     }

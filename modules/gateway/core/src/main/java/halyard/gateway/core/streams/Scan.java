@@ -7,11 +7,10 @@ import halyard.events.PublicEvents;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.ShardRules;
+import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
-import halyard.orders.Control;
 import halyard.orders.FeedNotice;
-import halyard.orders.Notice;
-import halyard.orders.Setting;
+import halyard.orders.Side;
 import halyard.orders.StatusChange;
 import halyard.orders.StepKind;
 import java.util.ArrayList;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * catch-up go through this same code.
  */
 public final class Scan {
-    /** Hears each action, fill and control, which lies in the buffer from {@code start}, after its reports have gone. */
+    /** Hears each event but an epoch's start, which lies in the buffer from {@code start}, after its reports have gone. */
     public interface Observer {
         void onEvent(EventReader event, DirectBuffer buffer, int start);
     }
@@ -33,6 +32,7 @@ public final class Scan {
     private final Audience audience = new Audience();
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
+    private final Consumer<Client> tellCut = client -> client.onCut(event);
     private final FeedUpdate update;
     private final ShardRules rules;
     private final Observer observer;
@@ -116,17 +116,15 @@ public final class Scan {
     void read(DirectBuffer buffer, int block) {
         event.wrapBlock(buffer, block);
         for (int start = nextStart(); group.next(); start = nextStart()) {
-            if (event.kind == EventKind.CONTROL) {
-                observer.onEvent(event, buffer, start);
-                publishStatus();
-            } else if (event.kind == EventKind.ACTION || event.kind == EventKind.FILL) {
+            if (PublicEvents.isSequenced(event)) {
                 report();
                 observer.onEvent(event, buffer, start);
-            }
-            if (PublicEvents.isSequenced(event)) {
                 feed(event.offset() == block + EventBlock.length(buffer, block));
+            } else if (event.kind == EventKind.CONTROL) {
+                observer.onEvent(event, buffer, start);
             }
             publishNotice();
+            publishStatus();
         }
         position = EventBlock.lastCompletePosition(buffer, block);
         offset += EventBlock.span(buffer, block);
@@ -156,6 +154,13 @@ public final class Scan {
                 checkBacklog(reader);
             }
             copy(event.action.session, null);
+        } else if (event.kind == EventKind.CUT) {
+            reportRare(event.cut.order.session, event.reportNumber, tellCut);
+        } else if (event.kind == EventKind.BUST) {
+            for (Side side : Side.values()) {
+                OwnFill own = group.busted(side);
+                reportRare(own.session, own.reportNumber, client -> client.onBust(event, own));
+            }
         } else if (event.owner != EventReader.NO_OWNER) {
             // A drop copy gets each side of a trade once, so not the replacer's.
             sendFill(group.taker());
@@ -166,6 +171,21 @@ public final class Scan {
             boolean takerFirst = event.reportNumber < event.makerReportNumber;
             reportFill(takerFirst ? group.taker() : group.maker());
             reportFill(takerFirst ? group.maker() : group.taker());
+        }
+    }
+
+    private void reportRare(int session, long reportNumber, Consumer<Client> report) {
+        Reader reader = audience.reportsOf(session);
+        if (reader != null && takes(reader, reportNumber)) {
+            report.accept(reader.session.client);
+            checkBacklog(reader);
+        }
+        List<Reader> copies = audience.copiesOf(session);
+        for (int i = 0; i < copies.size(); i++) {
+            if (copies.get(i).lacks(event.position, offset)) {
+                report.accept(copies.get(i).session.client);
+                checkBacklog(copies.get(i));
+            }
         }
     }
 
@@ -256,13 +276,10 @@ public final class Scan {
     }
 
     private void publishStatus() {
-        Control news = event.control instanceof Notice.StateChange told
-                ? new Setting.Trading(told.instrument(), told.state())
-                : event.control;
-        if (!(news instanceof Setting setting) || !rules.isNews(setting)) {
+        StatusChange change = group.statusChange();
+        if (change == null || !rules.isNews(change.setting())) {
             return;
         }
-        var change = new StatusChange(event.position, event.epoch, event.timeMicros, setting);
         for (Reader reader : audience.statusReadersOf(change.instrument())) {
             if (reader.lacks(event.position, offset)) {
                 reader.tell(change);

@@ -41,7 +41,7 @@ public final class StatusWatch {
     }
 
     private void onChange(StatusChange change) {
-        status = status.with(change.setting());
+        status = status.with(change);
         listener.onChange(status, change);
     }
 }

@@ -4,6 +4,8 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.core.GroupReader;
 import halyard.orders.MalformedDataException;
+import halyard.orders.Notice;
+import halyard.orders.StepKind;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 
@@ -20,6 +22,7 @@ public final class RepeatedGroup {
     private final EventReader event = group.event;
     private long position;
     private int length;
+    private int eventCount;
 
     public RepeatedGroup() {
         this(ExpandableArrayBuffer.INITIAL_CAPACITY);
@@ -34,6 +37,7 @@ public final class RepeatedGroup {
         event.epoch = epoch;
         event.timeMicros = timeMicros;
         length = 0;
+        eventCount = 0;
     }
 
     /** Adds whole events. Returns whether the group is now complete, or throws if they are malformed. */
@@ -43,13 +47,14 @@ public final class RepeatedGroup {
         event.wrapEvents(bytes, length, count, position);
         length += count;
         for (boolean ended = false; event.next(); ended = event.endsGroup, first = false) {
+            eventCount++;
             if (first && event.endedMassCancel() != null) {
                 continue;
             }
-            if (ended || event.kind != (first ? EventKind.ACTION : EventKind.FILL)) {
+            if (ended || !(first ? event.kind == EventKind.ACTION : continuesAnswer())) {
                 throw new MalformedDataException("a repeat is not one action and its fills");
             }
-            if (first) {
+            if (event.kind == EventKind.ACTION) {
                 AnswerCheck.requireText(event.action.clientId);
             }
             if (first && event.action.hasRef()) {
@@ -69,12 +74,18 @@ public final class RepeatedGroup {
         return length;
     }
 
+    /** Those after the first, which are mostly fills. */
+    public int laterEvents() {
+        return eventCount - 1;
+    }
+
     /** One that outlasts the next {@link #begin}. */
     public RepeatedGroup copy() {
         var copy = new RepeatedGroup(length);
         copy.begin(position, event.epoch, event.timeMicros);
         copy.bytes.putBytes(0, bytes, 0, length);
         copy.length = length;
+        copy.eventCount = eventCount;
         copy.isOriginal = isOriginal;
         copy.request = request;
         return copy;
@@ -93,5 +104,15 @@ public final class RepeatedGroup {
 
     public boolean hasMore() {
         return event.offset() < length;
+    }
+
+    /** A bid that begins a call has the notice of that before its offer. */
+    private boolean continuesAnswer() {
+        return switch (event.kind) {
+            case FILL, CUT -> true;
+            case ACTION -> event.stepKind == StepKind.OFFER && event.action.isQuote();
+            case CONTROL -> event.stepKind == StepKind.BID && event.control instanceof Notice;
+            case EPOCH_START, BUST -> false;
+        };
     }
 }

@@ -1,0 +1,234 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Cursors;
+import halyard.client.Failure;
+import halyard.client.Reply;
+import halyard.client.RestingOrder;
+import halyard.clientprotocol.sbe.TradingStateCode;
+import halyard.events.EventKind;
+import halyard.orders.Action;
+import halyard.orders.CallKind;
+import halyard.orders.Control;
+import halyard.orders.Corridor;
+import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Setting;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.orders.TradingState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What clients are told of calls, and of orders with terms. */
+final class OrderTypesTest extends PlainScenario {
+    private static final long MINUTE_MICROS = 60_000_000;
+
+    @Test
+    void anInstrumentInACallIsNeverSaidToTradeContinuously() {
+        ReportLog early = session(1);
+        var released = new ReleasedReader(venue, Site.SOUTH, 2);
+        command(
+                new Setting.Trading(1, TradingState.HALTED),
+                new MarketControl.StartCall(1, CallKind.OPENING, MINUTE_MICROS, TradingState.OPEN, false),
+                new Setting.Trading(1, TradingState.OPEN));
+        assertThat(session(3).statuses).containsExactly("OPEN OPENING");
+        assertThat(new ReleasedReader(venue, Site.SOUTH, 4).states).containsExactly(TradingStateCode.CANCEL_ONLY);
+
+        early.send(buy(1, "b", 1, 100), sell(2, "s", 1, 100), sell(2, "far", 1, 120));
+        command(new MarketControl.Uncross(1), new MarketControl.SetCorridor(1, Corridor.DYNAMIC, 100));
+        assertThat(early.send(quote("q", 1, 120), quote("q", 1, 120)))
+                .containsExactly("RESTED 0, RESTED 0", "again RESTED 0, RESTED 0");
+        assertThat(early.send(quote("q", 1, 120))).containsExactly("again RESTED 0, RESTED 0");
+
+        assertThat(early.statuses)
+                .containsExactly(
+                        "HALTED CONTINUOUS", "HALTED OPENING", "OPEN OPENING", "OPEN CONTINUOUS", "OPEN VOLATILITY");
+        assertThat(released.states)
+                .map(Enum::name)
+                .containsExactly("HALTED", "HALTED", "CANCEL_ONLY", "OPEN", "CANCEL_ONLY");
+    }
+
+    @Test
+    void aStopIsParkedAndTriggeredAndADatedOrderExpires() {
+        ReportLog owner = session(1);
+        assertThat(owner.send(
+                        with(buy(1, "stop", 5, Action.MARKET_PRICE), terms -> terms.stopPrice = 100),
+                        with(buy(1, "dated", 1, 50), terms -> terms.expiresMicros = nowMicros() + 1_000_000)))
+                .containsExactly("PARKED 0", "RESTED 0");
+        assertThat(openOrders(owner))
+                .map(order -> order.terms().stopPrice() + " " + (order.terms().expiry() != null))
+                .containsExactly("100 false", "0 true");
+        session(2).send(sell(2, "ask", 3, 100), buy(3, "lift", 1, 100));
+        run(1200);
+
+        assertEveryReaderHas(
+                owner,
+                List.of(
+                        "stop ACTION PARKED 5",
+                        "dated ACTION RESTED 1",
+                        "stop TRIGGER CANCELLED_UNFILLED 0",
+                        "stop fills 2 leaving 3",
+                        "dated EXPIRY CANCELLED 0"),
+                List.of(
+                        "stop NEW  RESTED",
+                        "dated NEW  RESTED",
+                        "venue:3 REPLACE stop CANCELLED_UNFILLED",
+                        "END_OF_DAY CANCEL dated CANCELLED"));
+    }
+
+    @Test
+    void decrementsAmongAnOrdersFillsAndABustTakeTheirPlacesInTheReports() {
+        ReportLog owner = session(1);
+        owner.send(sell(1, "small", 2, 100));
+        session(2).send(sell(2, "other", 3, 100));
+        owner.send(sell(1, "large", 9, 100));
+        Action taker = with(buy(1, "taker", 10, 100), terms -> terms.selfTrade = SelfTradeMode.DECREMENT);
+        assertThat(owner.send(taker)).containsExactly("CANCELLED_SELF_TRADE 3");
+        assertThat(owner.send(taker)).containsExactly("again CANCELLED_SELF_TRADE 3");
+        var trades = new ArrayList<Control>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.FILL) {
+                trades.add(event.bustOfFill(0));
+            }
+        });
+        command(trades.get(0), trades.get(0));
+
+        assertEveryReaderHas(
+                owner,
+                List.of(
+                        "small ACTION RESTED 2",
+                        "large ACTION RESTED 9",
+                        "taker ACTION CANCELLED_SELF_TRADE 0",
+                        "small SELF_TRADE CANCELLED 0",
+                        "taker fills 3 leaving 5",
+                        "large SELF_TRADE RESTED 4",
+                        "taker loses 3 of trade 4"),
+                List.of(
+                        "small NEW  RESTED",
+                        "large NEW  RESTED",
+                        "taker NEW  CANCELLED_SELF_TRADE",
+                        "MASS_CANCEL CANCEL small CANCELLED",
+                        "venue:6 REDUCE large RESTED",
+                        "venue:7 REDUCE venue:7 REFUSED_NO_OPEN_ORDER"));
+    }
+
+    /** The larger answer spans several blocks. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 400})
+    void eachEntryOfAMassQuoteIsAnsweredWithBothSidesAndSoIsItsRepeat(int fills) {
+        ReportLog maker = session(1);
+        ReportLog other = session(2);
+        assertThat(maker.send(quote("q1", 1, 90), quote("q1", 2, 90))).containsOnly("RESTED 0, RESTED 0");
+        for (int i = 0; i < fills; i++) {
+            other.send(buy(2, "b" + i, 1, 80));
+        }
+        maker.reports.clear();
+
+        assertThat(maker.send(quote("q2", 1, 70), quote("q2", 2, 90)))
+                .containsExactly("RESTED 0, RESTED " + fills, "RESTED 0, RESTED 0");
+        assertThat(other.send(quote("q2", 1, 5))).containsExactly("again RESTED 0, RESTED " + fills);
+        assertThat(maker.reports)
+                .hasSize(6 + fills)
+                .startsWith(
+                        "q2 BID RESTED 500",
+                        "q1 REQUOTE CANCELLED 0",
+                        "q1 REQUOTE CANCELLED 0",
+                        "q2 OFFER RESTED " + (600 - fills),
+                        "q2 fills 1 leaving 599");
+        assertThat(openOrders(maker))
+                .filteredOn(RestingOrder::quote)
+                .map(RestingOrder::clientId)
+                .containsExactly("q2", "q2", "q1", "q1");
+    }
+
+    @Test
+    void anExpiryThatIsTooFarAheadIsInvalidAndLeavesTheIdFree() {
+        ReportLog owner = session(1);
+        Action order = with(
+                buy(1, "id", 1, 100),
+                terms -> terms.expiresMicros = nowMicros() + OrderTerms.MAX_LIFE_MICROS + MINUTE_MICROS);
+
+        assertThat(owner.send(order)).containsExactly("the expiry must be at most 360 days ahead");
+        assertThat(owner.send(buy(1, "id", 1, 100))).containsExactly("RESTED 0");
+    }
+
+    private void assertEveryReaderHas(ReportLog live, List<String> reports, List<String> releasedAcks) {
+        assertThat(live.reports).isEqualTo(reports);
+        var replay = new ReportLog(venue, Site.WEST, 1, venue.firstCursors());
+        var released = new ReleasedReader(venue, Site.SOUTH, 1);
+        assertThat(replay.reports).isEqualTo(reports);
+        assertThat(released.acks).isEqualTo(releasedAcks);
+        assertThat(released.reports).isEqualTo(reports.size());
+    }
+
+    private List<RestingOrder> openOrders(ReportLog session) {
+        var orders = new ArrayList<RestingOrder>();
+        session.core.openOrders(0, 0, new Reply<>() {
+            @Override
+            public void onAnswer(List<RestingOrder> answer) {
+                orders.addAll(answer);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new AssertionError(failure);
+            }
+        });
+        run(100);
+        return orders;
+    }
+
+    private ReportLog session(int number) {
+        return new ReportLog(venue, Site.NORTH, number, Cursors.NONE);
+    }
+
+    private void command(Control... controls) {
+        Operator.changeRules(
+                venue,
+                venue.replica(Site.NORTH, 0),
+                List.of(controls),
+                objection -> assertThat(objection).isEmpty());
+        run(100);
+    }
+
+    private long nowMicros() {
+        return venue.replica(Site.NORTH, 0).loop().wallMicros();
+    }
+
+    private static Action quote(String id, int instrument, long bid) {
+        Action quote = buy(1, id, 0, 0);
+        quote.instrument = instrument;
+        quote.setQuote(bid, 500, bid + 10, 600);
+        return quote;
+    }
+
+    private static Action sell(int account, String id, long quantity, long price) {
+        Action order = buy(account, id, quantity, price);
+        order.side = Side.SELL;
+        return order;
+    }
+
+    private static Action buy(int account, String id, long quantity, long price) {
+        var order = new Action();
+        order.account = account;
+        order.instrument = 1;
+        order.clientId.setText(id);
+        order.quantity = quantity;
+        order.price = price;
+        return order;
+    }
+
+    private static Action with(Action order, Consumer<OrderTerms> change) {
+        var terms = new OrderTerms();
+        change.accept(terms);
+        order.setTerms(terms);
+        return order;
+    }
+}
