@@ -387,3 +387,4 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`load --via websocket --record` crashed once an operator had listed an instrument](websocket-load-crashes-on-listing.md)
 - [Each FIX load had 32 to 64 disconnects](fix-load-leaves-west.md)
 - [A WebSocket cancel with `deadline_ns` was called invalid](ws-cancel-with-deadline-refused.md)
+- [A scenario met a target on a stretch in which nothing was sent](empty-window-meets-target.md)

@@ -7,8 +7,8 @@ public final class Durations {
     private static final int UNIT_SHIFT = 13;
     private static final int STEP_BITS = 2;
     private static final int STEPS = 1 << STEP_BITS;
-    /** The last one holds all from 134 ms up. */
-    public static final int BUCKETS = 13 * STEPS + 1;
+    /** The last one holds all from about 2 s up. */
+    public static final int BUCKETS = 17 * STEPS + 1;
 
     private static final int SUM = BUCKETS;
 

@@ -37,10 +37,15 @@ public record Window(
 
     /** Scales a count of this stretch to one second. */
     public double perSecond(long count) {
-        return count * 1e9 / Math.max(1, toNs - fromNs);
+        return count * 1e9 / (double) (toNs - fromNs);
+    }
+
+    /** A figure of this stretch, or NaN if none of its rows was sent, since it then shows nothing. */
+    public double measured(double figure) {
+        return offered == 0 ? Double.NaN : figure;
     }
 
     public double rejectedPercent() {
-        return 100.0 * rejected / Math.max(1, offered);
+        return measured(100.0 * rejected / offered);
     }
 }

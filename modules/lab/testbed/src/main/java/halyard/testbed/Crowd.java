@@ -52,8 +52,7 @@ final class Crowd implements Scenario.Script {
         Window calm = report.window(Trial.WARM_UP.toNanos(), calmUntilNs());
         card.show("sessions", (double) groups * perGroup);
         card.atMost("with no fault: p99, ms", Scorecard.p99(calm), 10);
-        card.show(
-                "with no fault: p99 of the generator's lag, ms", calm.sendLag().p99());
+        card.show("with no fault: p99 of the generator's lag, ms", Scorecard.p99(calm.sendLag()));
         card.atMost("with no fault: rejected, %", calm.rejectedPercent(), 0.01);
         card.atMost("with no fault: sessions that moved", (double) movesWithoutFault, 0);
         for (PowerCut cut : cuts) {

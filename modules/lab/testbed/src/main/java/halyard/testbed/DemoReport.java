@@ -54,7 +54,9 @@ record DemoReport(CheckedLoad.Findings findings, long spikeNs, long killedNs, lo
         if (findings.report().longestAckGapMs() > TAKEOVER_LIMIT_MS) {
             problems.add("a shard acked nothing for over 2 s");
         }
-        if (rejectedPercent() >= REJECTED_LIMIT_PERCENT) {
+        if (Double.isNaN(rejectedPercent())) {
+            problems.add("nothing was sent outside the takeover");
+        } else if (rejectedPercent() >= REJECTED_LIMIT_PERCENT) {
             problems.add("1% or more were rejected outside the takeover");
         }
         return problems;
@@ -63,10 +65,10 @@ record DemoReport(CheckedLoad.Findings findings, long spikeNs, long killedNs, lo
     private double rejectedPercent() {
         LoadReport load = findings.report();
         if (killedNs == 0) {
-            return 100.0 * load.rejected() / Math.max(1, load.offered());
+            return 100.0 * load.rejected() / load.offered();
         }
         Window takeover = load.window(takeoverStartNs(), takeoverEndNs());
-        return 100.0 * (load.rejected() - takeover.rejected()) / Math.max(1, load.offered() - takeover.offered());
+        return 100.0 * (load.rejected() - takeover.rejected()) / (load.offered() - takeover.offered());
     }
 
     private long takeoverStartNs() {

@@ -60,7 +60,8 @@ final class Outages {
             Outage outage = outages.get(i);
             double laterMs = report.window(outage.toNs, nextNs).longestAckGapMs();
             boolean outlasted = laterMs * 1e6 > outage.toNs - outage.fromNs - LEAD_NS;
-            gaps[i] = Math.max(outage.whole(report).longestAckGapMs(), outlasted ? laterMs : 0);
+            double gapMs = Math.max(outage.whole(report).longestAckGapMs(), outlasted ? laterMs : 0);
+            gaps[i] = outage.whole(report).measured(gapMs);
         }
         return gaps;
     }
@@ -76,6 +77,6 @@ final class Outages {
             offered -= takeover.offered();
             rejected -= takeover.rejected();
         }
-        return 100.0 * rejected / Math.max(1, offered);
+        return 100.0 * rejected / offered;
     }
 }

@@ -57,7 +57,7 @@ final class Pipelining implements Scenario.Script {
         card.show(stage + ": bystander's p99, ms", Scorecard.p99(bystander));
         card.atMost(
                 stage + ": bystander's slowest ack, ms",
-                bystander.northAndSouth().max(),
+                bystander.measured(bystander.northAndSouth().max()),
                 ANSWER_LIMIT_MS);
     }
 }

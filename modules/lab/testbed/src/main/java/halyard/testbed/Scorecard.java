@@ -28,7 +28,10 @@ final class Scorecard {
 
     /** Cancels are served first, whatever else goes on. */
     void judgeCancels(String stage, Window window) {
-        atMost(stage + ": cancels rejected", (double) window.cancelsRejected(), 0);
+        atMost(
+                stage + ": cancels rejected",
+                window.cancelsAcked() + window.cancelsRejected() == 0 ? Double.NaN : (double) window.cancelsRejected(),
+                0);
         atMost(stage + ": p99 of cancels, ms", p99(window.cancelLatency()), 10);
     }
 
@@ -57,7 +60,9 @@ final class Scorecard {
 
     static double median(double[] values) {
         double[] sorted = Arrays.stream(values).sorted().toArray();
-        return sorted.length == 0 ? Double.NaN : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
+        return Double.isNaN(worst(values))
+                ? Double.NaN
+                : (sorted[(sorted.length - 1) / 2] + sorted[sorted.length / 2]) / 2;
     }
 
     static double worst(double[] values) {
@@ -71,6 +76,10 @@ final class Scorecard {
     /** Of North's and South's clients. */
     static double p99(Window window) {
         return p99(window.northAndSouth());
+    }
+
+    static double p50(Latency latency) {
+        return latency.count() == 0 ? Double.NaN : latency.p50();
     }
 
     static double p99(Latency latency) {

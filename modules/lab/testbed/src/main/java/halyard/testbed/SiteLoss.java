@@ -92,8 +92,7 @@ final class SiteLoss implements Scenario.Script {
         card.atMost("ack gap, worst, ms", Scorecard.worst(gaps), usualLinks ? 300 : 2_000);
         card.atMost(
                 "in a takeover: slowest reject, ms",
-                Scorecard.worst(
-                        kills.each(kill -> kill.takeover(report).rejectLatency().max())),
+                Scorecard.worst(kills.each(kill -> slowestRejectMs(kill.takeover(report)))),
                 2_000);
         card.show("in a takeover: cancels rejected, most", Scorecard.worst(kills.each(kill ->
                 (double) kill.takeover(report).cancelsRejected())));
@@ -119,11 +118,15 @@ final class SiteLoss implements Scenario.Script {
     }
 
     /** Every shard is at home when a kill comes. */
+    private static double slowestRejectMs(Window window) {
+        return window.measured(window.rejectLatency().max());
+    }
+
     private double rejectedOnSurvivors(Window window) {
-        return window.rejectedByShard().entrySet().stream()
+        return window.measured(window.rejectedByShard().entrySet().stream()
                 .filter(shard -> trial.cluster.venue().homeOf(shard.getKey()) != size.site())
                 .mapToDouble(Map.Entry::getValue)
-                .sum();
+                .sum());
     }
 
     private double farMs() {

@@ -19,6 +19,7 @@ import java.util.TreeMap;
 /** What each kind of thread cost between two readings, and where an ack's time went. */
 final class StageReport {
     private static final String STAGES = "halyard_ack_stage_seconds";
+    private static final String GATEWAY_ACKS = "halyard_gateway_ack_seconds";
     private static final double LEAST_CORES_SHOWN = 0.01;
 
     final List<String> lines = new ArrayList<>();
@@ -33,13 +34,16 @@ final class StageReport {
 
     StageReport(Venue venue, ClusterReading first, ClusterReading last, Window window) {
         seconds = (last.atNs() - first.atNs()) / 1e9;
-        actions = (double) window.acksArrived();
+
         last.pages()
                 .forEach((node, page) -> growth.put(
                         node,
                         NodeMetrics.parse(page)
                                 .since(NodeMetrics.parse(
                                         Objects.requireNonNull(first.pages().get(node))))));
+        actions = growth.values().stream()
+                .mapToDouble(node -> node.sum(GATEWAY_ACKS + "_count"))
+                .sum();
         lines.add(Text.format(
                 "%-34s cores  busy | ns an action: busy   user kernel polling | actions a turn",
                 Text.format("threads, at %,.0f acks/s", actions / seconds)));
@@ -161,10 +165,10 @@ final class StageReport {
         }
         lines.add("in both sites");
         lines.add(Text.format("%-34s %s", "  the generator's lag", micros(window.sendLag())));
-        lines.add(Text.format("%-34s %s", "  gateway has it, to its ack", micros(near, "halyard_gateway_ack_seconds")));
+        lines.add(Text.format("%-34s %s", "  gateway has it, to its ack", micros(near, GATEWAY_ACKS)));
         lines.add(Text.format("%-34s %s", "  sequenced, to the client", micros(window.sinceSequencing())));
         lines.add(Text.format("%-34s %s", "  all: due, to the client", micros(window.northAndSouth())));
-        results.put("p50_ms", window.northAndSouth().p50());
+        results.put("p50_ms", Scorecard.p50(window.northAndSouth()));
         results.put("p99_ms", Scorecard.p99(window));
         results.put("lag_p99_ms", Scorecard.p99(window.sendLag()));
     }
@@ -188,7 +192,7 @@ final class StageReport {
     }
 
     private static String micros(Latency ms) {
-        return micros(Double.NaN, ms.p50() * 1e3, ms.p99() * 1e3);
+        return micros(Double.NaN, Scorecard.p50(ms) * 1e3, Scorecard.p99(ms) * 1e3);
     }
 
     private static String micros(double mean, double p50, double p99) {

@@ -157,6 +157,20 @@ class ScenarioPartsTest {
         assertThat(ids).hasSize(2_000);
     }
 
+    @Test
+    void noClaimAboutAnEmptyWindowIsMet() {
+        Latency none = new Latency(0, 0, 0, 0, 0);
+        var empty = new Window(MS, MS, 0, 0, 0, Map.of(), Map.of(), none, 0, 0, none, none, none, none, 0, 0);
+        var card = new Scorecard();
+
+        card.atMost("rejected", empty.rejectedPercent(), 0.1);
+        card.atMost("median", Scorecard.median(new double[] {1, 2, Scorecard.p99(empty)}), 10);
+        card.atLeast("rate", slice(0, 40).perSecond(40), empty.perSecond(empty.acksArrived()));
+        card.judgeCancels("cancels", empty);
+
+        assertThat(card.lines().stream().skip(1)).hasSize(5).allMatch(line -> line.endsWith("MISSED"));
+    }
+
     private static Window slice(long index, long acked) {
         Latency latency = new Latency(acked, 3, 5, 7, 9);
         return new Window(
