@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A process that holds one replica of each of its shards. They listen on consecutive ports from {@code address}.
  *
  * @param archive where older history goes, if not in the data folder
+ * @param journal a folder on a device for the commit log alone, if that is not to be in the data folder
  */
 public record EngineNode(
         String name,
@@ -18,10 +19,11 @@ public record EngineNode(
         Address address,
         List<Integer> shards,
         Map<Service, Address> services,
-        @Nullable Path archive) {
+        @Nullable Path archive,
+        @Nullable Path journal) {
 
     public EngineNode(String name, Site site, Address address, List<Integer> shards, Map<Service, Address> services) {
-        this(name, site, address, shards, services, null);
+        this(name, site, address, shards, services, null, null);
     }
 
     public EngineNode(String name, Site site, Address address, List<Integer> shards) {

@@ -2,6 +2,7 @@ package halyard.venue;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -9,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Lays a venue's nodes out on hosts. A host may be named any number of times, and each node gets ports of its own. */
 public final class HostPlan {
@@ -18,20 +20,32 @@ public final class HostPlan {
 
     private final int shards;
     private final int basePort;
+    private final @Nullable Path journal;
     private final List<EngineNode> engines = new ArrayList<>();
     private final List<GatewayNode> gateways = new ArrayList<>();
     /** For each host and range of ports, by the range's first address. */
     private final Map<Address, Integer> portsTaken = new HashMap<>();
 
-    private HostPlan(int shards, int basePort) {
+    private HostPlan(int shards, int basePort, @Nullable Path journal) {
         this.shards = shards;
         this.basePort = basePort;
+        this.journal = journal;
     }
 
     /** Throws {@link IllegalArgumentException} unless each site has from one engine to one for each shard. */
     public static NewVenue venueOf(
             int shards, int basePort, Map<Site, List<String>> engineHosts, Map<Site, List<String>> gatewayHosts) {
-        var plan = new HostPlan(shards, basePort);
+        return venueOf(shards, basePort, engineHosts, gatewayHosts, null);
+    }
+
+    /** The same, with every engine's {@link EngineNode#journal}. */
+    public static NewVenue venueOf(
+            int shards,
+            int basePort,
+            Map<Site, List<String>> engineHosts,
+            Map<Site, List<String>> gatewayHosts,
+            @Nullable Path journal) {
+        var plan = new HostPlan(shards, basePort, journal);
         for (Site site : Site.values()) {
             plan.addEngines(site, engineHosts.getOrDefault(site, List.of()));
             plan.addGateways(site, gatewayHosts.getOrDefault(site, List.of()));
@@ -52,7 +66,8 @@ public final class HostPlan {
                     .toList();
             String host = hosts.get(i);
             Map<Service, Address> services = Map.of(Service.MONITOR, take(host, ENGINE_MONITORS, 1));
-            engines.add(new EngineNode(site + "-engine-" + (i + 1), site, take(host, 0, held.size()), held, services));
+            Address address = take(host, 0, held.size());
+            engines.add(new EngineNode(site + "-engine-" + (i + 1), site, address, held, services, null, journal));
         }
     }
 

@@ -25,6 +25,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Turns a venue file's tables into a {@link Venue}, checking each value and that they fit together. */
 final class VenueParser {
@@ -103,7 +104,7 @@ final class VenueParser {
         List<EngineNode> engines = new ArrayList<>();
         String[][] holders = new String[Site.COUNT][shardCount];
         for (Table table : root.tables("engine")) {
-            table.allowing("name", "site", "address", "shards", "monitor", "archive");
+            table.allowing("name", "site", "address", "shards", "monitor", "archive", "journal");
             String name = nodeName(table);
             EngineNode engine = new EngineNode(
                     name,
@@ -111,7 +112,8 @@ final class VenueParser {
                     table.text("address", VenueParser::address),
                     table.integers("shards", 0, shardCount - 1),
                     services(table, name),
-                    table.keys().contains("archive") ? table.text("archive", VenueParser::absolutePath) : null);
+                    optionalPath(table, "archive"),
+                    optionalPath(table, "journal"));
             if (engine.shards().isEmpty()) {
                 throw table.problem("shards", "is empty");
             }
@@ -134,6 +136,10 @@ final class VenueParser {
             }
         }
         return List.copyOf(engines);
+    }
+
+    private static @Nullable Path optionalPath(Table table, String key) {
+        return table.keys().contains(key) ? table.text(key, VenueParser::absolutePath) : null;
     }
 
     private List<GatewayNode> gateways() {

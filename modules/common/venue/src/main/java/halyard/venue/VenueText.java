@@ -46,6 +46,9 @@ final class VenueText {
             if (engine.archive() != null) {
                 out.put("archive", engine.archive());
             }
+            if (engine.journal() != null) {
+                out.put("journal", engine.journal());
+            }
         }
         for (GatewayNode gateway : venue.gateways()) {
             out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address(), gateway.services());

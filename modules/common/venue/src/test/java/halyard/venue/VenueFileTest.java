@@ -190,6 +190,19 @@ class VenueFileTest {
     }
 
     @Test
+    void anEnginesJournalIsAWholePathAndSurvivesRewriting() throws IOException {
+        String text = TEXT.replace("name = \"s\"", "name = \"s\"\njournal = \"/mnt/quick\"");
+
+        Venue venue = read(VenueText.of(read(text)));
+
+        assertThat(venue.engines())
+                .extracting(EngineNode::journal)
+                .containsExactly(null, Path.of("/mnt/quick"), null, null);
+        assertThatThrownBy(() -> read(text.replace("/mnt/quick", "quick")))
+                .hasMessageContaining("'quick' must start with /");
+    }
+
+    @Test
     void aMissingFileIsNamed() {
         assertThatThrownBy(() -> VenueFile.read(folder.resolve("absent.toml")))
                 .hasMessageEndingWith("absent.toml: there is no such venue file");

@@ -2,6 +2,7 @@ package halyard.engine;
 
 import halyard.book.PageReserve;
 import halyard.journal.CommitLog;
+import halyard.journal.JournalDevice;
 import halyard.journal.NodeFolder;
 import halyard.journal.ReplicaIdentity;
 import halyard.runtime.Disk;
@@ -47,10 +48,11 @@ public final class EngineProcess {
         var ordersOnDisk = new AtomicLong();
         var disk = new FileDisk(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
+            Disk logFolder = JournalDevice.place(dataDir, node.journal());
             ArchiveFolders.place(venue, node, dataDir);
             IntFunction<Disk> shardFolders = shard -> disk.folder("shard-" + shard);
-            prepareJournals(venue, node, disk, shardFolders, settings);
-            var log = new CommitLog(disk, settings.journal(), node.shards().size());
+            prepareJournals(venue, node, logFolder, shardFolders, settings);
+            var log = new CommitLog(logFolder, settings.journal(), node.shards().size());
             Opener opener = (shard, loop) -> new ShardReplica(
                     venue, node.site(), shard, loop, shardFolders.apply(shard), log, ordersOnDisk, settings);
             List<Running> running = venue.crewsOf(node).parallelStream()

@@ -78,7 +78,13 @@ final class Archiving implements Scenario.Script {
         Tuning usual = venue.tuning();
         List<EngineNode> engines = venue.engines().stream()
                 .map(node -> new EngineNode(
-                        node.name(), node.site(), node.address(), node.shards(), node.services(), archive))
+                        node.name(),
+                        node.site(),
+                        node.address(),
+                        node.shards(),
+                        node.services(),
+                        archive,
+                        node.journal()))
                 .toList();
         var capped = new Tuning(
                 usual.takeoverTimeoutMs(),

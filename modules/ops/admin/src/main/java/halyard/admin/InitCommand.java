@@ -13,6 +13,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -49,6 +50,13 @@ public final class InitCommand implements Runnable {
             description = "Shards listen from P, engines' monitors from P+900, gateways from P+1000. Default: 7000")
     int basePort = 7000;
 
+    @Option(
+            names = "--journal",
+            paramLabel = "PATH",
+            description = "A folder on each engine's machine, on a device for its journal alone.")
+    @Nullable
+    Path journal;
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -60,7 +68,10 @@ public final class InitCommand implements Runnable {
         if (basePort < 1 || basePort > HIGHEST_BASE_PORT) {
             throw new ParameterException(spec.commandLine(), "--base-port must be from 1 to " + HIGHEST_BASE_PORT);
         }
-        NewVenue made = HostPlan.venueOf(shards, basePort, bySite(engines), bySite(gateways));
+        if (journal != null && !journal.isAbsolute()) {
+            throw new ParameterException(spec.commandLine(), "--journal must start with /");
+        }
+        NewVenue made = HostPlan.venueOf(shards, basePort, bySite(engines), bySite(gateways), journal);
         var files = new VenueFolder(folder);
         made.writeTo(files);
 

@@ -1,0 +1,127 @@
+package halyard.journal;
+
+import halyard.runtime.Disk;
+import halyard.runtime.DiskFile;
+import halyard.runtime.FileDisk;
+import halyard.runtime.FileIdentity;
+import halyard.runtime.FolderTree;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts a node's {@link CommitLog}, the one file that acks wait for, on a device of its own. The data folder links to it.
+ *
+ * <p>The log lies in a folder with a random name, which no other device has. So a device that is away can be told from a
+ * log that is lost. The name also tells the data folder from its copies, so that none overwrites another's log.
+ */
+public final class JournalDevice {
+    private static final Set<String> VOLATILE_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
+    private static final String DRAFT = CommitLog.NAME + ".moving";
+
+    private JournalDevice() {}
+
+    /**
+     * Blocks. Moves the log of a locked data folder if need be, and returns the folder to open it in.
+     *
+     * @param device a folder on the device, or null to keep the log in the data folder
+     * @throws IllegalArgumentException if the device, or the one that has the log, is not there. Nothing has then changed.
+     */
+    public static Disk place(Path dataFolder, @Nullable Path device) throws IOException {
+        Path present = presentFolder(dataFolder, device);
+        String prefix = prefixOf(dataFolder);
+        boolean isOwn = !present.equals(dataFolder) && nameOf(present).startsWith(prefix);
+        Path wanted = dataFolder;
+        if (device != null) {
+            requireDurableFolder(device);
+            wanted = isOwn && device.equals(present.getParent()) ? present : Files.createTempDirectory(device, prefix);
+        }
+        var disk = new FileDisk(wanted);
+        if (!wanted.equals(present)) {
+            copyLog(present, wanted);
+        }
+        if (device != null) {
+            link(dataFolder, wanted);
+        }
+        if (isOwn && !wanted.equals(present)) {
+            FolderTree.delete(present);
+        }
+        return disk;
+    }
+
+    private static Path presentFolder(Path dataFolder, @Nullable Path device) throws IOException {
+        Path link = dataFolder.resolve(CommitLog.NAME);
+        if (!Files.isSymbolicLink(link)) {
+            return dataFolder;
+        }
+        Path log = dataFolder.resolve(Files.readSymbolicLink(link));
+        if (!nameOf(log).equals(CommitLog.NAME)) {
+            throw new IllegalArgumentException(
+                    link + " must lead to a file named " + CommitLog.NAME + ", not to " + log);
+        }
+        Path linked = Objects.requireNonNull(log.getParent());
+        if (Files.isDirectory(linked)) {
+            return linked;
+        }
+        if (device != null && Files.isDirectory(device.resolve(nameOf(linked)))) {
+            return device.resolve(nameOf(linked)); // The device is now mounted elsewhere.
+        }
+        throw new IllegalArgumentException("the journal's device is missing, or is another one: there is no " + linked
+                + ", which has this engine's latest actions. Mount the device that it last wrote. If that is lost for good, delete the link "
+                + link + ", and the replicas will recover from their peers");
+    }
+
+    private static void requireDurableFolder(Path device) throws IOException {
+        if (!Files.isDirectory(device) || !Files.isWritable(device)) {
+            throw new IllegalArgumentException(
+                    "'journal' names " + device
+                            + ", which is not a folder that this user can write to; mount its device, and make the folder there");
+        }
+        String type = Files.getFileStore(device).type();
+        if (VOLATILE_FILE_SYSTEMS.contains(type)) {
+            throw new IllegalArgumentException(
+                    "'journal' names " + device + ", which is on a " + type + " and would not outlast a power cut");
+        }
+    }
+
+    /** A log that is missing stays so, which is how the journals learn of the loss. */
+    private static void copyLog(Path from, Path to) throws IOException {
+        var disk = new FileDisk(to);
+        if (Files.notExists(from.resolve(CommitLog.NAME))) {
+            disk.delete(CommitLog.NAME);
+        } else {
+            Files.copy(from.resolve(CommitLog.NAME), to.resolve(DRAFT), StandardCopyOption.REPLACE_EXISTING);
+            try (DiskFile copy = disk.open(DRAFT)) {
+                copy.sync();
+            }
+            disk.rename(DRAFT, CommitLog.NAME);
+        }
+        disk.syncFolder();
+    }
+
+    private static void link(Path dataFolder, Path logFolder) throws IOException {
+        var disk = new FileDisk(dataFolder);
+        Path link = dataFolder.resolve(CommitLog.NAME);
+        Path log = logFolder.resolve(CommitLog.NAME);
+        if (!Files.isSymbolicLink(link) || !Files.readSymbolicLink(link).equals(log)) {
+            disk.delete(DRAFT);
+            Files.createSymbolicLink(dataFolder.resolve(DRAFT), log);
+            disk.syncFolder();
+            disk.rename(DRAFT, CommitLog.NAME);
+        }
+        disk.syncFolder();
+    }
+
+    private static String prefixOf(Path dataFolder) throws IOException {
+        FileIdentity identity = FileIdentity.of(dataFolder);
+        return "halyard-" + Long.toHexString(identity.birthNs() ^ identity.inode()) + "-";
+    }
+
+    private static String nameOf(Path path) {
+        return String.valueOf(path.getFileName());
+    }
+}
