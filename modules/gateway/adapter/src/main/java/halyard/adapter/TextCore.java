@@ -21,6 +21,8 @@ public final class TextCore implements Duty {
     private final AtomicInteger startingCores;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
     private boolean hasStarted;
+    private boolean hasHeardAShard;
+    private long limitNs = KEYS_LIMIT_NS;
 
     public TextCore(Host host, Meters meters, ChannelLoop loop) {
         this.loop = loop;
@@ -59,8 +61,11 @@ public final class TextCore implements Duty {
     public long work(long nowNs) {
         long dueNs = core.work(nowNs);
         // By the core's clock, since a pause of this thread says nothing about the replicas.
-        long limitNs = core.instruments().version() > 0 ? DirectoryCopies.PATIENCE_NS : KEYS_LIMIT_NS;
-        if (!hasStarted && (core.awakeNs() > limitNs || core.knowsAllListings())) {
+        if (!hasHeardAShard && core.instruments().version() > 0) {
+            hasHeardAShard = true;
+            limitNs = core.awakeNs() + DirectoryCopies.PATIENCE_NS;
+        }
+        if (!hasStarted && ((core.awakeNs() > limitNs && !core.hasJustPaused()) || core.knowsAllListings())) {
             hasStarted = true;
             startingCores.decrementAndGet();
         }

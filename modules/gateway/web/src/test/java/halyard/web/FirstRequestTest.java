@@ -50,7 +50,7 @@ class FirstRequestTest extends VenueTest {
                 var text = new TextCore(host, new Meters(), loop);
                 text.awaitStart(() -> ready.complete(text.core.knowsAllListings()));
                 new CompletableFuture<Boolean>()
-                        .completeOnTimeout(true, 400, TimeUnit.MILLISECONDS)
+                        .completeOnTimeout(true, 1100, TimeUnit.MILLISECONDS)
                         .join();
                 return text;
             });

@@ -132,6 +132,11 @@ public final class GatewayCore implements Duty {
         return Arrays.stream(shards).allMatch(directory::knowsListingsOf);
     }
 
+    /** Whether news may have piled up unread, so that it trusts no listing for the moment. */
+    public boolean hasJustPaused() {
+        return context.clock().hasJustPaused(context.loop().nanoTime());
+    }
+
     /** The shards for which {@link #knowsAllListings} is false. */
     public List<Integer> shardsOfUnknownListings() {
         return Arrays.stream(shards)
