@@ -379,6 +379,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A refused subscription stopped the whole client](refused-feed-stops-client.md)
 - [A sweep of one session ended while its orders still rested](session-sweep-skips-orders.md) †
 - [Two engines with many shards no longer started on a small host](shared-host-refuses-to-start.md) †
+- [During a call, clients were told that the instrument was open](call-told-as-open.md)
 - [One name that did not resolve held up every dial](slow-lookup-holds-every-dial.md)
 - [A client that was behind with its reading gave orders deadlines that had passed](stale-heartbeats-shorten-deadlines.md)
 - [A log that nothing read blocked a node's threads](stalled-log-blocks-node.md)
