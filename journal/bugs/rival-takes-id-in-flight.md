@@ -9,12 +9,14 @@ The amendment reached the other order.
 
 1. A use of B counted as earlier if its stamp was before the gateway's time of day when the amendment came. In seed 105 that clock was 7 s ahead, and the reuse came 0.3 s later.
 2. A replace that was over 8 deep in a pipeline, whose first reference its port had not heard of, followed B whenever that was sequenced.
+3. A list whose first and last names lead to one order counts as a chain that was sent again. In seed 153 a request between the two named its own ID, B, so both names were B.
 
 **Fix.**
 
 1. A name is dated by the gateway's monotonic clock. The primary finds that moment on its own, from the quickest trip each way, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
    Earlier moments are [dated by stamps](chain-invalid-after-takeover.md).
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
+3. The two names must differ.
 
 **Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
 A status query has only what its gateway has seen to go by.
@@ -23,5 +25,5 @@ A deep pipeline whose root has left the sequencer's ring asks the matcher about 
 **Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.
 Next came the least that the primary's clock can have shown, which needs no assumption. It is early by a one-way trip, so 4 of 100 seeds refused a sound chain of a client that had just moved to West.
 
-**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
+**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
 `OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` has a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -45,7 +45,8 @@ public final class NameResolver {
                 return ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
-            boolean isSure = (isLast && (!isAmendment || isFirstSequenced)) || (i == 0 && firstId.equals(names.root));
+            boolean isSentAgain = isFirstSequenced && !name.id.equals(names.idAt(0));
+            boolean isSure = (isLast && (!isAmendment || isSentAgain)) || (i == 0 && firstId.equals(names.root));
             if (!isSure && i == 0 && names.isCut && !names.root.isEmpty()) {
                 // A long pipeline has no last name to agree with, so its root stands in.
                 Resolution ofRoot = follow(names.root, uses, rootsFirstId);

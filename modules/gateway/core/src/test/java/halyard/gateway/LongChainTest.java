@@ -351,6 +351,18 @@ class LongChainTest {
     }
 
     @Test
+    void aChainThatGivesOneIdTwiceFollowsNoLaterReuse() {
+        client.read(order("b"));
+        client.read(replace("b", "b"));
+        RequestNote cancel = client.read(cancel("b"));
+        venue.run(5);
+        sequence(replace("b", "other"));
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+    }
+
+    @Test
     void aReplaceDeepInAPipelineFollowsNoLaterReuse() {
         sequence(replace("p0", "r0"));
         IntStream.rangeClosed(1, 12).forEach(i -> client.read(replace("p" + i, "p" + (i - 1))));
