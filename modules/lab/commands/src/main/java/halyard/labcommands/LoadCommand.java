@@ -121,8 +121,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Integer threads;
 
-    @Option(names = "--beat-micros", paramLabel = "N", description = "Sends due rows together this often. Default: 0")
-    int beatMicros;
+    @Option(names = "--beat-micros", paramLabel = "N", description = "Sends due rows and reads answers this often. Default: ${DEFAULT-VALUE}")
+int beatMicros = LoadSettings.DEFAULT_BEAT_MICROS;
 
     @Option(
             names = "--patience",

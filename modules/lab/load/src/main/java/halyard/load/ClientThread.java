@@ -68,7 +68,11 @@ final class ClientThread implements AutoCloseable {
         return loop;
     }
 
-    /** What one new client should use as its loop. Only on this thread. */
+    void spaceTurns(long gapNs) {
+post(() -> loop.spaceTurns(gapNs));
+}
+
+/** What one new client should use as its loop. Only on this thread. */
     Loop clientLoop(boolean recorded) {
         return recorder == null || !recorded ? dialling : recorder.clientLoop();
     }

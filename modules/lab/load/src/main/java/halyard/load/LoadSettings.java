@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** How a {@link LoadRun} sends its flow. Every setter returns this object. */
 public final class LoadSettings {
+/** A write costs as much as ten rows. See journal/load-generator.md. */
+public static final int DEFAULT_BEAT_MICROS = 100;
+
     private static final int MAX_THREADS = 64;
     private static final int MAX_SESSIONS_PER_SITE = 5000;
     private static final Duration MAX_BEAT = Duration.ofMillis(10);
@@ -40,7 +43,7 @@ public final class LoadSettings {
     int sessionsPerSite;
     double skew;
     int graceMs;
-    long beatNs;
+    private long beatNs = DEFAULT_BEAT_MICROS * 1000L;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
     @Nullable
@@ -128,7 +131,11 @@ public final class LoadSettings {
         return this;
     }
 
-    /** The threads that send rows and read their answers. */
+    long beatNs() {
+return oneAtATime ? 0 : beatNs;
+}
+
+/** The threads that send rows and read their answers. */
     public LoadSettings threads(int threads) {
         require(threads >= 1 && threads <= MAX_THREADS, "the threads must be 1 to " + MAX_THREADS);
         this.threads = threads;

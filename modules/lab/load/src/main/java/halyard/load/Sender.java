@@ -25,8 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One sending thread's work: submits each row at its time, retries it as a firm would, and tells the tally what becomes of it. */
 final class Sender implements Duty {
-    /** In a burst, answers are still read between this many rows. */
-    private static final int ROWS_PER_TURN = 512;
+    private static final int ROWS_PER_STEP = 512;
+/** A turn sends for as long as it has done other things, or reading thousands of sockets would starve the rows. */
+private static final long LONGEST_SENDING_NS = 20_000_000;
 
     private static final long IDLE_NS = 1_000_000;
     /** By this long after its deadline, an order has been sequenced or never will be. */
@@ -56,6 +57,7 @@ final class Sender implements Duty {
     private long turnNs;
     private long dueNs;
     private long nextBeatNs;
+private long sentUntilNs;
     private int outstanding;
     private int warnings;
 
@@ -87,7 +89,17 @@ final class Sender implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long retryNs = retries.drain(nowNs, ROWS_PER_TURN);
+        long endNs = nowNs + Math.min(LONGEST_SENDING_NS, nowNs - sentUntilNs);
+        long nextNs;
+        do {
+            nextNs = sendSome(nowNs);
+            sentUntilNs = loop.nanoTime();
+        } while (nextNs <= nowNs && sentUntilNs < endNs);
+        return nextNs;
+    }
+
+    private long sendSome(long nowNs) {
+        long retryNs = retries.drain(nowNs, ROWS_PER_STEP);
         return sending && !retries.isFull() ? Math.min(retryNs, sendDueRows(nowNs)) : retryNs;
     }
 
@@ -97,15 +109,15 @@ final class Sender implements Duty {
         }
         turnNs = nowNs - startNs;
         dueNs = nowNs + IDLE_NS;
-        int share = ROWS_PER_TURN / rows.length;
-        boolean more = false;
+        int share = ROWS_PER_STEP / rows.length;
+        int most = 0;
         for (RingBuffer queue : rows) {
-            more |= queue.controlledRead(onRow, share) == share;
+            most = Math.max(most, queue.controlledRead(onRow, share));
         }
-        if (more) {
+        if (most == share) {
             return nowNs;
         }
-        nextBeatNs = nowNs + settings.beatNs;
+        nextBeatNs = most == 0 ? nowNs : nowNs + settings.beatNs();
         return Math.max(dueNs, nextBeatNs);
     }
 
