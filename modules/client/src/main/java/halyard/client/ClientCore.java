@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One session of one firm, on any {@link Loop}. Call {@link #work} in every turn, and everything else on the loop's
- * thread too. Many cores may share a loop. It makes no garbage for an action, a report or a feed update.
+ * thread too. Many cores may share a loop, best in a {@link ClientGroup}. It makes no garbage for an action, a report or a feed update.
  */
 public final class ClientCore implements Duty {
     private static final long NOW = Long.MAX_VALUE;
@@ -64,6 +64,9 @@ public final class ClientCore implements Duty {
     private int graceMs;
     private boolean sharesSession;
     private boolean closed;
+    private Runnable onNews = () -> {};
+    /** When {@link #work} last asked to be called again. */
+    private long dueNs;
 
     public ClientCore(Loop loop, ClientSettings settings, ClientListener listener) {
         this(loop, settings, listener, AttemptObserver.NONE);
@@ -112,7 +115,7 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException if it is malformed
      */
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
-        requireOpen();
+        beginRequest();
         requireNo(cancel.problem());
         queries.massCancel(cancel, reply);
     }
@@ -123,7 +126,7 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException unless that is 500 ms to an hour
      */
     public void cancelOnDisconnect(long graceMs) {
-        requireOpen();
+        beginRequest();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
         this.graceMs = (int) graceMs;
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
@@ -136,24 +139,25 @@ public final class ClientCore implements Duty {
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
-        requireOpen();
+        beginRequest();
         queries.orderStatus(account, instrument, clientId, reply);
     }
 
     /** An account or instrument of 0 means all. The answer is sorted by instrument and then by age. */
     public void openOrders(int account, int instrument, Reply<List<RestingOrder>> reply) {
-        requireOpen();
+        beginRequest();
         queries.openOrders(account, instrument, reply);
     }
 
     /** Starts the public feed, in place of any earlier subscription. */
     public void subscribe(Subscription subscription, FeedListener feedListener) {
-        requireOpen();
+        beginRequest();
         feed = new FeedStream(subscription, feedListener);
         requestFeed();
     }
 
     public void unsubscribe() {
+        onNews.run();
         feed = null;
         if (connection != null) {
             var out = new UnsubscribeEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
@@ -225,8 +229,14 @@ public final class ClientCore implements Duty {
         if (closed) {
             return Long.MAX_VALUE;
         }
-        long dueNs = finder.work(nowNs);
-        return Math.min(dueNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
+        long finderNs = finder.work(nowNs);
+        dueNs = Math.min(finderNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
+        return dueNs;
+    }
+
+    /** The listener hears whenever {@link #work} may be needed sooner than it asked. */
+    void onNews(Runnable newsListener) {
+        onNews = newsListener;
     }
 
     boolean hasEveryCursor() {
@@ -241,7 +251,12 @@ public final class ClientCore implements Duty {
         requireNo(settings.session() == 0 ? "session 0 can't submit actions" : action.problem());
         long nowNs = loop.nanoTime();
         long deadlineNs = Math.min(firstNs, nowNs) + settings.orderLifeNs();
-        return submissions.submit(action, tag, reused, Math.min(submittedNs, nowNs), deadlineNs, nowNs);
+        boolean isTaken = submissions.submit(action, tag, reused, Math.min(submittedNs, nowNs), deadlineNs, nowNs);
+        long firstTimerNs = Math.min(Pings.INTERVAL_NS, Math.min(settings.patienceNs(), settings.silenceNs()));
+        if (submissions.hasUnsendable() || dueNs - nowNs > firstTimerNs) {
+            onNews.run();
+        }
+        return isTaken;
     }
 
     /** Without a cursor, a broken connection could lose an action's reports for good. */
@@ -270,6 +285,11 @@ public final class ClientCore implements Duty {
             connection.commit(out.graceMs(graceMs).limit());
             connection.flush(); // The period is running, and a replay may keep this turn from ending.
         }
+    }
+
+    private void beginRequest() {
+        requireOpen();
+        onNews.run();
     }
 
     private void requireOpen() {
@@ -317,6 +337,11 @@ public final class ClientCore implements Duty {
         @Override
         public long longestPingIntervalNs() {
             return feed == null ? Pings.longestIntervalNs(graceMs) : 0;
+        }
+
+        @Override
+        public void onNews() {
+            onNews.run();
         }
 
         @Override

@@ -61,6 +61,9 @@ final class Connection implements LinkHandler {
             return 0;
         }
 
+        /** Something has come that {@link Connection#work}, or the owner's own, should see in this turn. */
+        default void onNews() {}
+
         default void onOpen(Connection connection) {}
 
         default void onAccepted(Connection connection) {}
@@ -286,16 +289,14 @@ final class Connection implements LinkHandler {
     long work(long nowNs) {
         sendQuotes();
         if (heard && listing != null) {
-            if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS
-                    || unheardNs > Pings.INTERVAL_NS + STALL_NS) {
+            if (unheardNs > Pings.INTERVAL_NS + STALL_NS) {
                 stalledAtNs = nowNs;
             }
-            heardAtNs = nowNs;
             heard = false;
             suspected = false;
             deadlineNs = pings.isPolling()
                     ? Long.MAX_VALUE
-                    : nowNs + Math.max(logon.silenceNs(), owner.leastSilenceNs(nowNs));
+                    : heardAtNs + Math.max(logon.silenceNs(), owner.leastSilenceNs(nowNs));
         } else if (nowNs >= deadlineNs) {
             if (suspected) {
                 if (listing == null) {
@@ -328,6 +329,7 @@ final class Connection implements LinkHandler {
     void end(Disconnect.Cause cause, String reason) {
         if (!ended) {
             abandon();
+            owner.onNews();
             owner.onEnded(this, new Disconnect(cause, reason));
         }
     }
@@ -366,6 +368,11 @@ final class Connection implements LinkHandler {
         if (ended) {
             return;
         }
+        long nowNs = loop.recentNanoTime();
+        if (nowNs - heardAtNs > ClientSettings.HEARTBEAT_NS + STALL_NS) {
+            stalledAtNs = nowNs;
+        }
+        heardAtNs = nowNs;
         heard = true;
         try {
             read(frame, length);
@@ -400,6 +407,9 @@ final class Connection implements LinkHandler {
     private void read(DirectBuffer frame, int length) {
         GatewayFrames.requireWellFormed(frame, length, headerIn);
         int templateId = headerIn.templateId();
+        if (!GatewayFrames.isRoutine(templateId)) {
+            owner.onNews();
+        }
         if (templateId == CloseDecoder.TEMPLATE_ID) {
             onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         } else if (listing != null) {
@@ -426,6 +436,9 @@ final class Connection implements LinkHandler {
 
     private void ping(long nowNs) {
         punctualSinceNs = nowNs - pings.nextNs() > logon.silenceNs() / 2 ? nowNs : punctualSinceNs;
+        if (pings.yieldsToARequest(nowNs)) {
+            return;
+        }
         if (pings.isPolling()) {
             expectFrame(nowNs);
         }

@@ -50,7 +50,7 @@ final class GatewayFinder implements Connection.Owner {
         this.session = session;
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
-        scout = new Scout(loop, settings, preferred, this::knownInstruments);
+        scout = new Scout(loop, settings, preferred, this);
         strays = new StrayLogons(loop);
         startedMicros = loop.wallMicros();
     }
@@ -103,6 +103,11 @@ final class GatewayFinder implements Connection.Owner {
     @Override
     public long longestPingIntervalNs() {
         return session.longestPingIntervalNs();
+    }
+
+    @Override
+    public void onNews() {
+        session.onNews();
     }
 
     @Override

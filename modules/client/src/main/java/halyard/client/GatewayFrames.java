@@ -94,6 +94,13 @@ final class GatewayFrames {
         }
     }
 
+    /** The bulk of the frames, which start no timer. */
+    static boolean isRoutine(int templateId) {
+        return templateId == AckDecoder.TEMPLATE_ID
+                || templateId == FillReportDecoder.TEMPLATE_ID
+                || templateId == FeedUpdateDecoder.TEMPLATE_ID;
+    }
+
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
         return switch (header.templateId()) {
             case AckDecoder.TEMPLATE_ID -> ACK;

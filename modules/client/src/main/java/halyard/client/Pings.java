@@ -14,6 +14,9 @@ final class Pings {
     /** Clients that poll at the same moments of a gateway's clock wake it once. */
     private static final long POLL_GRID_NS = 20_000_000;
 
+    /** Not a whole interval, because a gateway may hold a lone request until the next frame. */
+    private static final long RECENT_NS = 100_000_000;
+
     private long requestedNs;
     private long nextNs;
     private boolean isPolling;
@@ -46,6 +49,13 @@ final class Pings {
     /** Only heartbeats show when trouble is over, and only a ping brings them back. */
     void onTrouble(long nowNs) {
         nextNs = isPolling ? nowNs : nextNs;
+    }
+
+    /** Puts off the one that is due now if a request has just said as much. */
+    boolean yieldsToARequest(long nowNs) {
+        boolean yields = nowNs - requestedNs < RECENT_NS;
+        nextNs = yields ? requestedNs + INTERVAL_NS : nextNs;
+        return yields;
     }
 
     /** Decides whether the one that is due now is a poll, and when the next is. */

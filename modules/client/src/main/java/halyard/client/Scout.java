@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ final class Scout {
     private final Loop loop;
     private final ClientSettings settings;
     private final List<GatewayAddress> preferred;
-    private final Supplier<ListedInstruments> instruments;
+    private final Connection.Owner finder;
     /** One for each site, the nearest first. */
     private final List<Probe> probes = new ArrayList<>();
 
@@ -57,8 +56,8 @@ final class Scout {
 
     private long lastReturnNs = -FORGIVEN_AFTER_NS;
 
-    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Supplier<ListedInstruments> instruments) {
-        this.instruments = instruments;
+    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Connection.Owner finder) {
+        this.finder = finder;
         this.loop = loop;
         this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
                 .withSilenceNs(settings.silenceNs());
@@ -187,7 +186,12 @@ final class Scout {
 
         @Override
         public ListedInstruments knownInstruments() {
-            return instruments.get();
+            return finder.knownInstruments();
+        }
+
+        @Override
+        public void onNews() {
+            finder.onNews();
         }
 
         @Override

@@ -83,6 +83,10 @@ final class Submissions {
         return table.size() - overdue;
     }
 
+    boolean hasUnsendable() {
+        return !unsendable.isEmpty();
+    }
+
     void reserve(int count) {
         table.reserve(Math.min(count, settings.window()));
     }

@@ -32,6 +32,7 @@ final class Scene implements ClientListener {
     Runnable onAnswer = () -> {};
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
+    private final ClientGroup group = new ClientGroup();
     private long lastTag;
 
     Scene() {
@@ -57,10 +58,18 @@ final class Scene implements ClientListener {
         world.newLoop("client", CLIENT_ZONE).start(started -> {
             loop = started;
             client = new ClientCore(loop, settings, this, observer);
-            return client;
+            group.add(client);
+            return group;
         });
         run(10);
         return this;
+    }
+
+    ClientCore addClient(int session) {
+        var added = new ClientCore(loop, ClientSettings.of(gateways, Site.NORTH, ScriptedGateway.KEY, session), this);
+        group.add(added);
+        loop.wake();
+        return added;
     }
 
     void run(long ms) {

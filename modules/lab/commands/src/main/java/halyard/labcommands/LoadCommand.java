@@ -121,8 +121,11 @@ public final class LoadCommand implements Callable<Integer> {
     @Nullable
     Integer threads;
 
-    @Option(names = "--beat-micros", paramLabel = "N", description = "Sends due rows and reads answers this often. Default: ${DEFAULT-VALUE}")
-int beatMicros = LoadSettings.DEFAULT_BEAT_MICROS;
+    @Option(
+            names = "--beat-micros",
+            paramLabel = "N",
+            description = "Sends due rows and reads answers this often. Default: ${DEFAULT-VALUE}")
+    int beatMicros = LoadSettings.DEFAULT_BEAT_MICROS;
 
     @Option(
             names = "--patience",

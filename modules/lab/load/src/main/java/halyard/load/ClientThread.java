@@ -3,6 +3,7 @@ package halyard.load;
 import halyard.check.RecordWriter;
 import halyard.check.Recorder;
 import halyard.client.ClientCore;
+import halyard.client.ClientGroup;
 import halyard.client.ClientSettings;
 import halyard.client.FeedListener;
 import halyard.client.GatewayAddress;
@@ -23,22 +24,13 @@ import org.jspecify.annotations.Nullable;
 /** A loop and the clients on it. */
 final class ClientThread implements AutoCloseable {
     private static final Duty NO_DUTY = nowNs -> Long.MAX_VALUE;
-    /** A client sends and reads without a visit, which serves its timers. Visiting thousands would slow every turn. */
-    private static final int VISITS_PER_TURN = 80;
-
-    private static final long NEXT_VISITS_NS = 500_000;
-
-    /** However long the turns are, each client has a visit this often. */
-    private static final long ROUND_NS = 20_000_000;
-
     private final NettyLoop loop;
     private final Loop dialling;
     private final Troubles troubles;
     private final List<Client> clients = new ArrayList<>();
+    private final ClientGroup cores = new ClientGroup();
     private @Nullable Recorder recorder;
     private Duty duty = NO_DUTY;
-    private int lastVisited;
-    private long nextVisitsNs;
 
     /** A client and the site that it belongs in. */
     record Client(ClientCore core, Site home, boolean subscriber) {
@@ -69,10 +61,10 @@ final class ClientThread implements AutoCloseable {
     }
 
     void spaceTurns(long gapNs) {
-post(() -> loop.spaceTurns(gapNs));
-}
+        post(() -> loop.spaceTurns(gapNs));
+    }
 
-/** What one new client should use as its loop. Only on this thread. */
+    /** What one new client should use as its loop. Only on this thread. */
     Loop clientLoop(boolean recorded) {
         return recorder == null || !recorded ? dialling : recorder.clientLoop();
     }
@@ -80,6 +72,7 @@ post(() -> loop.spaceTurns(gapNs));
     /** Only on this thread. */
     void add(Client client) {
         clients.add(client);
+        cores.add(client.core);
     }
 
     /** Only on this thread. The duty runs before the clients' own. */
@@ -130,18 +123,6 @@ post(() -> loop.spaceTurns(gapNs));
 
     private long work(long nowNs) {
         long dueNs = duty.work(nowNs);
-        int visits = clients.size();
-        if (visits > VISITS_PER_TURN) {
-            if (nowNs < nextVisitsNs) {
-                return Math.min(dueNs, nextVisitsNs);
-            }
-            visits = 1 + (int) ((visits - 1) * Math.min(ROUND_NS, nowNs - nextVisitsNs + NEXT_VISITS_NS) / ROUND_NS);
-        }
-        nextVisitsNs = nowNs + NEXT_VISITS_NS;
-        for (int i = 0; i < visits; i++) {
-            lastVisited = (lastVisited + 1) % clients.size();
-            dueNs = Math.min(dueNs, clients.get(lastVisited).core.work(nowNs));
-        }
-        return visits < clients.size() ? Math.min(dueNs, nextVisitsNs) : dueNs;
+        return Math.min(dueNs, cores.work(nowNs));
     }
 }

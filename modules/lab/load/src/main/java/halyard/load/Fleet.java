@@ -43,7 +43,7 @@ final class Fleet implements AutoCloseable {
         int reserve = (int) Math.min(feeders.queued(), MAX_RESERVED_ROWS) / seats.count();
         for (int i = 0; i < samples.length; i++) {
             ClientThread thread = newThread("load-" + i);
-thread.spaceTurns(settings.beatNs());
+            thread.spaceTurns(settings.beatNs());
             var sender = new Sender(thread.loop(), settings, feeders.queuesOf(i), samples[i], pace);
             senders.add(sender);
             for (int next = i; next < seats.count(); next += samples.length) {

@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How a {@link LoadRun} sends its flow. Every setter returns this object. */
 public final class LoadSettings {
-/** A write costs as much as ten rows. See journal/load-generator.md. */
-public static final int DEFAULT_BEAT_MICROS = 100;
+    /** A write costs as much as ten rows. See journal/load-generator.md. */
+    public static final int DEFAULT_BEAT_MICROS = 100;
 
     private static final int MAX_THREADS = 64;
     private static final int MAX_SESSIONS_PER_SITE = 5000;
@@ -132,10 +132,10 @@ public static final int DEFAULT_BEAT_MICROS = 100;
     }
 
     long beatNs() {
-return oneAtATime ? 0 : beatNs;
-}
+        return oneAtATime ? 0 : beatNs;
+    }
 
-/** The threads that send rows and read their answers. */
+    /** The threads that send rows and read their answers. */
     public LoadSettings threads(int threads) {
         require(threads >= 1 && threads <= MAX_THREADS, "the threads must be 1 to " + MAX_THREADS);
         this.threads = threads;

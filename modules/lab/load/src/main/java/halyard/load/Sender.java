@@ -26,8 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** One sending thread's work: submits each row at its time, retries it as a firm would, and tells the tally what becomes of it. */
 final class Sender implements Duty {
     private static final int ROWS_PER_STEP = 512;
-/** A turn sends for as long as it has done other things, or reading thousands of sockets would starve the rows. */
-private static final long LONGEST_SENDING_NS = 20_000_000;
+    /** A turn sends for as long as it has done other things, or reading thousands of sockets would starve the rows. */
+    private static final long LONGEST_SENDING_NS = 20_000_000;
 
     private static final long IDLE_NS = 1_000_000;
     /** By this long after its deadline, an order has been sequenced or never will be. */
@@ -57,7 +57,7 @@ private static final long LONGEST_SENDING_NS = 20_000_000;
     private long turnNs;
     private long dueNs;
     private long nextBeatNs;
-private long sentUntilNs;
+    private long sentUntilNs;
     private int outstanding;
     private int warnings;
 

@@ -88,6 +88,10 @@ final class HttpConversation implements Conversation {
 
     @Override
     public void ping() {
+        refreshIdle();
+    }
+
+    private void refreshIdle() {
         while (!idle.isEmpty() && logon.loop().nanoTime() - idle.element().sentNs > REFRESH_NS) {
             idle.remove().poll();
         }
@@ -95,6 +99,7 @@ final class HttpConversation implements Conversation {
 
     @Override
     public void flush() {
+        refreshIdle();
         written.forEach(Connection::flush);
         written.clear();
     }
