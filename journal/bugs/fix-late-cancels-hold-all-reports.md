@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LateFixCancelsTest`.
+**Test.** The simulator's `FixLookupsTest`. `halyard scenario late-fix-cancels` times it.

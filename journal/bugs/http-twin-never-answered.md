@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** The web's `SessionOrderTest.ofThreeOverlappingRequestsWithOneNewIdOnlyTheFirstIsNoRepeat`.
+**Test.** The simulator's `OverlappingHttpRequestsTest`.

@@ -15,4 +15,4 @@ The reviewer saw that a starved host sends too slowly to show the bug, in the ol
 
 **Cost.** Nothing checks how fast a gateway's very first FIX storm is served.
 
-**Test.** `LateFixCancelsTest`, which still fails if a refusal asks for a fresh position.
+**Test.** A test that skips itself proves nothing on a slow host, so `FixLookupsTest` now counts the round trips on the simulator's clock, and `halyard scenario late-fix-cancels` times the storm.

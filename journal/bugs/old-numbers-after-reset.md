@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `LogonTest.nothingWithTheOldNumbersFollowsAReset`.
+**Test.** `FixLookupsTest.nothingWithTheOldNumbersFollowsAReset`.

@@ -10,9 +10,11 @@ import halyard.client.Cursors;
 import halyard.client.Execution;
 import halyard.client.FeedEventKind;
 import halyard.client.HalyardClient;
+import halyard.client.HalyardException;
 import halyard.client.Listing;
 import halyard.client.MarketListener;
 import halyard.client.MarketUpdate;
+import halyard.client.Receipt;
 import halyard.client.Request;
 import halyard.client.RestingOrder;
 import halyard.client.Retries;
@@ -24,6 +26,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
+import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -46,6 +49,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -262,20 +266,22 @@ class ControlCommandsTest {
         var fills = new LinkedBlockingQueue<Execution>();
         var feed = new LinkedBlockingQueue<Object>();
         var notices = new CopyOnWriteArrayList<String>();
-        // A cluster that is not warmed up may reject part of a burst.
-        try (HalyardClient seller =
-                        builder(3, 2).retries(Retries.ALL).onFill(fills::add).connect();
-                HalyardClient buyer = builder(8, 1)
-                        .retries(Retries.ALL)
-                        .onFill(fills::add)
-                        .onNotice(notices::add)
-                        .connect()) {
+        try (HalyardClient seller = builder(3, 2).onFill(fills::add).connect();
+                HalyardClient buyer =
+                        builder(8, 1).onFill(fills::add).onNotice(notices::add).connect()) {
             run("auction corridors I0100 --dynamic 0.001").failsWith("not a multiple of 0.01");
             assertThat(run("auction corridors I0100 --dynamic 5% --reference 1").succeeds())
                     .containsPattern("open +continuous +none +1.00 +1.00 .* 5% +none +none +120");
             IntStream.range(0, 3001)
-                    .mapToObj(i -> seller.submit(Request.limit(
-                            seller.listing().firstAccount(), "I0100", "s" + i, Side.SELL, 1, i == 0 ? 105 : 106)))
+                    .mapToObj(i -> submitPastOverload(
+                            seller,
+                            Request.limit(
+                                    seller.listing().firstAccount(),
+                                    "I0100",
+                                    "s" + i,
+                                    Side.SELL,
+                                    1,
+                                    i == 0 ? 105 : 106)))
                     .toList()
                     .forEach(CompletableFuture::join);
             Request sweep = Request.market(buyer.listing().firstAccount(), "I0100", "sweep", Side.BUY, 50);
@@ -289,7 +295,8 @@ class ControlCommandsTest {
                     .isEqualTo(Outcome.REFUSED_PHASE);
             buy(buyer, "I0100", "large", 2002, 107);
             IntStream.range(1, 1000)
-                    .mapToObj(i -> buyer.submit(Request.limit(sweep.account(), "I0100", "b" + i, Side.BUY, 1, 107)))
+                    .mapToObj(i -> submitPastOverload(
+                            buyer, Request.limit(sweep.account(), "I0100", "b" + i, Side.BUY, 1, 107)))
                     .toList()
                     .forEach(CompletableFuture::join);
             buyer.subscribe(List.of("I0100"), new MarketListener() {
@@ -434,5 +441,19 @@ class ControlCommandsTest {
     private static Run run(String words) {
         return Run.of(Stream.concat(Arrays.stream(words.split(" ")), Stream.of("--dir", folder))
                 .toArray());
+    }
+
+    /** A cluster that is not warmed up may shed part of a burst. */
+    private static CompletableFuture<Receipt> submitPastOverload(HalyardClient client, Request request) {
+        return client.submit(request)
+                .exceptionallyComposeAsync(
+                        thrown -> isOverload(thrown)
+                                ? submitPastOverload(client, request)
+                                : CompletableFuture.failedFuture(thrown),
+                        CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
+    }
+
+    private static boolean isOverload(Throwable thrown) {
+        return thrown instanceof HalyardException failed && failed.failure().cause() == RejectCause.OVERLOAD;
     }
 }

@@ -6,16 +6,12 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.NameClaim;
 import halyard.gateway.core.session.FormerNotes;
 import halyard.orders.Site;
-import java.nio.file.Path;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -81,34 +77,6 @@ class LogonTest extends SharedVenue {
             client.next().has("34=2|97=Y|17=" + ack.get(17));
             client.ask("35=F|11=c|41=a|1=1|55=" + symbol).has("150=4|38=1.0");
             client.ask("35=A|98=0|108=30").has("35=5").says("ResetSeqNumFlag");
-        }
-    }
-
-    @Test
-    void nothingWithTheOldNumbersFollowsAReset(@TempDir Path folder) throws InterruptedException {
-        try (var venue = new TestVenue(folder);
-                var other = venue.trader(NORTH);
-                var client = venue.trader(NORTH)) {
-            String symbol = venue.newSymbol();
-            other.ask(order("showsTheListing", 1, symbol, "buy", "1", "5")).has("150=0");
-            client.confirms = false;
-            long startNs = System.nanoTime();
-            CompletableFuture<Boolean> thaw = venue.freezeEngines();
-            try {
-                client.sendBytes(
-                        client.frame(order("offTick", 1, symbol, "buy", "1", "5.01")) + client.frame("35=1|112=read"));
-                Received first = client.next();
-                client.number = 1;
-                client.send("35=A|98=0|108=30|141=Y");
-                assumeTrue(
-                        first.get(112).equals("read") && System.nanoTime() - startNs < 200_000_000,
-                        "the order's lookup may have failed before the reset");
-
-                // The lookup fails first, and then the logon.
-                client.next().has("35=5|34=1");
-            } finally {
-                thaw.complete(true);
-            }
         }
     }
 

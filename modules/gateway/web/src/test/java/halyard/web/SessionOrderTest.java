@@ -4,11 +4,9 @@ import static halyard.web.Caller.assertHas;
 import static halyard.web.Caller.order;
 import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.orders.Site;
 import java.io.IOException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class SessionOrderTest extends VenueTest {
@@ -63,49 +61,6 @@ class SessionOrderTest extends VenueTest {
                     old.await(message -> message.has("request")
                             || message.path("client_id").asText().equals("first")),
                     "{'type':'reject','cause':'overload'}");
-        }
-    }
-
-    @Test
-    void ofOneIdAtTwoGatewaysTheSecondIsARepeat() throws IOException {
-        try (var socket = new RawSocket(south.address())) {
-            south.post("/v1/orders", with(buy(105, "opens"), "'session':10")).ok();
-            for (int round = 0; round < 10; round++) {
-                String order = with(buy(105, "twice" + round), "'session':10");
-                long startNs = System.nanoTime();
-                venue.freezeServer(Site.SOUTH);
-                try {
-                    socket.write(RawSocket.post("/v1/orders", order));
-                    assertHas(north.post("/v1/orders", order).ok(), "{'repeat':false}");
-                } finally {
-                    venue.thaw();
-                }
-                String answer = socket.response();
-
-                boolean wasQuick = System.nanoTime() - startNs < 500_000_000;
-                assumeTrue(wasQuick || answer.contains("\"repeat\":true"), "the gateway may have lost the primary");
-                assertThat(answer).contains("\"repeat\":true");
-            }
-        }
-    }
-
-    @Test
-    void ofThreeOverlappingRequestsWithOneNewIdOnlyTheFirstIsNoRepeat() throws IOException {
-        Caller west = venue.caller(Site.WEST, 1);
-        west.post("/v1/orders", with(buy(105, "before three"), "'session':11")).ok();
-        try (var socket = new RawSocket(west.address())) {
-            // The report comes through West's replica, so the primary's repeats pass it.
-            venue.freeze(Site.WEST);
-            socket.write(RawSocket.post("/v1/orders", with(buy(105, "thrice"), "'session':11"))
-                    .repeat(3));
-            List<String> answers = List.of(socket.response(), socket.response(), socket.response());
-
-            assumeTrue(answers.stream().noneMatch(answer -> answer.contains("retry_after_ms")), "it lost the primary");
-            assertThat(answers.get(0)).contains("\"repeat\":false");
-            assertThat(answers.subList(1, 3)).allMatch(answer -> answer.contains("\"repeat\":true"));
-        } finally {
-            venue.thaw();
-            venue.awaitPrimaries();
         }
     }
 

@@ -7,16 +7,21 @@ import halyard.venue.Service;
 import java.nio.charset.StandardCharsets;
 import org.agrona.DirectBuffer;
 
-/** One connection to a gateway's HTTP port, from its own site. Its JSON is written with single quotes. */
+/** One connection to a gateway's HTTP or FIX port, from its own site. Its JSON is written with single quotes. */
 final class TextCaller implements LinkHandler {
     final StringBuilder heard = new StringBuilder();
 
     private final Link link;
+    int nextFixNumber = 1;
 
     TextCaller(SimulatedVenue venue, Site site) {
+        this(venue, site, Service.HTTP);
+    }
+
+    TextCaller(SimulatedVenue venue, Site site, Service service) {
         link = venue.world
                 .newLoop("caller", site.ordinal())
-                .connect(venue.gateway(site).port(Service.HTTP).address(), Integer.MAX_VALUE, this);
+                .connect(venue.gateway(site).port(service).address(), Integer.MAX_VALUE, this);
     }
 
     void post(String path, String fields) {
@@ -44,9 +49,17 @@ final class TextCaller implements LinkHandler {
         write("\u0081\u00fe\1\0\0\0\0\0" + padded);
     }
 
+    /** Fields are parted by bars, here and in what it hears. */
+    void sendFix(int session, String type, String fields) {
+        String body = "35=%s|49=%d|56=HALYARD|34=%d|52=20270101-00:00:00|%s|"
+                .formatted(type, session, nextFixNumber++, fields);
+        String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\1');
+        write(message + "10=%03d\1".formatted(message.chars().sum() % 256));
+    }
+
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
-        heard.append(frame.getStringWithoutLengthAscii(0, length));
+        heard.append(frame.getStringWithoutLengthAscii(0, length).replace('\1', '|'));
     }
 
     @Override

@@ -32,6 +32,7 @@ public enum Scenario {
     NOISY_REPLAYS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.REPLAYS)),
     NOISY_SNAPSHOTS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.SNAPSHOTS)),
     PIPELINING(5, 1, Pipelining::new),
+    LATE_FIX_CANCELS(1, 1, (trial, size) -> new LateFixCancels(trial)),
     STEADY(1_800, 1, Steady::new);
 
     public final int fullSeconds;
