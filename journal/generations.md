@@ -25,20 +25,33 @@ These options were reasoned about, and only the chosen ones built.
 | How does it travel? | With the session's arrival | No. An old connection's attempt can leave a gateway behind the next one's arrival. |
 | | In `Logon` | Over the WebSocket. The Java client logs on at several gateways at once, so it sends a message to the winner. |
 | What do the libraries send? | Their clock | No. The older of two programs [would win by moving](bugs/older-client-wins-by-moving.md). |
-| | Their start, plus one for each connection | Taken. |
-| When does a refused library stop? | Once admitted anywhere | No. An ended program with a fast clock may have used only other shards. |
-| | Never | Two programs would take turns for ever. |
-| | If it has had an ack on that shard | Not enough. The older of two programs [won from an unused shard](bugs/older-client-wins-on-unused-shard.md). |
-| | Also if it has had one anywhere, and its clock has passed the number | Taken. Otherwise it logs on above the number, and resends. |
+| | Their start, plus one for each connection | Built first. A refused library had to guess whether the higher number was a later program's or a fast clock's, and [guessed wrong](bugs/older-client-wins-on-unused-shard.md). FIX took the gateway's clock, and [lost to a client's](bugs/left-connection-rearms-behind-fix.md). |
+| | A rank from the venue, plus one for each connection | Taken. |
 
-So of two living programs it is the newer that stops, if the older has never acted.
+## Ranks
 
-A FIX logon reads each shard's record and writes its mark before it is answered. Its generation there is [a leap](bugs/library-and-fix-both-trade.md) above the record's, or [its mark's time](bugs/left-connection-rearms-behind-fix.md) if that is more, plus its mark's version.
-None of them falls, and the last rises with each logon, so no further write is needed.
-A shard that answers after the Logon gets one [only when the client has answered a TestRequest](bugs/fix-logon-in-a-cut-fences-nothing.md), because it may have moved by then.
+A generation's upper half is its program's rank. Each shard counts a session's ranks in its record. A library's first logon, and every FIX logon, has each shard journal the next, and takes the highest.
+A primary also journals any higher rank that a connection arrives with. That brings up a shard that was away, and covers clients that choose their own numbers.
+So two programs are in order if any one shard heard of both, and no clock is read. A library that only moves journals no rank.
+
+| question | option | verdict |
+| --- | --- | --- |
+| Who counts? | Shard 0 | No. No program could start while it is away. |
+| | Each shard for itself, as FIX did | No. A shard that was away for two logons orders them as it hears of them. |
+| | All that answer within the logon's 200 ms | Taken. |
+| How? | Read, then write the next | Two trips, and a client's logons at several gateways collide. |
+| | An entry that always adds one | Taken. Two at once may read back the same count, so 10 random bits follow it. |
+| Who puts it in force? | The gateway | Only for FIX, before the Logon's answer. Later, a connection that was left would outrank its successor. |
+| | The client, by sending it back | Taken. An abandoned logon's rank is never used. |
+
+A refused library stops. It asks for a new rank only if some shard had no part in its own, it has not acted on the shard that refuses it, and the other program is not connected there.
+Only then can the other be an earlier one that has ended.
+
+A program with saved cursors now waits one round trip for its first logon's answer, as one without them did. If no shard answers, it acts without a generation until one does.
+Two living programs that no shard ranked both have no order but their counts, and an operator's cut can lose a rank. Either way exactly one goes on.
 
 The fence stays for released clients, and for libraries that are told to share their session. A connection with a generation still raises it, and obeys one that a connection without has raised.
-`LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, before any generation is known.
+`LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, by their ranks once both have one.
 
 ## Presence
 
@@ -46,6 +59,7 @@ A gateway core tells each primary of arrivals and departures, and all of its ses
 It keeps its members, so a gateway that was only paused need not name them again, which would cost it a round trip of the grace.
 
 Naming everybody all the time had healed every lost guard by itself. Now the primary says when the journal lacks a guard that a member wants, and the gateway asks again.
+Of two connections that want different periods, the later one's stays. They used to replace each other's, 20 to 50 times a second.
 A client's silence is looked at only when it could first be too long, so about once a second.
 
 ## Fences only where they matter

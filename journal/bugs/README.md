@@ -174,6 +174,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After a reset, some unanswered FIX requests were not asked for again](fix-reset-skips-requests.md)
 - [Under 512 MB of disk, no FIX session could log on](full-disk-shuts-fix-out.md)
 - [A session that lost fills in a resume was not told](history-changed-not-told.md)
+- [A logon's first heartbeat passed the reports that it covered](heartbeat-passes-held-reports.md)
 - [After a cut, the libraries had a firm undo orders that still rested](voided-ack-is-live.md)
 - [A FIX session was never told of a second shard's cut](fix-second-cut-never-told.md)
 - [A repeated FIX News voided fills that stood](fix-news-voids-twice.md)

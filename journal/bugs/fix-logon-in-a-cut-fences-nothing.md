@@ -4,10 +4,8 @@
 
 **Cause.** [Generations](../generations.md) were taken once, before the Logon's answer. A shard that answered later had none for the connection's life.
 
-**Fix.** Once that shard has the mark, the gateway sends a TestRequest, and takes the generation at its answer (`LateGeneration`).
-Taking it at once would let a connection that its client has left outrank the next. Logging the session out would be exact too, but would interrupt its trading on the other shards.
+**First fix.** Once that shard had the mark, the gateway sent a TestRequest, and took a generation there at its answer. But of two programs that both stayed connected, the one whose mark arrived last won.
 
-**Cost.** That shard's first requests wait for one round trip, or 0.4 s at most. Until the answer, only the fence applies.
-If two programs both stay connected, the one whose mark reached that shard last wins there, though it may have logged on first.
+**Fix.** A logon has one generation for all shards, from the [ranks](../generations.md#ranks) of those that answer.
 
 **Test.** `MoveTest`.

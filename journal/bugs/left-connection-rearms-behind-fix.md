@@ -6,10 +6,10 @@
 
 **Cause.** The library's [generation](../generations.md) is its start's time, which the journal had never seen. The FIX logon's was only just above the journal's, and so lower. Both had one, so no fence applied.
 
-**Fix.** A FIX logon's generation is at least the time of day. The mark keeps the latest such time, so that FIX logons stay in order among gateways whose clocks differ.
-The time of the mark's own entry would have needed no field, but it can fall at a takeover.
+**First fix.** A FIX logon's generation was at least the time of day. A connection whose number was ahead of the gateway's clock still won.
 
-**Still open.** A connection that has not acted on the shard still wins if its number is ahead of the gateway's clock at the FIX logon.
-To close that, the fence must apply between a generation that a client gave and one that a gateway took.
+**Fix.** Each shard journals a connection's [rank](../generations.md#ranks) when it arrives, and a FIX logon gets a higher one.
 
-**Test.** `MoveTest`, where the open case is expected to fail.
+**Cost.** One entry on each shard for each FIX logon.
+
+**Test.** `MoveTest`.

@@ -6,7 +6,6 @@
 
 **Cause.** A FIX logon's [generation](../generations.md) could be only 1 above the journal's. A library adds 1 at each logon, which is journaled only when it acts.
 
-**Fix.** A FIX logon leaps by 100,000, which stops at 2^62. Otherwise quick logons could pass the greatest number that a client may give, and shut the libraries out.
-The libraries' own leap of 1,000,000 would tie with a library that leaps from the same number.
+**Fix.** A FIX logon takes the next [rank](../generations.md#ranks), which is above millions of a library's logons. At first it leapt by 100,000.
 
-**Test.** `MoveTest` and `GenerationLeapTest`.
+**Test.** `MoveTest`.

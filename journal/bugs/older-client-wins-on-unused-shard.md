@@ -6,9 +6,10 @@
 
 **Cause.** On a shard where it had not acted, a library took any higher [generation](../generations.md) for that of an ended program with a fast clock, and logged on above it.
 
-**Fix.** A client that has acted anywhere does so only if the number is still ahead of its own clock. Otherwise it stops.
+**First fix.** A client that had acted anywhere did so only if the number was still ahead of its own clock. The older program still won if it had never acted, or if the clocks differed.
 
-**Cost.** Clocks decide. A client also stops for an ended program whose clock was ahead by more than the time between their starts, if it first meets that number after its own clock has passed it. A restart cures that.
-The older program still wins if it has never acted, or if the newer one's start is still ahead of the older one's clock.
+**Fix.** The venue [ranks](../generations.md#ranks) programs at their first logons, so a higher generation is a later program's. Ranks also decide between two that meet at one gateway.
 
-**Test.** `RivalOnAnotherShardTest`, and Python's `test_on_an_unused_shard_it_passes_only_a_generation_that_is_ahead_of_its_clock`.
+**Cost.** One entry on each shard when a program starts, and a round trip in its first logon.
+
+**Test.** `RivalOnAnotherShardTest`, `RankedProgramsTest`, and Python's `test_it_stops_without_having_acted_if_every_shard_has_ranked_it`.

@@ -1,33 +1,42 @@
 """Numbers a client's connections, so that nothing it left on one is sequenced behind the next."""
 
-import time
-
 from .messages import Json
-
-# More than another client will ever move.
-_LEAP = 1_000_000
 
 
 class Generations:
-    """They count up from the client's start, so of two clients the later always outranks the other."""
+    """They count up from the venue's offer, so of two clients the later always outranks the other."""
 
-    def __init__(self, started_micros: int) -> None:
-        self._last = started_micros
+    def __init__(self) -> None:
+        self._last = 0
+        self._is_unsent = False
+        self._outranks_all_earlier = False
         self._acted_on: set[int] = set()
 
-    def next(self) -> int:
-        self._last += 1
-        return self._last
+    def for_logon(self) -> Json:
+        return self._next() if self._last else {"wants_generation": True}
+
+    def on_offer(self, offer: Json) -> None:
+        self._last = int(offer["generation"])
+        self._outranks_all_earlier = offer["from_every_shard"]
+        self._is_unsent = True
+
+    def answer_to_offer(self) -> Json | None:
+        return {"type": "generation", **self._next()} if self._is_unsent else None
 
     def on_report(self, report: Json) -> None:
         is_own = report.get("request") and (report.get("original") or not report["repeat"])
-        if is_own and report.get("kind") != "cancel":
+        if self._last and is_own and report.get("kind") != "cancel":
             self._acted_on.add(report["shard"])
 
-    def may_pass(self, shard: int, later: int) -> bool:
-        """It may be an ended program's, whose clock was ahead. Where this client has acted, it is a rival's.
+    def start_again(self, later: Json) -> bool:
+        """Returns whether the client may go on, with a new offer, after a higher generation has acted.
 
-        Once it has acted anywhere, it takes a time between its own start and now for a later program's start.
+        That can be an earlier program's only if a shard had no part in the offer. One that is connected stays.
         """
-        self._last = max(self._last, later + _LEAP)
-        return not self._acted_on or (shard not in self._acted_on and later > time.time_ns() // 1000)
+        self._last = 0
+        return not (self._outranks_all_earlier or later["shard"] in self._acted_on or later["connected"])
+
+    def _next(self) -> Json:
+        self._last += 1
+        self._is_unsent = False
+        return {"generation": str(self._last)}

@@ -89,7 +89,7 @@ class Session:
         self.logon_count = 0
         self.overtaking = Overtaking(logon["session"])
         self._finder = Finder(gateways, tls)
-        self._generations = Generations(logon["started_micros"])
+        self._generations = Generations()
         self._sends_generations = bool(logon["session"]) and not is_shared
         self._scout = Scout(gateways, tls, logon)
         self._dialled_at = self._lost_at = time.monotonic()
@@ -219,7 +219,7 @@ class Session:
         pinging = asyncio.create_task(self._ping())
         answered = False
         try:
-            generation = {"generation": str(self._generations.next())} if self._sends_generations else {}
+            generation = self._generations.for_logon() if self._sends_generations else {}
             socket.send(json.dumps({**self.logon, **generation, **self.reports.for_logon()}))
             while True:
                 message = _parse(await socket.receive())
@@ -285,11 +285,16 @@ class Session:
         self._scout.on_accepted(gateway, message)
         socket.silence_s = self._silence_s
         self._socket = socket
+        self._answer_offer()
         self.logon_count += 1
         self._wake_those_in_doubt()
         self._reached_at = time.monotonic()
         self._subscribe()
         self._announce()
+
+    def _answer_offer(self) -> None:
+        if self._socket and (answer := self._generations.answer_to_offer()):
+            self._socket.send(json.dumps(answer))
 
     def _on_message(self, message: Json) -> None:
         feed = self._feed if self._feed_started else None
@@ -313,8 +318,11 @@ class Session:
             case "close" if "cuts" in message:
                 cuts = [Cut(cut["shard"], int(cut["position"]), int(cut["time_micros"])) for cut in message["cuts"]]
                 raise HistoryChanged(message["reason"], cuts, self.save(self.reports.rewound(message["cuts"])))
+            case "generation_offer":
+                self._generations.on_offer(message)
+                self._answer_offer()
             case "later_generation":
-                if not self._generations.may_pass(message["shard"], int(message["generation"])):
+                if not self._generations.start_again(message):
                     raise Refused("another client has taken the session over")
                 raise ConnectionError("an earlier client of the session had a higher generation")
             case "close":

@@ -48,6 +48,7 @@ class ScriptedGateway:
         self.cursors: list[Json] = []
         self.defers_start = False
         self.generations: list[int] = []
+        self.offers_from_every_shard = True
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
         self._reports = 0
@@ -125,7 +126,13 @@ class ScriptedGateway:
             self.defers_start = request.get("defers_start", False)
             if "generation" in request:
                 self.generations.append(int(request["generation"]))
+            if request.get("wants_generation"):
+                generation = str(len(self._peers) << 32)
+                offer = {"generation": generation, "from_every_shard": self.offers_from_every_shard}
+                peer.send({"type": "generation_offer", **offer})
             self.on_logon(peer)
+        elif request["type"] == "generation":
+            self.generations.append(int(request["generation"]))
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
         elif request["type"] != "ping":

@@ -61,33 +61,29 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.north.generations, [])
 
     async def test_it_goes_above_an_ended_programs_generation_and_stops_for_a_rivals(self) -> None:
+        self.north.offers_from_every_shard = False
         client = await self.connect([self.north.url])
         order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
         await until(lambda: self.north.requests)
-        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**61)})
+        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**61), "connected": False})
         await until(lambda: len(self.north.requests) == 2)
-        self.assertGreater(self.north.generations[-1], 2**61)
+        self.assertGreater(self.north.generations[1] >> 32, self.north.generations[0] >> 32)
         self.north.report("ack", client_id="a", fill_count=0, request=self.north.requests[-1]["request"])
         await order
 
-        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62)})
+        await self.assert_stops_for_a_later_generation(client, is_connected=False)
 
+    async def test_it_stops_without_having_acted_if_every_shard_has_ranked_it(self) -> None:
+        await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=False)
+
+    async def test_it_never_takes_the_session_from_a_connected_program(self) -> None:
+        self.north.offers_from_every_shard = False
+        await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=True)
+
+    async def assert_stops_for_a_later_generation(self, client: Client, is_connected: bool) -> None:
+        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62), "connected": is_connected})
         with self.assertRaisesRegex(Refused, "taken the session over"):
-            await client.new(1, "X", "buy", 1, 1)
-
-    async def test_on_an_unused_shard_it_passes_only_a_generation_that_is_ahead_of_its_clock(self) -> None:
-        client = await self.connect([self.north.url])
-        order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
-        await until(lambda: self.north.requests)
-        self.north.report("ack", client_id="a", fill_count=0, request=self.north.requests[-1]["request"])
-        await order
-        self.north.send({"type": "later_generation", "shard": 1, "generation": str(2**61)})
-        await until(lambda: len(self.north.sessions) == 2)
-
-        with mock.patch("time.time_ns", return_value=1000 * (2**62 + 1)):
-            self.north.send({"type": "later_generation", "shard": 1, "generation": str(2**62)})
-            with self.assertRaisesRegex(Refused, "taken the session over"):
-                await asyncio.wait_for(client.wait_until_stopped(), 10)
+            await asyncio.wait_for(client.wait_until_stopped(), 10)
 
     async def test_but_not_for_a_silence_of_its_own(self) -> None:
         await self.connect([self.north.url, self.south.url], silence_s=3)

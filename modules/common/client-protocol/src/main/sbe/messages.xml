@@ -167,6 +167,8 @@
     <field name="startedMicros" id="9" type="int64" description="When this client started, by its own clock, or 0. Of two clients of one session, the one that started later keeps it. A block of 2 bytes leaves it out."/>
     <field name="defersStart" id="10" type="Bool" sinceVersion="4" description="The shards that have no cursor wait for a StartFrom."/>
     <field name="listingDigest" id="25" type="int64" sinceVersion="4" description="Of the Listing frames of an earlier logon, or 0. If they still hold, none is sent."/>
+    <field name="lastGeneration" id="26" type="int64" sinceVersion="4" description="That of this client's last connection, or 0. Between two clients that have one, it counts in place of startedMicros."/>
+    <field name="wantsGeneration" id="27" type="Bool" sinceVersion="4" description="The client has none yet, and asks for a GenerationOffer."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -315,6 +317,11 @@
   <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard. Close follows.">
     <field name="generation" id="1" type="int64"/>
     <field name="shard" id="2" type="uint16"/>
+    <field name="isConnected" id="3" type="Bool" description="Whether that one's client is known to be logged on."/>
+  </sbe:message>
+  <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if no shard had answered by then, once one has. It counts when it is sent back in a Generation.">
+    <field name="generation" id="1" type="int64" description="Add 1 for each further connection."/>
+    <field name="fromEveryShard" id="2" type="Bool" description="If so, it is above those of all earlier clients of the session."/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>

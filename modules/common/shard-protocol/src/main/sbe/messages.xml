@@ -331,8 +331,9 @@
   <sbe:message name="LaterGeneration" id="176" description="The session's connections of lower generations are over. It comes before the Reject of such an attempt, and when one is present with a grace period.">
     <field name="session" id="1" type="int32"/>
     <field name="generation" id="2" type="int64"/>
+    <field name="isConnected" id="3" type="Bool" description="Some gateway has the session in that generation, or a later one."/>
   </sbe:message>
-  <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period that a Presence gave the session. The gateway may ask again.">
+  <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period or the rank that a Presence gave the session. The gateway may ask again.">
     <field name="session" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">

@@ -6,6 +6,7 @@ import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
 import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.LaterGenerationDecoder;
@@ -20,6 +21,7 @@ import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
@@ -50,7 +52,7 @@ public final class ClientCore implements Duty {
     private final ReportStream reports;
     private final Queries queries;
     private final GatewayFinder finder;
-    private final Generations generations;
+    private final Generations generations = new Generations();
     /** Instruments that only earlier gateways have named. A resume may have lost them, and freed their IDs. */
     private final IntHashSet unconfirmed = new IntHashSet();
 
@@ -76,7 +78,6 @@ public final class ClientCore implements Duty {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
-        generations = new Generations(loop.wallMicros());
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
@@ -330,6 +331,16 @@ public final class ClientCore implements Duty {
         private final UnknownDecoder unknown = new UnknownDecoder();
 
         @Override
+        public long lastGeneration() {
+            return generations.last();
+        }
+
+        @Override
+        public boolean wantsGeneration() {
+            return settings.session() != 0 && !sharesSession && generations.last() == Generation.NONE;
+        }
+
+        @Override
         public boolean defersStart() {
             return reports.defersStart();
         }
@@ -365,9 +376,7 @@ public final class ClientCore implements Duty {
             if (isDeferred) {
                 reports.startUnheardShards(accepted);
             }
-            if (settings.session() != 0 && !sharesSession) {
-                accepted.sendGeneration(generations.next());
-            }
+            sendGeneration(accepted);
             requestGuard();
             submissions.onConnected(accepted);
             queries.onConnected(accepted);
@@ -386,6 +395,7 @@ public final class ClientCore implements Duty {
                 case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
                 case RejectDecoder.TEMPLATE_ID -> onReject(frame);
                 case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
+                case GenerationOfferDecoder.TEMPLATE_ID -> sendGeneration(from);
                 case LaterGenerationDecoder.TEMPLATE_ID -> onLaterGeneration(from, frame);
                 case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
@@ -458,9 +468,19 @@ public final class ClientCore implements Duty {
             }
         }
 
+        private void sendGeneration(Connection to) {
+            Generations.Offer offer = to.offer();
+            if (offer != null) {
+                generations.startFrom(offer);
+            }
+            if (generations.last() != Generation.NONE) {
+                to.sendGeneration(generations.next());
+            }
+        }
+
         private void onLaterGeneration(Connection from, DirectBuffer frame) {
             var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-            if (generations.pass(later.shard(), later.generation(), loop.wallMicros())) {
+            if (generations.startAgain(later.shard(), later.isConnectedRaw() != 0)) {
                 // Before the rejects are read, so that those attempts are sent again.
                 from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
             } else {

@@ -5,6 +5,7 @@ import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.EntitlementsDecoder;
 import halyard.clientprotocol.sbe.GenerationEncoder;
+import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingDecoder;
@@ -20,6 +21,7 @@ import halyard.clientprotocol.sbe.SubmitEncoder;
 import halyard.clientprotocol.sbe.SubmitWithTermsEncoder;
 import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.orders.Action;
+import halyard.orders.Generation;
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
@@ -49,6 +51,14 @@ final class Connection implements LinkHandler {
         /** When the client started, which tells it from a rival. A probe has no session, and gives 0. */
         default long startedMicros() {
             return 0;
+        }
+
+        default long lastGeneration() {
+            return Generation.NONE;
+        }
+
+        default boolean wantsGeneration() {
+            return false;
         }
 
         /** Whether the shards without a cursor are to wait for {@link Connection#startFrom}. */
@@ -122,6 +132,7 @@ final class Connection implements LinkHandler {
     private @Nullable Listing listing;
     private @Nullable QuoteBatch quotes;
     private String firstLogon = "";
+    private Generations.@Nullable Offer offer;
     private int gatewayVersion;
     private int reach = -1;
     private boolean cutOff;
@@ -187,6 +198,10 @@ final class Connection implements LinkHandler {
                 .clockNs(clockNs)
                 .firstLogon(earlierLogon)
                 .limit());
+    }
+
+    Generations.@Nullable Offer offer() {
+        return offer;
     }
 
     void sendGeneration(long generation) {
@@ -347,6 +362,8 @@ final class Connection implements LinkHandler {
                 .session(logon.session())
                 .startedMicros(owner.startedMicros())
                 .listingDigest(instruments.digest)
+                .lastGeneration(owner.lastGeneration())
+                .wantsGeneration(Wire.bool(owner.wantsGeneration()))
                 .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
@@ -409,6 +426,10 @@ final class Connection implements LinkHandler {
         int templateId = headerIn.templateId();
         if (!GatewayFrames.isRoutine(templateId)) {
             owner.onNews();
+        }
+        if (templateId == GenerationOfferDecoder.TEMPLATE_ID) {
+            var in = new GenerationOfferDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+            offer = new Generations.Offer(in.generation(), in.fromEveryShardRaw() != 0);
         }
         if (templateId == CloseDecoder.TEMPLATE_ID) {
             onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));

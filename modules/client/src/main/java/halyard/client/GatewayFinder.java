@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * and the first to accept wins. With one, its {@link Scout} looks for a better.
  */
 final class GatewayFinder implements Connection.Owner {
+    /** A first logon waits for the shards. With the next gateway's own round trips, this covers West's wait. */
+    private static final long OFFER_NS = 100_000_000;
+
     private static final long HEAD_START_NS = 50_000_000;
     /** A client that leaves again within this may be part of what makes the gateways slow. */
     private static final long CALM_AFTER_NS = 3_000_000_000L;
@@ -116,6 +119,16 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public long lastGeneration() {
+        return session.lastGeneration();
+    }
+
+    @Override
+    public boolean wantsGeneration() {
+        return session.wantsGeneration();
+    }
+
+    @Override
     public boolean defersStart() {
         return session.defersStart();
     }
@@ -133,6 +146,9 @@ final class GatewayFinder implements Connection.Owner {
 
     @Override
     public void onOpen(Connection dial) {
+        if (wantsGeneration()) {
+            nextDialNs = Math.max(nextDialNs, loop.nanoTime() + OFFER_NS);
+        }
         // That host is there, so a logon at the next would only add to the crowd. But a site that was left may be
         // frozen.
         if (leftSite != null && dial.gateway.site() != leftSite) {

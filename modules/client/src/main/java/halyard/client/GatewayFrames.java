@@ -12,6 +12,7 @@ import halyard.clientprotocol.sbe.FeedNoticeDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.LaterGenerationDecoder;
@@ -62,6 +63,7 @@ final class GatewayFrames {
     private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout LATER_GENERATION = fixed("LaterGeneration", LaterGenerationDecoder.BLOCK_LENGTH);
+    private static final Layout GENERATION_OFFER = fixed("GenerationOffer", GenerationOfferDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
     private static final Layout SUBSCRIBED = fixed("Subscribed", SubscribedDecoder.BLOCK_LENGTH);
@@ -123,6 +125,7 @@ final class GatewayFrames {
             case RejectDecoder.TEMPLATE_ID -> REJECT;
             case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
             case LaterGenerationDecoder.TEMPLATE_ID -> LATER_GENERATION;
+            case GenerationOfferDecoder.TEMPLATE_ID -> GENERATION_OFFER;
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
             case SubscribedDecoder.TEMPLATE_ID -> SUBSCRIBED;
             case FeedHeartbeatDecoder.TEMPLATE_ID -> IDLE;

@@ -1,34 +1,43 @@
 package halyard.client;
 
+import halyard.orders.Generation;
 import java.util.BitSet;
 
-/** Numbers a client's connections. They count up from its start, so of two clients the later outranks the other however often that moves. */
+/** Numbers a client's connections. They count up from the venue's offer, so of two clients the later outranks the other however often that moves. */
 final class Generations {
-    /** More than the other client will ever move. */
-    private static final long LEAP = 1_000_000;
+    /** As in the message of that name. */
+    record Offer(long generation, boolean isFromEveryShard) {}
 
     private final BitSet actedOn = new BitSet();
-    private long last;
+    private long last = Generation.NONE;
+    private boolean outranksAllEarlier;
 
-    Generations(long startedMicros) {
-        last = startedMicros;
+    /** {@link Generation#NONE} while it needs an offer. */
+    long last() {
+        return last;
     }
 
     long next() {
         return ++last;
     }
 
+    void startFrom(Offer offer) {
+        last = offer.generation;
+        outranksAllEarlier = offer.isFromEveryShard;
+    }
+
     void onActed(int shard) {
-        actedOn.set(shard);
+        if (last != Generation.NONE) {
+            actedOn.set(shard);
+        }
     }
 
     /**
-     * Returns whether the client may go on, above that generation. It may be that of a program which has ended, and whose
-     * clock was ahead. But where this client has acted, only one that came after it can be ahead. Once it has
-     * acted anywhere, it takes a time between its own start and now for a later program's start.
+     * Returns whether the client may go on, with a new offer, after a higher generation has acted on the shard. That can be an
+     * earlier program's only if a shard had no part in the offer, and one that is still connected keeps the session.
      */
-    boolean pass(int shard, long later, long nowMicros) {
-        last = Math.max(last, later + LEAP);
-        return actedOn.isEmpty() || (!actedOn.get(shard) && later > nowMicros);
+    boolean startAgain(int shard, boolean isRivalConnected) {
+        last = Generation.NONE;
+        return !outranksAllEarlier && !actedOn.get(shard) && !isRivalConnected;
     }
 }

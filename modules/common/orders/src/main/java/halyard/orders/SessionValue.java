@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A short text that gateways keep in a {@link SessionRecord}. No engine reads the text.
  *
@@ -12,7 +14,9 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         FIX_MARK,
         DROP_COPY_MARK,
         /** Its version is the greatest {@link Generation} that has acted, and it has no text. */
-        GENERATION
+        GENERATION,
+        /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
+        RANK
     }
 
     private static final int MAX_TEXT_LENGTH = 96;
@@ -32,9 +36,18 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         return new SessionValue(session, Slot.GENERATION, generation, "");
     }
 
-    /** Whether it replaces that version of its slot. Generations may skip numbers. */
-    public boolean follows(long lastVersion) {
-        return slot == Slot.GENERATION ? version > lastVersion : version == lastVersion + 1;
+    /** Raises the session's rank by one, or to {@code least} if that is more. */
+    public static SessionValue rank(int session, long least) {
+        return new SessionValue(session, Slot.RANK, least, "");
+    }
+
+    /** What it puts in place of that version of its slot, or null if that stays. Generations may skip numbers. */
+    public @Nullable SessionValue after(long lastVersion) {
+        return switch (slot) {
+            case RANK -> rank(session, Math.max(version, lastVersion + 1));
+            case GENERATION -> version > lastVersion ? this : null;
+            default -> version == lastVersion + 1 ? this : null;
+        };
     }
 
     public static SessionValue read(ByteReader in) {

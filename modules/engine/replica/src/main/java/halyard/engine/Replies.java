@@ -104,11 +104,12 @@ public final class Replies {
                 .limit());
     }
 
-    public void laterGeneration(int session, long generation) {
+    public void laterGeneration(int session, long generation, boolean isConnected) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .session(session)
                 .generation(generation)
+                .isConnected(isConnected ? Bool.YES : Bool.NO)
                 .limit());
     }
 

@@ -148,6 +148,7 @@ final class GatewayBenchmark implements Loop {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
+                    .wantsGeneration(Bool.NO)
                     .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
             logon.cursorsCount(1)

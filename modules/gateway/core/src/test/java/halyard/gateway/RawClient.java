@@ -13,6 +13,7 @@ import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
+import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -167,7 +168,7 @@ final class RawClient implements LinkHandler {
                     .session(session)
                     .startedMicros(startedMicros)
                     .defersStart(defersStart ? Bool.YES : Bool.NO);
-            logon.listingDigest(listingDigest);
+            logon.listingDigest(listingDigest).lastGeneration(0).wantsGeneration(Bool.NO);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()
@@ -352,6 +353,7 @@ final class RawClient implements LinkHandler {
                 var change = new FeedStateDecoder().wrapAndApplyHeader(frame, 0, in);
                 feed.add(line(change.instrument(), change.state()));
             }
+            case GenerationOfferDecoder.TEMPLATE_ID -> {} // A damaged logon may ask for one.
             default -> assertThat(in.templateId()).isEqualTo(SubscribedDecoder.TEMPLATE_ID);
         }
     }

@@ -6,7 +6,6 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -34,33 +33,34 @@ class MoveTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug("left-connection-rearms-behind-fix")
     void evenIfThatOnesClockIsAhead() {
         assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD)).isEqualTo(PASSED);
     }
 
     @Test
-    void aShardThatWasAwayAtTheLogonGetsAGenerationOnceTheClientShowsThatItIsStillThere(@TempDir Path folder) {
+    void logonsKeepTheirOrderOnAShardThatWasAwayForThem(@TempDir Path folder) throws InterruptedException {
         try (var venue = new TestVenue(folder)) {
             assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
-            try (var other = venue.trader(SOUTH)) {
-                other.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            for (Site site : List.of(NORTH, SOUTH)) {
+                try (var other = venue.trader(site)) {
+                    other.ask(order("a-" + site, 1, "S2", "buy", "1", "5")).has("150=0");
+                }
             }
             venue.restartEnginesWith(List.of(1));
-            try (var next = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71)) {
-                List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
-                Received question = next.nextOfAnyType();
-                while (!question.get(35).equals("1")) {
-                    question = next.nextOfAnyType();
+            try (var old = RawClient.loggedOn(venue.address(NORTH), ACME_KEY, 71);
+                    var next = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71)) {
+                // So the earlier logon is the last to reach the shard.
+                CompletableFuture<Boolean> thaw = venue.freezeGateway(NORTH);
+                try {
+                    List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
+                    enter(next, "first");
+                } finally {
+                    thaw.complete(true);
                 }
-                next.confirms = false;
-                enter(next, "unproven");
-                assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
-
-                next.send("35=0|112=" + question.get(112));
-                enter(next, "proven");
 
                 assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo(PASSED);
+                answerTo(old, "late").has("35=5|58=" + PASSED);
+                enter(next, "second");
             }
         }
     }
@@ -85,13 +85,19 @@ class MoveTest extends SharedVenue {
         }
     }
 
-    /** On the first shard. It skips the reports of the session's other orders. */
     private static void enter(RawClient client, String id) {
-        Received answer = client.ask(order(id, 1, "S1", "buy", "1", "5"));
-        while (answer.get(11).startsWith("other-")) {
-            answer = client.next();
+        answerTo(client, id).has("150=0|11=" + id);
+    }
+
+    /** Sends an order to the first shard until that is back. It skips the reports of the session's other orders. */
+    private static Received answerTo(RawClient client, String id) {
+        String order = order(id, 1, "S1", "buy", "1", "5");
+        Received answer = client.ask(order);
+        while (!answer.get(35).equals("5")
+                && !(answer.get(35).equals("8") && answer.get(11).equals(id))) {
+            answer = answer.get(35).equals("j") ? client.ask(order) : client.next();
         }
-        answer.has("150=0|11=" + id);
+        return answer;
     }
 
     private String orderBehindALaterLogon(int session, long generation) {

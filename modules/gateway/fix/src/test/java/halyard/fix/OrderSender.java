@@ -7,6 +7,7 @@ import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
 import halyard.orders.Generation;
+import halyard.orders.SessionValue;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,13 @@ final class OrderSender extends QuietClient {
     private final CompletableFuture<String> fate;
     private final BooleanSupplier mayAct;
     private final Session session;
+    private final GatewayCore core;
+    /** Its gateway has only just started, so that takes a while. */
+    final CompletableFuture<Boolean> logonReachedTheShard = new CompletableFuture<>();
 
     OrderSender(GatewayCore core, int number, long generation, BooleanSupplier mayAct, CompletableFuture<String> fate) {
         this.fate = fate;
+        this.core = core;
         this.mayAct = mayAct;
         order.account = 1;
         order.instrument = 1;
@@ -29,7 +34,7 @@ final class OrderSender extends QuietClient {
         order.quantity = 1;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), number, List.of(), this);
         if (generation != Generation.NONE) {
-            session.generations.assign(shard -> generation);
+            session.generations.assign(generation);
         }
     }
 
@@ -37,6 +42,13 @@ final class OrderSender extends QuietClient {
     public void onTick() {
         if (mayAct.getAsBoolean()) {
             session.submit(1, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
+        } else {
+            core.shards[0].records.read(session.key, record -> {
+                if (record != null
+                        && record.versionOf(SessionValue.Slot.RANK) >= Generation.rankOf(session.generations.own())) {
+                    logonReachedTheShard.complete(true);
+                }
+            });
         }
     }
 
@@ -50,5 +62,6 @@ final class OrderSender extends QuietClient {
     @Override
     public void onEnded(EndCause cause, String reason) {
         fate.complete(reason);
+        logonReachedTheShard.complete(false);
     }
 }

@@ -328,12 +328,11 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void theLargestMarkFitsARecordAndReadsBack() {
-        var mark = new Mark(
-                Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true, 1L << 40, 1L << 56);
+        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true, 1L << 40);
 
         var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
-        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0, false, 0, 0));
+        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0, false, 0));
     }
 
     @Test

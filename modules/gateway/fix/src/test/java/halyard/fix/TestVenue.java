@@ -295,17 +295,18 @@ public final class TestVenue implements AutoCloseable {
 
     /** {@code meanwhile} runs between its logon and its order. */
     String sendOrderOutsideFix(int session, long generation, Runnable meanwhile) {
-        var opened = new CompletableFuture<Boolean>();
+        var opened = new CompletableFuture<OrderSender>();
         var mayAct = new CompletableFuture<Boolean>();
         var fate = new CompletableFuture<String>();
         try (var loop = new NettyLoop("other", 0, failures::add)) {
             loop.start(started -> {
                 var core = newCore(started);
-                new OrderSender(core, session, generation, mayAct::isDone, fate).onTick();
-                opened.complete(true);
+                opened.complete(new OrderSender(core, session, generation, mayAct::isDone, fate));
                 return core;
             });
-            opened.orTimeout(20, TimeUnit.SECONDS).join();
+            opened.thenCompose(sender -> sender.logonReachedTheShard)
+                    .orTimeout(20, TimeUnit.SECONDS)
+                    .join();
             meanwhile.run();
             mayAct.complete(true);
             return fate.orTimeout(20, TimeUnit.SECONDS).join();

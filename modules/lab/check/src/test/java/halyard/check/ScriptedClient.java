@@ -68,6 +68,7 @@ final class ScriptedClient {
         var logon = new LogonEncoder()
                 .wrapAndApplyHeader(blank(), 0, HEADER)
                 .startedMicros(0)
+                .wantsGeneration(Bool.NO)
                 .defersStart(Bool.NO)
                 .session(session);
         var cursors = logon.cursorsCount(resuming && session > 0 ? ScriptedVenue.SHARDS : 0);

@@ -33,6 +33,7 @@ class ClientPortFuzzTest {
             var message = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
+                    .wantsGeneration(Bool.NO)
                     .defersStart(Bool.NO)
                     .session(SESSION);
             message.cursorsCount(1).next().shard(0).position(3).reportNumber(0);

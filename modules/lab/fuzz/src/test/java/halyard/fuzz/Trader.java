@@ -44,7 +44,11 @@ final class Trader {
     static byte[] logon(int session) {
         return Frames.encode(frame -> {
             var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder());
-            logon.startedMicros(0).defersStart(Bool.NO).session(session).cursorsCount(0);
+            logon.startedMicros(0)
+                    .wantsGeneration(Bool.NO)
+                    .defersStart(Bool.NO)
+                    .session(session)
+                    .cursorsCount(0);
             return logon.key(FuzzedVenue.KEY).limit();
         });
     }

@@ -23,6 +23,7 @@ final class PlainFrames {
         var out = new LogonEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .startedMicros(0)
+                .wantsGeneration(Bool.NO)
                 .defersStart(Bool.NO)
                 .session(session);
         out.cursorsCount(0);

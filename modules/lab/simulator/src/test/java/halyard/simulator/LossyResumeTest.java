@@ -69,8 +69,8 @@ final class LossyResumeTest extends Scenario {
         assertThat(client.core().gateway())
                 .extracting(gateway -> gateway.site())
                 .isEqualTo(Site.SOUTH);
-        // Behind the epoch's start, the directory's word that it is complete in this era, and the generation.
-        assertThat(ack.position()).isEqualTo(lastSurvivor + 4);
+        // Behind the epoch's start, the directory's word that it is complete in this era, the rank and the generation.
+        assertThat(ack.position()).isEqualTo(lastSurvivor + 5);
         assertThat(Era.of(ack.epoch())).isEqualTo(1);
     }
 

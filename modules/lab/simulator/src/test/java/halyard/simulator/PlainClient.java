@@ -59,6 +59,7 @@ final class PlainClient implements LinkHandler {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .startedMicros(0)
+                    .wantsGeneration(Bool.NO)
                     .defersStart(Bool.NO)
                     .session(session);
             LogonEncoder.CursorsEncoder cursors = logon.cursorsCount(cursor.isPresent() ? 1 : 0);

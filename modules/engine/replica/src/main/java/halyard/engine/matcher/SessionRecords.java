@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntObjConsumer;
@@ -54,14 +55,16 @@ public final class SessionRecords {
         SessionValue value = stored.value();
         SessionRecord.Stored last =
                 values.getOrDefault(value.session(), Map.of()).get(value.slot());
-        if (value.follows(last == null ? 0 : last.value().version())) {
-            restore(stored);
+        SessionValue next = value.after(last == null ? 0 : last.value().version());
+        if (next != null) {
+            restore(new SessionRecord.Stored(next, stored.position(), stored.epoch(), stored.timeMicros()));
         }
     }
 
+    /** With the ranks. */
     public List<SessionValue> generations() {
         return values.values().stream()
-                .map(slots -> slots.get(SessionValue.Slot.GENERATION))
+                .flatMap(slots -> Stream.of(slots.get(SessionValue.Slot.GENERATION), slots.get(SessionValue.Slot.RANK)))
                 .filter(Objects::nonNull)
                 .map(SessionRecord.Stored::value)
                 .toList();

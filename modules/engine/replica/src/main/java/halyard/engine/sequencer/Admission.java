@@ -158,7 +158,7 @@ public final class Admission implements MatcherView.Answers {
             return false;
         }
         if (generations.hasPassed(action.session, attempt.generation)) {
-            attempt.from.direct.laterGeneration(action.session, generations.of(action.session));
+            generations.tellLater(attempt.from.direct, action.session);
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }

@@ -18,6 +18,8 @@ final class Lease {
         long logonNs;
 
         long generation;
+        /** Numbers the logons as this replica hears of them. */
+        long arrival;
 
         // For Fences: the last that it was told, and the numbers of the last that another core raised.
         Fences.@Nullable Fence lastFence;
@@ -36,6 +38,13 @@ final class Lease {
         /** Two connections that both have a generation need no fence. */
         boolean hasMissedFence(long fencesSeen, long ofGeneration) {
             return fencesSeen < (ofGeneration == Generation.NONE ? rivalFence : rivalFenceWithoutGeneration);
+        }
+
+        boolean isLaterThan(Member other) {
+            boolean areNumbered = generation != Generation.NONE && other.generation != Generation.NONE;
+            return (areNumbered && generation != other.generation)
+                    ? generation > other.generation
+                    : arrival > other.arrival;
         }
 
         boolean isPresent() {

@@ -1,5 +1,8 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.Control;
+import halyard.orders.Generation;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
@@ -10,6 +13,7 @@ final class Leases {
     private final Admission admission;
     private final Members members;
     private final Guards guards;
+    private long arrivals;
 
     Leases(Sequencer sequencer, Admission admission) {
         this.sequencer = sequencer;
@@ -26,15 +30,24 @@ final class Leases {
                 remove(member, nowNs);
                 continue;
             }
+            if (member.arrival == 0 || member.logonNs != change.logonNs()) {
+                member.arrival = ++arrivals;
+            }
             admission.fences().onArrival(member, change.logonNs());
             member.generation = change.generation();
+            if (!sequencer.generations().knowsRankOf(member.session, member.generation)) {
+                var rank = SessionValue.rank(member.session, Generation.rankOf(member.generation));
+                append(member, new Control.SetSessionValues(List.of(rank)), true);
+            }
             if (!sequencer.generations().dismisses(member)
                     && member.graceMs != 0
                     && member.graceMs != guards.graceOf(member.session)) {
-                arm(
+                append(
                         member,
+                        new Setting.Guard(member.session, member.graceMs),
                         change.kind() == PresenceEntry.Kind.ARMS
-                                && !member.hasMissedFence(fencesSeen, member.generation));
+                                && !member.hasMissedFence(fencesSeen, member.generation)
+                                && !yieldsGuard(member));
             }
         }
         guards.renew(lease, nowNs);
@@ -51,9 +64,20 @@ final class Leases {
         members.remove(member);
     }
 
-    private void arm(Lease.Member member, boolean mayArm) {
-        if (mayArm && admission.isOpen() && sequencer.isReadyIn(admission.epoch()) && sequencer.hasRoom(true)) {
-            sequencer.append(new Setting.Guard(member.session, member.graceMs));
+    /** Two open connections with different periods would otherwise replace each other's for ever. */
+    private boolean yieldsGuard(Lease.Member member) {
+        for (Lease.Member other = members.firstOf(member.session); other != null; other = other.next) {
+            if (other.isPresent() && other.graceMs == guards.graceOf(member.session) && other.isLaterThan(member)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Or else the gateway is told to name the session again. */
+    private void append(Lease.Member member, Control control, boolean isAllowed) {
+        if (isAllowed && admission.isOpen() && sequencer.isReadyIn(admission.epoch()) && sequencer.hasRoom(true)) {
+            sequencer.append(control);
         } else {
             member.lease.replies.unguarded(member.session);
         }

@@ -10,6 +10,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.GenerationOffer;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
@@ -60,6 +61,7 @@ final class Connection implements LinkHandler, Client {
     private Link link;
 
     private @Nullable Session session;
+    private @Nullable GenerationOffer offer;
     private List<Cursor> logonCursors = List.of();
     private long heardNs;
     /** Its logon may be held before it is acted on. */
@@ -232,6 +234,7 @@ final class Connection implements LinkHandler, Client {
             link = held.link;
             accept(Objects.requireNonNull(session));
             held.release();
+            sendHeartbeat(); // It covers the reports that were held.
         }
     }
 
@@ -262,7 +265,7 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEarlierAck(EventReader event) {
-        if (Objects.requireNonNull(logon).startedMicros() != 0) {
+        if (Objects.requireNonNull(logon).program().startedMicros() != 0) {
             server.reports.earlier(link);
         }
         onAck(event, false);
@@ -392,8 +395,8 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation) {
-        server.sessions.laterGeneration(link, shard, generation);
+    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
+        server.sessions.laterGeneration(link, shard, generation, isConnected);
     }
 
     @Override
@@ -421,7 +424,7 @@ final class Connection implements LinkHandler, Client {
     }
 
     private boolean takesSession(Login login, RequestReader.Logon logon) {
-        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.startedMicros(), server.core.awakeNs());
+        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.program(), server.core.awakeNs());
         if (refusal != null) {
             close(codeOf(refusal.cause()), refusal.reason());
         }
@@ -498,22 +501,35 @@ final class Connection implements LinkHandler, Client {
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             server.places.take(login.firm().id());
             session.onInput(firstInputNs);
+            if (logon.program().isNew()) {
+                session.start.awaitOffer();
+                offer = new GenerationOffer(server.core, session, this::tellOffer);
+            }
             if (session.start.isHeld()) {
                 link = new HeldLink(link);
             } else {
                 accept(session);
+                sendHeartbeat();
             }
         }
         return session != null;
     }
 
+    private void tellOffer() {
+        if (offer != null && offer.isReady() && !(link instanceof HeldLink)) {
+            long generation = offer.take();
+            ticket.onOffer(generation);
+            server.sessions.generationOffer(link, generation, offer.isFromEveryShard());
+        }
+    }
+
     private void accept(Session opened) {
+        tellOffer();
         if (moved == null) {
             server.sessions.accept(link, server.core.venueMicros(opened), Objects.requireNonNull(logon), opened);
         } else {
             onListed(server.core.instruments().all());
         }
-        sendHeartbeat();
     }
 
     private void refuseKey(String key) {

@@ -21,11 +21,13 @@ import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.session.Deadline;
+import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
@@ -42,7 +44,7 @@ final class RequestReader {
 
     record Logon(
             int session,
-            long startedMicros,
+            LogonOrder.Program program,
             List<Cursor> cursors,
             boolean defersStart,
             long listingDigest,
@@ -160,9 +162,14 @@ final class RequestReader {
         long listingDigest = header.blockLength() < LogonDecoder.listingDigestEncodingOffset() + Long.BYTES
                 ? 0
                 : logon.listingDigest();
+        boolean tellsGeneration = header.blockLength() > LogonDecoder.wantsGenerationEncodingOffset();
+        var program = new LogonOrder.Program(
+                startedMicros,
+                tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
+                tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value());
         return new Logon(
                 logon.session(),
-                startedMicros,
+                program,
                 cursors,
                 defersStart,
                 listingDigest,

@@ -1,10 +1,12 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.ListingDigest;
+import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
 import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.EntitlementsEncoder;
+import halyard.clientprotocol.sbe.GenerationOfferEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.LaterGenerationEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
@@ -141,11 +143,20 @@ final class SessionWriter {
                 .limit());
     }
 
-    void laterGeneration(Link link, int shard, long generation) {
+    void laterGeneration(Link link, int shard, long generation, boolean isConnected) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .generation(generation)
                 .shard(shard)
+                .isConnected(isConnected ? Bool.YES : Bool.NO)
+                .limit());
+    }
+
+    void generationOffer(Link link, long generation, boolean isFromEveryShard) {
+        link.commit(new GenerationOfferEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .generation(generation)
+                .fromEveryShard(isFromEveryShard ? Bool.YES : Bool.NO)
                 .limit());
     }
 

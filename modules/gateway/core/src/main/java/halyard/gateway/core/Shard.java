@@ -92,7 +92,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
-        lease = new ShardLease(context.clock(), index, connectionFence);
+        lease = new ShardLease(context.clock(), connectionFence);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -221,8 +221,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void onLaterGeneration(int session, long generation) {
-        connectionFence.onLaterGeneration(session, generation);
+    public void onLaterGeneration(int session, long generation, boolean isConnected) {
+        connectionFence.onLaterGeneration(session, generation, isConnected);
     }
 
     @Override

@@ -13,16 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
- * @param logonMicros the latest time of day that any logon of the session has had, which its generation starts from
  */
 public record Mark(
-        long position,
-        long rebuildFrom,
-        long firstUnanswered,
-        long ceiling,
-        boolean changeUntold,
-        long replays,
-        long logonMicros) {
+        long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold, long replays) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -37,12 +30,12 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, position, 1, 0, false, 0, 0);
+        return new Mark(position, position, 1, 0, false, 0);
     }
 
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String text) {
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,6}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,5}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -56,16 +49,11 @@ public record Mark(
                 numbers[2],
                 ceiling,
                 text.startsWith(CHANGE_UNTOLD),
-                numbers.length > 4 ? numbers[4] : 0,
-                numbers.length > 5 ? numbers[5] : 0);
+                numbers.length > 4 ? numbers[4] : 0);
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays, logonMicros);
-    }
-
-    Mark withLogonMicros(long micros) {
-        return new Mark(position, rebuildFrom, firstUnanswered, ceiling, changeUntold, replays, micros);
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays);
     }
 
     public String text() {
@@ -76,7 +64,6 @@ public record Mark(
                 Long.toString(position - rebuildFrom, RADIX),
                 Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
                 Long.toString(ceiling / CEILING_STEP, RADIX),
-                Long.toString(replays, RADIX),
-                Long.toString(logonMicros, RADIX));
+                Long.toString(replays, RADIX));
     }
 }

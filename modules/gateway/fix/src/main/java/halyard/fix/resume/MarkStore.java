@@ -6,7 +6,6 @@ import halyard.gateway.core.session.RecordSlot;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Definitions;
 import halyard.orders.Era;
-import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
@@ -74,12 +73,6 @@ final class MarkStore {
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
     long writtenAt() {
         return slot.writtenAt();
-    }
-
-    /** Above that of every logon whose mark came before this one's, since no term ever falls. The time passes libraries that have yet to act. */
-    long generation(Mark atLogon) {
-        long journaled = record().versionOf(SessionValue.Slot.GENERATION);
-        return Math.max(Generation.leapFrom(journaled), atLogon.logonMicros()) + slot.version();
     }
 
     boolean hasMetFullDisk() {

@@ -4,12 +4,14 @@ import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.session.GenerationOffer;
 import halyard.gateway.core.session.Session;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session's cursors for it, since a stock initiator has none. The Heartbeat that answers a TestRequest is a
@@ -36,6 +38,9 @@ public final class Marks {
     private final Session session;
     private final List<ShardCursor> shards;
     private final long openedNs;
+    /** Null for a drop copy. */
+    private final @Nullable GenerationOffer offer;
+
     private long searchEndsNs = NEVER;
     private boolean begun;
     private boolean isNew;
@@ -59,6 +64,7 @@ public final class Marks {
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
+        offer = context.logon().dropCopy() ? null : new GenerationOffer(context.core(), session, context.stir());
     }
 
     public ShardCursor of(int instrument) {
@@ -94,8 +100,11 @@ public final class Marks {
         return shards.stream().anyMatch(ShardCursor::hasWork);
     }
 
-    /** Whether every shard's last mark is known or, when it is late, any one's. */
+    /** Whether every shard's last mark is known or, when it is late, any one's. It needs a generation too. */
     public boolean areFound(boolean late) {
+        if (offer != null && !(offer.isReady() && (late || offer.isFromEveryShard()))) {
+            return false;
+        }
         return shards.stream().allMatch(shard -> shard.atLogon() != null)
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
@@ -127,10 +136,10 @@ public final class Marks {
         return firstUnanswered;
     }
 
-    /** Call it before the Logon is answered. A shard that answers later gets a {@link LateGeneration}. */
-    public void takeGenerations() {
-        if (!context.logon().dropCopy()) {
-            session.generations.assign(shard -> shards.get(shard).generation());
+    /** Call it before the Logon is answered. After that the client may have moved, and this must not outrank its next connection. */
+    public void takeGeneration() {
+        if (offer != null) {
+            session.generations.assign(offer.take());
         }
     }
 
@@ -177,7 +186,6 @@ public final class Marks {
     }
 
     public void onTestAnswered(CharSequence id) {
-        shards.forEach(shard -> shard.onTestAnswered(id));
         if (awaitsReceipt && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
@@ -203,7 +211,7 @@ public final class Marks {
 
     /** Whether the journal may still have a mark from a receipt that has turned out false. */
     public boolean owesWithdrawal() {
-        return withdrawn && shards.stream().anyMatch(ShardCursor::isUnstartedOrUnwritten);
+        return withdrawn && shards.stream().anyMatch(ShardCursor::hasWork);
     }
 
     private boolean isSearchOver() {

@@ -5,7 +5,6 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
-import halyard.orders.Generation;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.Objects;
@@ -57,7 +56,6 @@ public final class ShardCursor {
 
     private boolean unwritten;
     private long firstNumber;
-    private @Nullable LateGeneration unproven;
 
     ShardCursor(SessionContext context, Session session, Orders orders, int shard) {
         this.orders = orders;
@@ -71,11 +69,6 @@ public final class ShardCursor {
     @Nullable
     Mark atLogon() {
         return store.writtenAt() == Session.NO_POSITION ? null : atLogon;
-    }
-
-    long generation() {
-        Mark found = atLogon();
-        return found == null ? Generation.NONE : store.generation(found);
     }
 
     boolean hasMetFullDisk() {
@@ -109,10 +102,9 @@ public final class ShardCursor {
         return started;
     }
 
-    /** Answers are best given behind the replay, and with a generation, but a long wait must not stop trading. */
+    /** Answers are best given behind the replay, but a long wait must not stop trading. */
     public boolean takesRequests() {
-        return started
-                && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS || (!isReplaying() && unproven == null));
+        return started && (context.core().awakeNs() - startedNs > REPLAY_WAIT_NS || !isReplaying());
     }
 
     /** Whether reports from before the logon have yet to be sent. */
@@ -121,10 +113,7 @@ public final class ShardCursor {
     }
 
     boolean hasWork() {
-        return isUnstartedOrUnwritten() || unproven != null;
-    }
 
-    boolean isUnstartedOrUnwritten() {
         return !started || unwritten;
     }
 
@@ -133,12 +122,6 @@ public final class ShardCursor {
     }
 
     void advance(boolean loggedOn) {
-        if (loggedOn && lacksGeneration()) {
-            if (unproven == null) {
-                unproven = new LateGeneration(context, shard, generation());
-            }
-            unproven.askIfDue();
-        }
         if (!store.isReady()) {
             return;
         }
@@ -155,20 +138,11 @@ public final class ShardCursor {
             }
         } else if (unwritten && earned != null) {
             Mark stored = Objects.requireNonNull(store.latest()).mark();
-            earned = earned.withLogonMicros(stored.logonMicros());
             // A connection that has been left must not cut short the ReplayAll of its successor.
             unwritten = !earned.equals(stored) && stored.replays() <= earned.replays();
             if (unwritten) {
                 store.write(earned);
             }
-        }
-    }
-
-    void onTestAnswered(CharSequence id) {
-        long proven = unproven == null ? Generation.NONE : unproven.provenBy(id);
-        if (proven != Generation.NONE) {
-            unproven = null;
-            session.generations.assign(each -> each == shard ? proven : session.generations.on(each));
         }
     }
 
@@ -239,8 +213,7 @@ public final class ShardCursor {
                 firstUnanswered,
                 0,
                 false,
-                Objects.requireNonNull(atLogon).replays(),
-                atLogon.logonMicros());
+                Objects.requireNonNull(atLogon).replays());
         askedUpTo = position;
         answered = false;
         return true;
@@ -263,10 +236,6 @@ public final class ShardCursor {
             askedUpTo = atLogon.position();
             answered = true;
         }
-    }
-
-    private boolean lacksGeneration() {
-        return !context.logon().dropCopy() && atLogon() != null && session.generations.on(shard) == Generation.NONE;
     }
 
     private boolean needsMark() {
@@ -310,8 +279,7 @@ public final class ShardCursor {
                 from.firstUnanswered,
                 firstNumber + Marks.MIN_HEADROOM,
                 changed,
-                replaysAll ? from.replays : mark.replays(),
-                Math.max(mark.logonMicros(), context.core().wallMicros()));
+                replaysAll ? from.replays : mark.replays());
         store.write(atLogon);
     }
 

@@ -294,7 +294,7 @@ public final class FixSession implements Sequencing.Listener {
             return;
         }
         enter(State.LOGGED_ON);
-        orderEntry.marks.takeGenerations();
+        orderEntry.marks.takeGeneration();
         heardNs = stateNs;
         sequencing.start(orderEntry.marks.firstUnanswered(), logon.number(), firstNumber, stateNs);
         Draft answer = sender.begin(MsgType.LOGON)

@@ -1,5 +1,6 @@
 package halyard.web.socket;
 
+import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
@@ -14,7 +15,6 @@ import java.util.List;
  * A WebSocket's first message.
  *
  * @param graceMs for cancel-on-disconnect, or 0
- * @param startedMicros when its client started, or 0
  */
 record Logon(
         String key,
@@ -23,8 +23,7 @@ record Logon(
         boolean defersStart,
         boolean sameVenue,
         long graceMs,
-        long startedMicros,
-        long generation) {
+        LogonOrder.Program program) {
     /** Throws {@link BadRequest}. */
     static Logon read(Fields fields, long venueId) {
         if (!fields.text(Field.TYPE).equals("logon")) {
@@ -37,11 +36,16 @@ record Logon(
                 fields.flag(Field.DEFERS_START, false),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
-                fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0),
-                fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE));
+                new LogonOrder.Program(
+                        fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0),
+                        fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE),
+                        fields.flag(Field.WANTS_GENERATION, false)));
         fields.requireAllRead();
         if (logon.session == 0 && logon.graceMs != 0) {
             throw new BadRequest("session 0 has no orders to cancel on disconnect");
+        }
+        if (logon.program.isNew() && (logon.session == 0 || logon.program.generation() != Generation.NONE)) {
+            throw new BadRequest("wants_generation needs a session, and no generation");
         }
         return logon;
     }

@@ -56,7 +56,7 @@ final class SocketConnection implements Peer.Protocol {
 
     private final SocketServer server;
     private final long serial;
-    private final LogonOrder.Ticket ticket;
+    final LogonOrder.Ticket ticket;
     private final ByteBuffer head = ByteBuffer.allocate(2 + Long.BYTES);
     private final FrameDecoder decoder;
     /** The start of a message that comes in fragments. Each is copied, since one of a byte takes hundreds. */
@@ -96,9 +96,10 @@ final class SocketConnection implements Peer.Protocol {
         if (later != null && session != null) {
             held = null;
             heldBytes = 0;
+            session.tellOffer();
             send(session.welcome());
-            session.onTick();
             later.forEach(this::send);
+            session.onTick(); // Its heartbeat covers the reports that were held.
             server.text.later(() -> peer.setHandling(true));
         }
     }
@@ -262,7 +263,7 @@ final class SocketConnection implements Peer.Protocol {
     }
 
     private void open(Login login, Logon logon) {
-        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.startedMicros(), peer.clockNs());
+        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.program(), peer.clockNs());
         if (refusal != null) {
             close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
             return;

@@ -10,6 +10,7 @@ import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.GenerationOffer;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
@@ -72,17 +73,23 @@ final class SocketSession implements Client {
     private boolean askedForStatus;
 
     private boolean wantsStatus;
+    private @Nullable GenerationOffer offer;
 
     SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
         this.server = server;
         this.connection = connection;
         this.core = core;
         this.login = login;
-        saysItsStart = logon.startedMicros() != 0;
+        saysItsStart = logon.program().startedMicros() != 0;
         defersStart = logon.defersStart();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
-        String problem = logon.generation() == Generation.NONE ? null : session.generations.take(logon.generation());
+        if (logon.program().isNew()) {
+            session.start.awaitOffer();
+            offer = new GenerationOffer(core, session, this::tellOffer);
+        }
+        long generation = logon.program().generation();
+        String problem = generation == Generation.NONE ? null : session.generations.take(generation);
         if (problem != null) {
             session.close();
             connection.close(Closing.MALFORMED, problem);
@@ -95,6 +102,16 @@ final class SocketSession implements Client {
 
     boolean isHeld() {
         return session.start.isHeld();
+    }
+
+    void tellOffer() {
+        if (offer != null && offer.isReady() && !connection.isHeld()) {
+            long generation = offer.take();
+            connection.ticket.onOffer(generation);
+            connection.send(JsonOut.of("generation_offer")
+                    .wide("generation", generation)
+                    .flag("from_every_shard", offer.isFromEveryShard()));
+        }
     }
 
     JsonOut welcome() {
@@ -305,8 +322,11 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation) {
-        connection.send(JsonOut.of("later_generation").integer("shard", shard).wide("generation", generation));
+    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
+        connection.send(JsonOut.of("later_generation")
+                .integer("shard", shard)
+                .wide("generation", generation)
+                .flag("connected", isConnected));
     }
 
     @Override
@@ -364,6 +384,14 @@ final class SocketSession implements Client {
                 long clockNs = fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, 0);
                 fields.requireAllRead();
                 session.start.endDeferral(firstLogon, clockNs);
+            }
+            case "generation" -> {
+                long generation = fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE);
+                fields.requireAllRead();
+                String problem = session.generations.take(generation);
+                if (problem != null) {
+                    throw new BadRequest(problem);
+                }
             }
             case "ping" -> {} // It has done its work by arriving.
             case "logon" -> throw new BadRequest("this connection has logged on already");

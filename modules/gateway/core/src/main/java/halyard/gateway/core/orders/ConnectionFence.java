@@ -84,11 +84,12 @@ public final class ConnectionFence {
         shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, hasGeneration, raisedNs));
     }
 
-    public void onLaterGeneration(int key, long generation) {
-        shard.sessionOrderQueue.forEachMassCanceller(key, each -> each.generations.onLater(shard.index, generation));
+    public void onLaterGeneration(int key, long generation, boolean isConnected) {
+        shard.sessionOrderQueue.forEachMassCanceller(
+                key, each -> each.generations.onLater(shard.index, generation, isConnected));
         Session session = sessions.get(key);
         if (session != null) {
-            session.generations.onLater(shard.index, generation);
+            session.generations.onLater(shard.index, generation, isConnected);
         }
     }
 
@@ -201,7 +202,7 @@ public final class ConnectionFence {
     }
 
     private void tell(Session session, boolean rivalHasGeneration, long raisedNs) {
-        if (rivalHasGeneration && session.generations.on(shard.index) != Generation.NONE) {
+        if (rivalHasGeneration && session.generations.own() != Generation.NONE) {
             return;
         }
         News news = newsOf(session);

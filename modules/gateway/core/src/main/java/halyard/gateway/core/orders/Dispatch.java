@@ -42,7 +42,7 @@ public final class Dispatch {
         attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
-        attempt.generation = isOrdered ? attempt.owner().generations.on(shard) : Generation.NONE;
+        attempt.generation = isOrdered ? attempt.owner().generations.own() : Generation.NONE;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
         attempt.names = null;
         if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {

@@ -240,7 +240,7 @@ public final class MassCancels {
         sent.put(part.number, part);
         long connection = takesPlace ? connectionFence.announcementOf(part.session(), to) : 0;
         boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.session().key, part.turn);
-        long generation = takesPlace ? part.session().generations.on(shard) : Generation.NONE;
+        long generation = takesPlace ? part.session().generations.own() : Generation.NONE;
         to.requests.massCancel(
                 part.number, epoch, part.call.session.key, part.call.cancel, connection, generation, follows);
     }

@@ -84,7 +84,7 @@ public interface Client {
     default void onListed(List<Instrument> instruments) {}
 
     /** A connection of that generation has acted on the shard, so this one is about to end. */
-    default void onLaterGeneration(int shard, long generation) {}
+    default void onLaterGeneration(int shard, long generation, boolean isConnected) {}
 
     /** How much longer the client may stay silent. For cancel-on-disconnect, it is away while this is not positive. */
     default long responsiveForNs() {

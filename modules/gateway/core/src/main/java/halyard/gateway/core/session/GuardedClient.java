@@ -175,8 +175,8 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation) {
-        tell(() -> client.onLaterGeneration(shard, generation));
+    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
+        tell(() -> client.onLaterGeneration(shard, generation, isConnected));
     }
 
     @Override

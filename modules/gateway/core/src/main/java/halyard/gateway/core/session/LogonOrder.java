@@ -1,6 +1,7 @@
 package halyard.gateway.core.session;
 
 import halyard.gateway.core.directory.Login;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -21,6 +22,24 @@ public final class LogonOrder {
 
     /** Of one session's superseded connections, no more than this wait to be told why. The oldest must dial again. */
     private static final int MAX_WAITING = 8;
+
+    /**
+     * What a logon says of its program.
+     *
+     * @param startedMicros by its own clock, or 0
+     * @param generation any that it has had, or {@link Generation#NONE}
+     * @param isNew it asks for its first generation
+     */
+    public record Program(long startedMicros, long generation, boolean isNew) {
+        /** Clocks decide only where the venue has not ranked the two. */
+        boolean isLaterThan(Program other) {
+            long rank = Generation.rankOf(generation);
+            long otherRank = Generation.rankOf(other.generation);
+            return (rank != 0 && otherRank != 0 && rank != otherRank)
+                    ? rank > otherRank
+                    : startedMicros > other.startedMicros;
+        }
+    }
 
     /** Why a logon doesn't get its session. */
     public record Refusal(EndCause cause, String reason) {}
@@ -58,7 +77,7 @@ public final class LogonOrder {
         private final long serial;
         private final LongSupplier silenceNs;
         private int key;
-        private long startedMicros;
+        private Program program = new Program(0, Generation.NONE, false);
         // The latest client to be refused for this one's sake, and since when.
         private long refusedStartMicros;
         private long refusedNs;
@@ -72,13 +91,13 @@ public final class LogonOrder {
             this.silenceNs = silenceNs;
         }
 
-        /** Returns null if it now has the session. {@code startedMicros} is 0 for a client that doesn't say. */
-        public @Nullable Refusal take(Login login, int number, long startedMicros, long nowNs) {
+        /** Returns null if it now has the session. */
+        public @Nullable Refusal take(Login login, int number, Program itsProgram, long nowNs) {
             if (number == 0) {
                 return null;
             }
             key = SessionKey.of(login.firm().id(), number);
-            this.startedMicros = startedMicros;
+            program = itsProgram;
             Ticket holder = holders.get(key);
             Refusal refusal = holder == null ? null : holder.judge(this, nowNs);
             if (refusal == null) {
@@ -91,6 +110,10 @@ public final class LogonOrder {
             return refusal;
         }
 
+        public void onOffer(long generation) {
+            program = new Program(program.startedMicros, generation, false);
+        }
+
         public void release() {
             holders.remove(key, this);
         }
@@ -101,7 +124,9 @@ public final class LogonOrder {
             if (holder == null || !isShortlyBefore(holder)) {
                 return Rival.GONE;
             }
-            if ((startedMicros != 0 && holder.startedMicros >= startedMicros)
+            if ((program.startedMicros != 0
+                            && holder.program.startedMicros >= program.startedMicros
+                            && !program.isLaterThan(holder.program))
                     || holder.hasLivedSince(holder.holdsSinceNs, nowNs)) {
                 return Rival.ALIVE;
             }
@@ -122,15 +147,19 @@ public final class LogonOrder {
 
         /** Clients' clocks may be wrong, so a holder stops another for good only by a sign of life since it came. */
         private @Nullable Refusal judge(Ticket other, long nowNs) {
-            if (startedMicros == 0 || other.startedMicros == 0 || startedMicros == other.startedMicros) {
+            long otherStart = other.program.startedMicros;
+            if (program.startedMicros == 0 || otherStart == 0 || program.startedMicros == otherStart) {
                 return serial > other.serial ? OUTRUN : null;
             }
-            if (other.startedMicros > startedMicros || silenceNs.getAsLong() > RESPONSIVE_NS) {
+            boolean awaitsHigherRank = program.isNew && other.program.generation != Generation.NONE;
+            if ((other.program.isLaterThan(program) && !awaitsHigherRank) || silenceNs.getAsLong() > RESPONSIVE_NS) {
                 return null;
             }
-            if (refusedStartMicros != other.startedMicros) {
-                refusedStartMicros = other.startedMicros;
+            if (refusedStartMicros != otherStart) {
+                refusedStartMicros = otherStart;
                 refusedNs = nowNs;
+            } else if (other.program.isNew && !program.isNew) {
+                return null; // It has dialled again, so it lives, and its clock is behind.
             }
             return hasLivedSince(refusedNs, nowNs) ? REPLACED : DISPUTED;
         }

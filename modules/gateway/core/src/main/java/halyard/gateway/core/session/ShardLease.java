@@ -19,7 +19,7 @@ public final class ShardLease {
     private static final long RENEWAL_NS = 40_000_000;
 
     private final AwakeClock clock;
-    private final int shard;
+
     private final ConnectionFence connectionFence;
     private final Int2ObjectHashMap<Presence.Entry> entries = new Int2ObjectHashMap<>();
     // The sessions with untold changes. A set that has once been large is slow to walk.
@@ -33,9 +33,8 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(AwakeClock clock, int shard, ConnectionFence connectionFence) {
+    public ShardLease(AwakeClock clock, ConnectionFence connectionFence) {
         this.clock = clock;
-        this.shard = shard;
         this.connectionFence = connectionFence;
     }
 
@@ -123,6 +122,6 @@ public final class ShardLease {
                 arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
                 entry.graceMs,
                 entry.logonNs,
-                entry.session.generations.on(shard));
+                entry.session.generations.own());
     }
 }

@@ -16,6 +16,7 @@ public final class SessionStart {
     private int unplacedShards;
     private boolean isHeld;
     private boolean isFromNow;
+    private boolean awaitsOffer;
 
     public SessionStart(GatewayCore core, Session session) {
         this.core = core;
@@ -26,11 +27,21 @@ public final class SessionStart {
     public void add(Shard shard, Reader reader) {
         unplacedShards++;
         isFromNow = !session.client.defersStart();
-        if (isFromNow && !isHeld) {
-            isHeld = true;
-            core.heldLogons.add(this);
+        if (isFromNow) {
+            hold();
         }
         shard.cursors.starts.begin(reader, !isFromNow);
+    }
+
+    /** Holds the logon's answer for a generation's offer too. */
+    public void awaitOffer() {
+        awaitsOffer = true;
+        hold();
+    }
+
+    public void onOffer() {
+        awaitsOffer = false;
+        releaseIfReady();
     }
 
     /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@link Client#onHoldEnded}. */
@@ -77,7 +88,19 @@ public final class SessionStart {
     }
 
     void onShardPlaced() {
-        if (--unplacedShards == 0 && isHeld) {
+        unplacedShards--;
+        releaseIfReady();
+    }
+
+    private void hold() {
+        if (!isHeld) {
+            isHeld = true;
+            core.heldLogons.add(this);
+        }
+    }
+
+    private void releaseIfReady() {
+        if (isHeld && isPlaced() && !awaitsOffer) {
             core.heldLogons.onPlaced(this);
         }
     }
@@ -87,7 +110,7 @@ public final class SessionStart {
         if (isHeld) {
             isHeld = false;
             Moment now = momentAt(Long.MAX_VALUE);
-            for (int shard = 0; session.isOpen() && shard < core.shards.length; shard++) {
+            for (int shard = 0; isFromNow && session.isOpen() && shard < core.shards.length; shard++) {
                 core.shards[shard].cursors.starts.placeAt(session.reports(shard), now);
             }
             session.client.onHoldEnded();

@@ -206,7 +206,7 @@ public final class ReplicaLink {
                         .session());
             case LaterGenerationDecoder.TEMPLATE_ID -> {
                 var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-                listener.onLaterGeneration(later.session(), later.generation());
+                listener.onLaterGeneration(later.session(), later.generation(), later.isConnectedRaw() != 0);
             }
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(

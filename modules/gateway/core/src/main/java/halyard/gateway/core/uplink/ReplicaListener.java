@@ -44,7 +44,7 @@ public interface ReplicaListener {
     /** The journal lacks the grace period that the session asked for. */
     void onUnguarded(int session);
 
-    void onLaterGeneration(int session, long generation);
+    void onLaterGeneration(int session, long generation, boolean isConnected);
 
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);

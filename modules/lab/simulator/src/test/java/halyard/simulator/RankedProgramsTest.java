@@ -1,0 +1,143 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Ack;
+import halyard.client.ClientCore;
+import halyard.client.ClientListener;
+import halyard.client.ClientSettings;
+import halyard.client.Cursors;
+import halyard.client.GatewayAddress;
+import halyard.client.Retries;
+import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Action;
+import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The venue orders a session's programs, whatever their clocks say. */
+final class RankedProgramsTest extends PlainScenario {
+    private static final long HOUR_MICROS = 3_600_000_000L;
+
+    private int orders;
+
+    @Override
+    int shardCount() {
+        return 2;
+    }
+
+    @ParameterizedTest
+    @CsvSource({"SOUTH, 0, false", "SOUTH, 1, true", "SOUTH, -1, true", "NORTH, -1, true"})
+    void theOlderStopsAndTheNewerGoesOn(Site newersSite, int newersClockHours, boolean olderHasActed) {
+        var older = new Program(Site.NORTH, 0);
+        if (olderHasActed) {
+            assertThat(older.buys(1)).isTrue();
+        }
+        var newer = new Program(newersSite, newersClockHours);
+        assertThat(newer.buys(2)).isTrue();
+
+        assertThat(older.buys(2)).isFalse();
+
+        run(2000);
+        assertThat(older.refusals).hasSize(1);
+        assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    @Test
+    void anEndedProgramThatOnlyAnAbsentShardKnewOfCostsALogon() {
+        setShardRunning(0, false);
+        for (int restarts = 0; restarts < 3; restarts++) {
+            var ended = new Program(Site.NORTH, 0);
+            assertThat(ended.buys(2)).isTrue();
+            ended.loop.kill();
+        }
+        run(3000);
+        setShardRunning(1, false);
+        setShardRunning(0, true);
+        var next = new Program(Site.SOUTH, 0);
+        assertThat(next.buys(1)).isTrue();
+
+        setShardRunning(1, true);
+
+        assertThat(next.buys(2)).isTrue();
+        assertThat(next.refusals).isEmpty();
+    }
+
+    @Test
+    void twoIdleConnectionsWithDifferentGracePeriodsJournalNothing() {
+        logOn(Site.NORTH).cancelOnDisconnect(1000);
+        logOn(Site.SOUTH).cancelOnDisconnect(2000);
+        run(1000);
+        long position = venue.replica(Site.NORTH, 0).replica().position();
+
+        run(3000);
+
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
+    }
+
+    private void setShardRunning(int shard, boolean isRunning) {
+        for (Site site : Site.values()) {
+            if (isRunning) {
+                venue.replica(site, shard).startIfDown();
+            } else {
+                venue.replica(site, shard).loop().kill();
+            }
+        }
+        run(3000);
+    }
+
+    /** A library that knows one gateway. */
+    private final class Program implements ClientListener {
+        final List<String> refusals = new ArrayList<>();
+        final FakeLoop loop;
+
+        private final ClientCore core;
+        private long lastAcked;
+
+        Program(Site site, int clockHours) {
+            loop = world.newLoop("program", site.ordinal());
+            loop.jumpWallClock(clockHours * HOUR_MICROS);
+            var settings = new ClientSettings(
+                    List.of(new GatewayAddress(site, venue.gateway(site).node.address())),
+                    site,
+                    SimulatedVenue.KEY,
+                    1,
+                    ClientSettings.DEFAULT_WINDOW,
+                    Retries.ALL,
+                    ClientSettings.DEFAULT_PATIENCE_NS,
+                    300 * SimulatedVenue.MS,
+                    Cursors.NONE);
+            core = new ClientCore(loop, settings, this);
+            loop.start(started -> core);
+            run(1500);
+        }
+
+        boolean buys(int instrument) {
+            var order = new Action();
+            order.account = 1;
+            order.instrument = instrument;
+            order.clientId.setText("order-" + ++orders);
+            order.price = 100;
+            order.quantity = 1;
+            if (!core.isClosed()) {
+                core.submit(order, orders);
+                loop.wake();
+                run(1000);
+            }
+            return lastAcked == orders;
+        }
+
+        @Override
+        public void onAcked(long tag, Ack ack) {
+            lastAcked = tag;
+        }
+
+        @Override
+        public void onRefused(String reason) {
+            refusals.add(reason);
+        }
+    }
+}
