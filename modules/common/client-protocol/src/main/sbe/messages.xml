@@ -135,6 +135,7 @@
       <validValue name="CANCELLED">3</validValue>
       <validValue name="REFUSED">4</validValue>
       <validValue name="RESERVED">5</validValue>
+      <validValue name="QUOTE" sinceVersion="4">6</validValue>
     </enum>
     <enum name="FeedEventCode" encodingType="uint8">
       <validValue name="ADD">0</validValue>

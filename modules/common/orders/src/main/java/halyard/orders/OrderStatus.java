@@ -9,5 +9,7 @@ public enum OrderStatus {
     CANCELLED,
     REFUSED,
     /** A cancel named this ID first, and the order has not come. */
-    RESERVED
+    RESERVED,
+    /** A quote has had this ID, which names two orders and so neither. */
+    QUOTE
 }

@@ -75,7 +75,7 @@ final class Findings {
                 if (action.kind == ActionKind.NEW && !action.isQuote()) {
                     firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
                 } else {
-                    firstAck.set(OrderStatus.UNKNOWN);
+                    firstAck.set(action.isQuote() ? OrderStatus.QUOTE : OrderStatus.UNKNOWN);
                 }
             }
         } else if (key.is(action.account, action.instrument, action.refId)) {

@@ -184,7 +184,7 @@ class ReplicatedMarketTest {
         assertThat(link.repeated)
                 .map(text -> String.valueOf(text).substring(0, 4))
                 .containsExactly("1 5 ", "cut ", "cut ", "fill", "1 6 ");
-        assertThat(statusOf(requote)).isEqualTo("UNKNOWN 0");
+        assertThat(statusOf(requote)).isEqualTo("QUOTE 0");
         assertThat(link.massCancel(requote.session, MassCancel.ofAccount(1, 0, ClientId.of("all")))
                         .cancelled())
                 .isEqualTo(2);

@@ -25,7 +25,7 @@ record AckedAction(SeenAck ack, List<Terms> candidates, boolean sentHere, boolea
         int count = coder.in().readVarInt();
         var candidates = new ArrayList<Terms>(count);
         for (int i = 0; i < count; i++) {
-            candidates.add(Terms.read(coder.in()));
+            candidates.add(Terms.read(coder));
         }
         return new AckedAction(ack, candidates, coder.flag(false), coder.flag(false));
     }

@@ -30,6 +30,9 @@ final class AnswerAudit {
 
     /** An ack names no request. It tells the client the fate of the ID, and so answers every attempt with it. */
     void onAck(SeenAck ack) {
+        if (!ack.beginsAnswer()) {
+            return;
+        }
         List<Attempt> attempts = byId.remove(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId));
         if (attempts != null) {
             for (Attempt attempt : attempts) {

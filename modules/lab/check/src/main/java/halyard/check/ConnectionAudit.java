@@ -1,12 +1,14 @@
 package halyard.check;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.FeedHeartbeatDecoder;
 import halyard.clientprotocol.sbe.FeedLimitsDecoder;
 import halyard.clientprotocol.sbe.FeedListedDecoder;
+import halyard.clientprotocol.sbe.FeedNoticeDecoder;
 import halyard.clientprotocol.sbe.FeedStateDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
@@ -17,9 +19,13 @@ import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
+import halyard.clientprotocol.sbe.NoticeCode;
 import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.clientprotocol.sbe.UnknownDecoder;
@@ -92,6 +98,9 @@ final class ConnectionAudit {
 
     void onAttempt(Attempt attempt) {
         attempt.action.session = session;
+        if (attempt.action.hasTerms() && !evidence.hasMarket) {
+            evidence.hasMarket = true;
+        }
         answers.onAttempt(attempt);
     }
 
@@ -138,10 +147,13 @@ final class ConnectionAudit {
             case LogonDecoder.TEMPLATE_ID -> onLogon(new LogonDecoder().wrapAndApplyHeader(frame, 0, header));
             case LogonAcceptedDecoder.TEMPLATE_ID ->
                 onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, header));
-            case SubmitDecoder.TEMPLATE_ID -> {
+            case BustReportDecoder.TEMPLATE_ID ->
+                onBust(new BustReportDecoder().wrapAndApplyHeader(frame, 0, header), now);
+            case SubmitDecoder.TEMPLATE_ID, SubmitWithTermsDecoder.TEMPLATE_ID -> {
                 var malformed = new Attempt();
-                malformed.request =
-                        new SubmitDecoder().wrapAndApplyHeader(frame, 0, header).request();
+                malformed.request = new SubmitDecoder()
+                        .wrap(frame, header.encodedLength(), header.blockLength(), header.version())
+                        .request();
                 malformed.sentAt = now;
                 onAttempt(malformed);
             }
@@ -208,8 +220,28 @@ final class ConnectionAudit {
             }
             case FeedListedDecoder.TEMPLATE_ID ->
                 client.feed.onStatus(SeenStatus.of(new FeedListedDecoder().wrapAndApplyHeader(frame, 0, header)), now);
-            case FeedStateDecoder.TEMPLATE_ID ->
-                client.feed.onStatus(SeenStatus.of(new FeedStateDecoder().wrapAndApplyHeader(frame, 0, header)), now);
+            case FeedStateDecoder.TEMPLATE_ID -> {
+                var state = new FeedStateDecoder().wrapAndApplyHeader(frame, 0, header);
+                client.feed.onStatus(SeenStatus.of(state), now);
+                evidence.onStatus(
+                        state.instrument(), state.position(), MarketNews.Status.of(state.stateRaw(), state.phaseRaw()));
+            }
+            case SnapshotStatusesDecoder.TEMPLATE_ID ->
+                client.feed.onSnapshotStatuses(new SnapshotStatusesDecoder().wrapAndApplyHeader(frame, 0, header));
+            case FeedNoticeDecoder.TEMPLATE_ID -> {
+                var notice = new FeedNoticeDecoder().wrapAndApplyHeader(frame, 0, header);
+                if (notice.kindRaw() == NoticeCode.BUST.value()) {
+                    evidence.onBust(
+                            notice.instrument(),
+                            new SeenBust(
+                                    notice.sequence(),
+                                    notice.tradeSequence(),
+                                    notice.fillIndex(),
+                                    notice.price(),
+                                    notice.quantity()),
+                            now);
+                }
+            }
             case FeedLimitsDecoder.TEMPLATE_ID ->
                 client.feed.onStatus(SeenStatus.of(new FeedLimitsDecoder().wrapAndApplyHeader(frame, 0, header)), now);
             case UnsubscribeDecoder.TEMPLATE_ID -> {
@@ -218,6 +250,19 @@ final class ConnectionAudit {
             }
             default -> {}
         }
+    }
+
+    private void onBust(BustReportDecoder bust, long now) {
+        evidence.onBust(
+                bust.instrument(),
+                new SeenBust(bust.sequence(), bust.tradeSequence(), bust.fillIndex(), bust.price(), bust.quantity()),
+                now);
+        // Among the reports it stands where a fill would, with the buyer's side first.
+        var report = new SeenFill();
+        report.stamp.set(bust.instrument(), bust.sequence(), bust.position(), bust.epoch(), bust.timeMicros());
+        report.maker = bust.sideRaw() == SideCode.SELL.value();
+        report.seenAt = now;
+        onFill(bust.reportNumber(), report);
     }
 
     private void onLogon(LogonDecoder logon) {

@@ -29,11 +29,34 @@ final class Evidence {
     /** By instrument, how many IDs may have been sequenced without an ack. */
     final Map<Integer, Long> inDoubt = new ConcurrentHashMap<>();
 
+    /** Whether the record shows any call or order with terms. Only then does the venue get the benefit of what those could hide. */
+    volatile boolean hasMarket;
+
+    private final Map<Integer, MarketNews> news = new ConcurrentHashMap<>();
+
     Evidence(CheckSettings settings, Scratch scratch, long recordLength) {
         this.settings = settings;
         byId = new Piles(scratch);
         bySequence = new Piles(scratch);
         idPileCount = (int) (1 + recordLength / RECORD_BYTES_PER_PILE);
         groupCount = Math.min(idPileCount, MAX_GROUPS);
+    }
+
+    MarketNews newsOf(int instrument) {
+        return news.computeIfAbsent(instrument, first -> new MarketNews());
+    }
+
+    void onStatus(int instrument, long position, MarketNews.Status status) {
+        newsOf(instrument).statusesByPosition.put(position, status);
+        if (status.phase().isCall()) {
+            hasMarket = true;
+        }
+    }
+
+    void onBust(int instrument, SeenBust bust, long now) {
+        SeenBust first = newsOf(instrument).bustsBySequence.putIfAbsent(bust.sequence(), bust);
+        if (first != null && !first.equals(bust)) {
+            findings.report(Promise.ORDERED, now, "instrument " + instrument + "'s " + bust + " differs from " + first);
+        }
     }
 }

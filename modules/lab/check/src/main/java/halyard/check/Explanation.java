@@ -3,15 +3,17 @@ package halyard.check;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.referencebook.Band;
 import halyard.referencebook.MatchingRules;
-import halyard.referencebook.ReferenceBook;
 import halyard.referencebook.RestingOrder;
 import halyard.referencebook.Ruling;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,8 @@ final class Explanation {
     /** Whether they rest on something that the record can't show. */
     boolean assumes;
 
-    private final ReferenceBook book;
+    private final KnownBook book;
+    private final MarketAudit market;
     private final Step step;
     private final AckedAction acked;
     private final SeenAck ack;
@@ -34,8 +37,9 @@ final class Explanation {
     private final boolean everyIdIsKnown;
     private final Action action = new Action();
 
-    Explanation(ReferenceBook book, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
+    Explanation(KnownBook book, MarketAudit market, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
         this.book = book;
+        this.market = market;
         this.step = step;
         this.feed = feed;
         this.everyIdIsKnown = everyIdIsKnown;
@@ -64,7 +68,7 @@ final class Explanation {
                 + (order == null
                         ? ""
                         : ", order " + order.id() + ", open " + order.open() + ", filled " + order.filled())
-                + ", " + ruling.trades().size() + " fills] and " + KnownBook.eventsOf(ruling)
+                + ", " + ruling.trades().size() + " fills] and " + ShownEvents.of(ruling, book.orders)
                 + (feed == null ? "" : "; the feed has " + feed);
     }
 
@@ -79,19 +83,22 @@ final class Explanation {
 
     private boolean fits(Ruling ruling) {
         RestingOrder order = ruling.order();
-        return ruling.outcome() == ack.outcome
+        return (ruling.outcome() == ack.outcome
+                        || (ruling.outcome() == Outcome.CANCELLED && ack.cancelCause == CancelCause.END_OF_AUCTION))
                 && ruling.trades().size() == ack.fillCount
                 && ack.orderId == (order == null ? 0 : order.id())
                 && ack.openQuantity == (order == null ? 0 : order.open())
                 && ack.filledQuantity == (order == null ? 0 : order.filled())
-                && (feed == null || feed.equals(KnownBook.eventsOf(ruling)));
+                && (feed == null || feed.equals(ShownEvents.of(ruling, book.orders)));
     }
 
     private Ruling rule(Terms terms, boolean assuming, long maxTrades) {
         terms.restore(ack, action);
         boolean idsInDoubt = assuming && !everyIdIsKnown;
         boolean refInDoubt = idsInDoubt && step.refSequence == 0 && !ack.refId.equals(ack.clientId);
-        if (ack.kind == ActionKind.NEW) {
+        if (ack.isByVenue()) {
+            action.reservation = false;
+        } else if (ack.kind == ActionKind.NEW) {
             action.reservation = acked.reserved() || (idsInDoubt && ack.outcome == Outcome.CANCELLED_ON_ARRIVAL);
         } else {
             boolean refIsUnseen = step.refSequence == 0 || step.refSequence > step.sequence;
@@ -105,41 +112,77 @@ final class Explanation {
         if (named != null && KnownBook.isAnonymous(named)) {
             named = asTheAckTells(named);
         }
-        RestingOrder obstacle = assuming ? possibleObstacle(named == null ? action.side : named.side()) : null;
-        return new MatchingRules(book, obstacle, maxTrades)
-                .within(assuming ? possibleBand() : Band.ANY)
-                .decide(action, step.sequence, named, assuming ? possibleRefusal() : null);
+        Side side = named == null ? action.side : named.side();
+        MatchingRules rules = new MatchingRules(book.orders, assuming ? possibleObstacle(side) : null, maxTrades);
+        rules = market.isInCall() ? rules.inCall(true) : rules;
+        if (assuming) {
+            rules = rules.within(mayBeStoppedByBand(named) ? reach(side, true) : Band.ANY)
+                    .between(mayBeStoppedByCorridor() ? reach(side, false) : Band.ANY);
+        }
+        Outcome refusal = assuming ? possibleRefusal(named) : null;
+        if (ack.isOfQuote()) {
+            return QuoteRules.decide(book, rules, terms, action, ack, refusal);
+        }
+        if (ack.form == SeenAck.Form.TRIGGER) {
+            return named != null && named.isParked()
+                    ? rules.trigger(named, step.sequence)
+                    : rules.decide(action, step.sequence, null);
+        }
+        return rules.decide(action, step.sequence, named, refusal);
     }
 
-    /** The band that may have stopped a market order. It can only do so between two prices. */
-    private Band possibleBand() {
-        if (ack.kind != ActionKind.NEW
-                || action.price != Action.MARKET_PRICE
-                || ack.outcome != Outcome.CANCELLED_UNFILLED) {
-            return Band.ANY;
-        }
-        long place = 0;
-        for (RestingOrder order : book.queue(action.side.opposite())) {
-            if (ack.fillCount == 0) {
-                return Band.endingAt(action.side, order.price() + (action.side == Side.BUY ? -1 : 1));
+    private boolean mayBeStoppedByBand(@Nullable RestingOrder named) {
+        boolean isTrigger =
+                ack.form == SeenAck.Form.TRIGGER && named != null && (named.isMarket() || ack.fillCount == 0);
+        return ack.outcome == Outcome.CANCELLED_UNFILLED
+                && (isTrigger || (ack.kind == ActionKind.NEW && action.price == Action.MARKET_PRICE));
+    }
+
+    /** A fok begins no call. */
+    private boolean mayBeStoppedByCorridor() {
+        return market.mayInterrupt() || (market.mayHaveCorridors() && action.timeInForce == TimeInForce.FOK);
+    }
+
+    /** The prices up to the last at which the order traded, or with {@code orCut} met its own. A band or corridor can only stop it between two. */
+    private Band reach(Side side, boolean orCut) {
+        long last = side == Side.BUY ? 0 : Long.MAX_VALUE;
+        if (feed == null) {
+            Iterator<RestingOrder> makers = book.orders.queue(side.opposite()).iterator();
+            for (int i = 0; i < ack.fillCount && makers.hasNext(); i++) {
+                last = makers.next().price();
             }
-            if (++place == ack.fillCount) {
-                return Band.endingAt(action.side, order.price());
+        } else {
+            for (FeedEvent event : feed) {
+                RestingOrder met = event.side() != side && (orCut || event.kind() == FeedEventCode.TRADE)
+                        ? book.find(event.orderId())
+                        : null;
+                last = met == null ? last : met.price();
             }
         }
-        return Band.ANY;
+        return Band.endingAt(side, last);
     }
 
     /** Of an operator's settings, only a halt stops a cancel or a reduce. */
-    private @Nullable Outcome possibleRefusal() {
-        return ack.outcome == Outcome.REFUSED_HALTED || (ack.outcome.isByRule() && !ack.kind.isUrgent())
-                ? ack.outcome
-                : null;
+    private @Nullable Outcome possibleRefusal(@Nullable RestingOrder named) {
+        boolean isPossible = switch (ack.outcome) {
+            case REFUSED_HALTED -> true;
+            case REFUSED_FROZEN -> ack.isOfQuote();
+            case REFUSED_EXPIRED -> action.terms().expiresMicros != OrderTerms.NEVER;
+            case REFUSED_STOP_PRICE -> action.terms().hasStop() || (named != null && named.isParked());
+            case REFUSED_RISK, REFUSED_TOO_MANY -> !ack.kind.isUrgent();
+            default -> ack.outcome.isByRule() && !ack.kind.isUrgent();
+        };
+        return isPossible ? ack.outcome : null;
     }
 
-    /** An order's public name is the sequence number of its new. */
+    /** An order's public name is the sequence number of its new. Only the venue can name one side of a quote. */
     private @Nullable RestingOrder namedInRecord() {
-        return ack.hasRef() ? book.find(step.refSequence) : null;
+        RestingOrder side = ack.isByVenue() ? book.find(ack.orderId) : null;
+        if (side != null && side.instructions().quote() && side.owner().name().equals(ack.refId)) {
+            return side;
+        }
+        RestingOrder named = ack.hasRef() ? book.find(step.refSequence) : null;
+        return named == null || named.instructions().quote() ? null : named;
     }
 
     private RestingOrder asTheAckTells(RestingOrder order) {
@@ -168,11 +211,11 @@ final class Explanation {
                 && action.timeInForce == TimeInForce.FOK
                 && ack.outcome == Outcome.CANCELLED_UNFILLED;
         if (killed) {
-            return book.firstOf(side.opposite(), KnownBook.NOBODY.account());
+            return book.orders.firstOf(side.opposite(), KnownBook.NOBODY.account());
         }
         if (ack.outcome == Outcome.CANCELLED_SELF_TRADE) {
             long place = 0;
-            for (RestingOrder order : book.queue(side.opposite())) {
+            for (RestingOrder order : book.orders.queue(side.opposite())) {
                 if (place++ == ack.fillCount) {
                     return KnownBook.isAnonymous(order) ? order : null;
                 }

@@ -1,6 +1,7 @@
 package halyard.check;
 
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
+import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.orders.Sharding;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +96,16 @@ final class FeedAudit {
             feed.restAreZero = true;
             feed.snapshot = null;
             onHeartbeat(shard, snapshot.position, now);
+        }
+    }
+
+    void onSnapshotStatuses(SnapshotStatusesDecoder statuses) {
+        SnapshotParts snapshot = feed(statuses.shard()).snapshot;
+        if (snapshot != null) {
+            for (var each : statuses.instruments()) {
+                evidence.onStatus(
+                        each.instrument(), snapshot.position, MarketNews.Status.of(each.stateRaw(), each.phaseRaw()));
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import halyard.referencebook.RestingOrder;
 import halyard.referencebook.Ruling;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ final class FillAudit {
     private final @Nullable Ruling ruling;
     private final RestingOrder.@Nullable Owner replaced;
 
-    /** Each of the last four is null if it isn't known. The last is for a replace: whose order it changes. */
+    /** Each of the last four is null if it isn't known. The last is for a replace or an uncross: whose order it changes. */
     FillAudit(
             Evidence evidence,
             Step step,
@@ -47,6 +48,9 @@ final class FillAudit {
             requireFirstAck(ack, step.acked.get(0));
         }
         int count = trades != null ? trades.size() : ack != null ? ack.fillCount : Integer.MAX_VALUE;
+        if (ruling != null && !(ruling.cuts().isEmpty() && step.cuts.isEmpty())) {
+            checkCuts(ruling.cuts());
+        }
         if (count == 0 && step.fills.isEmpty()) {
             return;
         }
@@ -77,7 +81,29 @@ final class FillAudit {
             }
         }
         requireReports(takerReports, makerReports);
-        requireOwnersReports(ownerReports);
+        requireOwnersReports(ownerReports, count);
+    }
+
+    private void checkCuts(List<Ruling.Cut> due) {
+        var orders = new HashMap<Long, RestingOrder>();
+        due.forEach(cut -> orders.put(cut.order().id(), cut.order()));
+        for (SeenAck cut : step.cuts) {
+            RestingOrder order = orders.get(cut.orderId);
+            if (order == null
+                    || order.open() != cut.openQuantity
+                    || order.filled() != cut.filledQuantity
+                    || !order.owner().equals(new RestingOrder.Owner(cut.account, cut.session, cut.refId))) {
+                evidence.findings.report(Promise.RIGHT, cut, "is wrong: the rules leave " + order);
+            }
+        }
+        step.cuts.forEach(cut -> orders.remove(cut.orderId));
+        for (RestingOrder untold : orders.values()) {
+            if (evidence.coverage.covers(
+                    untold.owner().session(), untold.owner().account(), survivor.stamp)) {
+                evidence.findings.report(
+                        Promise.ORDERED, survivor, "cut order " + untold.id() + ", whose session was never told");
+            }
+        }
     }
 
     private @Nullable String faultOf(SeenFill fill) {
@@ -101,7 +127,8 @@ final class FillAudit {
             return null;
         }
         RestingOrder maker = makers.get(fill.index);
-        if (fill.openQuantity != maker.open()) {
+        boolean mayHideMore = evidence.hasMarket && KnownBook.isAnonymous(maker);
+        if (mayHideMore ? fill.openQuantity < maker.open() : fill.openQuantity != maker.open()) {
             return "the order had " + maker.open() + " left";
         }
         RestingOrder.Owner owner = maker.owner();
@@ -122,6 +149,13 @@ final class FillAudit {
                                 && !mayOwnReplacedOrder(fill, ack)))) {
             return "it doesn't belong to session " + ack.session + " and " + ack;
         }
+        RestingOrder buyer = ack == null && ruling != null ? ruling.order() : null;
+        if (buyer != null
+                && (fill.orderId != buyer.id()
+                        || !(KnownBook.isAnonymous(buyer) || buyer.owner().session() == fill.session))) {
+            return "the uncross filled order " + buyer.id() + " of session "
+                    + buyer.owner().session();
+        }
         long left = ruling == null
                 ? fill.openQuantity
                 : ruling.trades().get(fill.index).takerLeft();
@@ -132,15 +166,14 @@ final class FillAudit {
         return replace.hasRef() && (replaced == null || replaced.session() == fill.session);
     }
 
-    private void requireOwnersReports(BitSet reports) {
+    private void requireOwnersReports(BitSet reports, int count) {
         int firstMissing = reports.nextClearBit(0);
-        if (ack != null
-                && replaced != null
-                && firstMissing < ack.fillCount
+        if (replaced != null
+                && firstMissing < count
                 && evidence.coverage.covers(replaced.session(), replaced.account(), survivor.stamp)) {
             evidence.findings.report(
                     Promise.ORDERED,
-                    ack,
+                    ack == null ? survivor : ack,
                     "made an order of session " + replaced.session() + " trade, which never got fill " + firstMissing);
         }
     }

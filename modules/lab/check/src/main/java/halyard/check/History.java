@@ -24,6 +24,7 @@ final class History {
         ACKED,
         UPDATE,
         FILL,
+        CUT,
         REFERENCE,
         SNAPSHOT_ORDER
     }
@@ -50,6 +51,10 @@ final class History {
 
         void fill(SeenFill fill) {
             fill.code(begin(Fact.FILL, fill.stamp.instrument, fill.stamp.sequence));
+        }
+
+        void cut(SeenAck cut) {
+            cut.code(begin(Fact.CUT, cut.stamp.instrument, cut.stamp.sequence));
         }
 
         void reference(int instrument, long sequence, long refSequence) {
@@ -146,6 +151,7 @@ final class History {
             case ACKED -> step.acked.add(AckedAction.read(coder));
             case UPDATE -> step.updates.add(read(new SeenUpdate()));
             case FILL -> step.fills.add(read(new SeenFill()));
+            case CUT -> step.cuts.add(read(new SeenAck()));
             case REFERENCE -> step.refSequence = in.readVarLong();
             case SNAPSHOT_ORDER -> step.snapshotOrders.add(SnapshotOrder.read(in));
         }

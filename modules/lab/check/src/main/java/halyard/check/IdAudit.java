@@ -2,6 +2,7 @@ package halyard.check;
 
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.agrona.DirectBuffer;
 
 /** The second pass: brings together all that concerns one client ID, from every client, and checks that it agrees. */
@@ -17,7 +19,7 @@ final class IdAudit {
     private static final int ATTEMPT = 0;
     private static final int ACK = 1;
     private static final int REFERENCE = 2;
-    private static final int VENUE_CANCEL = 3;
+    private static final int VENUE_STEP = 3;
 
     /** Files facts under their IDs. */
     static final class Dealer {
@@ -37,7 +39,7 @@ final class IdAudit {
 
         void ack(SeenAck ack) {
             if (ack.isByVenue()) {
-                ack.code(begin(new ScopedId(ack.account, ack.stamp.instrument, ack.refId), VENUE_CANCEL));
+                ack.code(begin(new ScopedId(ack.account, ack.stamp.instrument, ack.refId), VENUE_STEP));
                 return;
             }
             ack.code(begin(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId), ACK));
@@ -66,11 +68,14 @@ final class IdAudit {
     private static final class Story {
         final List<Attempt> attempts = new ArrayList<>(1);
         final List<SeenAck> acks = new ArrayList<>(1);
+
+        /** The second acks of a quote. */
+        final List<SeenAck> offers = new ArrayList<>(0);
         /** The sequence numbers of the actions that named this ID as their ref. */
         final List<Long> references = new ArrayList<>(0);
 
-        /** The reports that the venue cancelled the order with this ID. */
-        final List<SeenAck> venueCancels = new ArrayList<>(0);
+        /** The reports that the venue cancelled or triggered the order with this ID. */
+        final List<SeenAck> venueSteps = new ArrayList<>(0);
 
         long firstCancel = Long.MAX_VALUE;
     }
@@ -108,14 +113,13 @@ final class IdAudit {
                 var ack = new SeenAck();
                 ack.code(coder);
                 ack.lane = lane;
-                story(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId))
-                        .acks
-                        .add(ack);
-            } else if (tag == VENUE_CANCEL) {
+                Story story = story(new ScopedId(ack.account, ack.stamp.instrument, ack.clientId));
+                (ack.form == SeenAck.Form.OFFER ? story.offers : story.acks).add(ack);
+            } else if (tag == VENUE_STEP) {
                 var ack = new SeenAck();
                 ack.code(coder);
                 story(new ScopedId(ack.account, ack.stamp.instrument, ack.refId))
-                        .venueCancels
+                        .venueSteps
                         .add(ack);
             } else {
                 var id = new ScopedId((int) in.readVarLong(), in.readVarInt(), new ClientId());
@@ -129,26 +133,39 @@ final class IdAudit {
     }
 
     private void check(ScopedId id, Story story) {
-        if (!story.venueCancels.isEmpty()) {
-            checkVenueCancels(story);
+        if (!story.venueSteps.isEmpty()) {
+            story.venueSteps.stream()
+                    .collect(Collectors.groupingBy(
+                            ack -> List.of(ack.orderId, ack.form), LinkedHashMap::new, Collectors.toList()))
+                    .values()
+                    .forEach(reports -> checkVenueStep(story, reports));
+        }
+        if (!story.offers.isEmpty()) {
+            checkAcks(story.offers, story);
         }
         if (story.acks.isEmpty()) {
             if (story.attempts.stream().anyMatch(attempt -> !attempt.refused)) {
                 findings.count(Verdict.IN_DOUBT);
-                evidence.inDoubt.merge(id.instrument(), 1L, Long::sum);
+                boolean mayBeQuote = story.attempts.stream().anyMatch(attempt -> attempt.action.isQuote());
+                evidence.inDoubt.merge(id.instrument(), mayBeQuote ? 2L : 1L, Long::sum);
             } else if (!story.attempts.isEmpty()) {
                 findings.count(Verdict.REFUSED);
             }
             return;
         }
-        story.acks.sort((a, b) ->
-                a.repeat != b.repeat ? Boolean.compare(a.repeat, b.repeat) : Long.compare(a.seenAt, b.seenAt));
-        SeenAck first = story.acks.get(0);
+        checkAcks(story.acks, story);
         for (long reference : story.references) {
-            history.reference(id.instrument(), reference, first.stamp.sequence);
+            history.reference(id.instrument(), reference, story.acks.get(0).stamp.sequence);
         }
+    }
+
+    /** It leaves the first outcome at the head of the list. */
+    private void checkAcks(List<SeenAck> acks, Story story) {
+        acks.sort((a, b) ->
+                a.repeat != b.repeat ? Boolean.compare(a.repeat, b.repeat) : Long.compare(a.seenAt, b.seenAt));
+        SeenAck first = acks.get(0);
         history.acked(join(first, story));
-        for (SeenAck later : story.acks.subList(1, story.acks.size())) {
+        for (SeenAck later : acks.subList(1, acks.size())) {
             if (!later.repeat && !later.stamp.sameAs(first.stamp)) {
                 findings.report(Promise.IDEMPOTENT, later, "is a second action with the ID of " + first);
                 history.acked(join(later, story));
@@ -163,23 +180,24 @@ final class IdAudit {
         }
     }
 
-    /** The venue cancels an order once, and tells the session that sent it. */
-    private void checkVenueCancels(Story story) {
-        SeenAck cancel = story.venueCancels.get(0);
-        if (cancel.repeat || cancel.outcome != Outcome.CANCELLED) {
-            findings.report(Promise.RIGHT, cancel, "has no client ID, and is no first report of a cancelled order");
+    /** The venue cancels or triggers an order once, and tells the session that sent it. */
+    private void checkVenueStep(Story story, List<SeenAck> reports) {
+        SeenAck first = reports.get(0);
+        Outcome due = first.cancelCause == CancelCause.END_OF_AUCTION ? Outcome.CANCELLED_UNFILLED : Outcome.CANCELLED;
+        if (first.repeat || (first.kind == ActionKind.CANCEL && first.outcome != due)) {
+            findings.report(Promise.RIGHT, first, "has no client ID, and is no first report of a cancelled order");
         }
-        for (SeenAck other : story.venueCancels) {
-            if (!other.sameOutcomeAs(cancel)) {
-                findings.report(Promise.RIGHT, other, "differs from " + cancel);
+        for (SeenAck other : reports) {
+            if (!other.sameOutcomeAs(first)) {
+                findings.report(Promise.RIGHT, other, "differs from " + first);
             }
             if (story.acks.stream().anyMatch(order -> !order.repeat && order.session != other.session)) {
                 findings.report(Promise.RIGHT, other, "went to session " + other.session + ", whose order it is not");
             }
         }
-        story.references.add(cancel.stamp.sequence);
-        var terms = new Terms(cancel.session, Side.BUY, TimeInForce.GTC, 0, 0);
-        history.acked(new AckedAction(cancel, List.of(terms), true, false));
+        story.references.add(first.stamp.sequence);
+        var terms = new Terms(first.session, Side.BUY, TimeInForce.GTC, 0, 0, null);
+        history.acked(new AckedAction(first, List.of(terms), true, false));
     }
 
     /** Finds the attempts that an ack may be for. A first ack goes to the session whose attempt was sequenced. */

@@ -18,6 +18,9 @@ final class InstrumentAudit {
     private @Nullable Mark passed;
 
     private @Nullable Sighting previous;
+    private long lastAnswerPosition;
+
+    /** The numbers that have an ack, or need none. */
     private long ackedCount;
 
     InstrumentAudit(Evidence evidence, int instrument) {
@@ -40,8 +43,8 @@ final class InstrumentAudit {
             boolean everyIdIsKnown = ackedCount == step.sequence - 1;
             Sighting survivor = settle(step, sightings);
             checkPlace(step, survivor);
-            replay.onAction(step, survivor, everyIdIsKnown);
-            ackedCount += step.acked.size();
+            boolean needsNoAck = replay.onAction(step, survivor, everyIdIsKnown);
+            ackedCount += needsNoAck ? 1 : step.acked.size();
             previous = survivor;
         }
         passMarksThrough(step.sequence, step.snapshotOrders);
@@ -107,12 +110,15 @@ final class InstrumentAudit {
         }
     }
 
-    /** Positions must rise with sequence numbers, and agree with how far each subscriber knew the instrument to be. */
+    /** Positions must rise with clients' actions, and agree with how far each subscriber knew the instrument to be. */
     private void checkPlace(Step step, Sighting survivor) {
         long position = survivor.stamp.position;
-        if (previous != null && position <= previous.stamp.position) {
+        SeenAck ack = step.ack();
+        boolean isAnswer = ack != null && ack.beginsAnswer();
+        if (previous != null && (position < previous.stamp.position || (isAnswer && position == lastAnswerPosition))) {
             findings.report(Promise.ORDERED, survivor, "has no later position than " + previous);
         }
+        lastAnswerPosition = isAnswer ? position : lastAnswerPosition;
         if (passed != null && position <= passed.watermark.position()) {
             String knowledge = "a subscriber had everything up to position " + passed.watermark.position()
                     + ", and only sequence " + passed.sequence;
@@ -152,6 +158,7 @@ final class InstrumentAudit {
             if (snapshot > 0) {
                 replay.onSnapshot(
                         mark.sequence,
+                        mark.watermark.position(),
                         orders.stream()
                                 .filter(order -> order.snapshot() == snapshot)
                                 .toList(),

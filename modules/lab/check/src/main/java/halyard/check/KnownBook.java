@@ -1,9 +1,9 @@
 package halyard.check;
 
-import halyard.clientprotocol.sbe.FeedEventCode;
-import halyard.orders.BookChange;
 import halyard.orders.ClientId;
+import halyard.orders.OrderTerms;
 import halyard.orders.Side;
+import halyard.referencebook.ParkedStops;
 import halyard.referencebook.ReferenceBook;
 import halyard.referencebook.RestingOrder;
 import halyard.referencebook.Ruling;
@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** One instrument's book as the record shows it. Orders known only from the public feed belong to {@link #NOBODY}. */
@@ -28,10 +30,22 @@ final class KnownBook {
     }
 
     final ReferenceBook orders = new ReferenceBook();
+
+    /** Whether every step since the first has been explained, so that nothing is hidden from the record. */
+    boolean isWhole;
+
+    final ParkedStops stops = new ParkedStops();
+
+    /** The known orders that the feed doesn't have. */
+    private final LongHashSet hidden = new LongHashSet();
+
+    /** Order IDs, by {@link #quoteKey}. */
+    private final Long2LongHashMap quotes = new Long2LongHashMap(0);
     /** Made when it is first needed, since most books never see a mass cancel. */
     private @Nullable Holdings holdings;
 
-    KnownBook(List<SnapshotOrder> snapshot) {
+    KnownBook(long sequence, List<SnapshotOrder> snapshot) {
+        isWhole = sequence == 0;
         for (SnapshotOrder order : snapshot) {
             put(new RestingOrder(
                     order.orderId(),
@@ -49,60 +63,79 @@ final class KnownBook {
         return order.owner().account() == NOBODY.account();
     }
 
-    /** The events that the feed must show for a ruling. */
-    static List<FeedEvent> eventsOf(Ruling ruling) {
-        RestingOrder order = ruling.order();
-        if (order == null) {
-            return List.of();
-        }
-        BookChange change = ruling.change();
-        var events = new ArrayList<FeedEvent>(2 + ruling.trades().size());
-        if (change == BookChange.REMOVED || change == BookChange.MOVED) {
-            events.add(new FeedEvent(FeedEventCode.REMOVE, order.id(), order.side(), 0, 0));
-        }
-        for (Ruling.Trade trade : ruling.trades()) {
-            RestingOrder maker = trade.maker();
-            events.add(new FeedEvent(FeedEventCode.TRADE, maker.id(), maker.side(), maker.price(), trade.quantity()));
-        }
-        if (change == BookChange.ADDED || change == BookChange.MOVED) {
-            events.add(new FeedEvent(FeedEventCode.ADD, order.id(), order.side(), order.price(), order.open()));
-        } else if (change == BookChange.RESIZED) {
-            events.add(new FeedEvent(FeedEventCode.RESIZE, order.id(), order.side(), 0, order.open()));
-        }
-        return events;
+    @Nullable
+    RestingOrder find(long orderId) {
+        RestingOrder resting = orders.find(orderId);
+        return resting != null || hidden.isEmpty() ? resting : stops.find(orderId);
     }
 
-    /**
-     * Applies one action's events, and returns each maker as its trade left it.
-     *
-     * @param newOrder the order that the action makes, if its terms are known
-     */
-    List<RestingOrder> follow(long sequence, List<FeedEvent> events, @Nullable RestingOrder newOrder)
-            throws ImpossibleEventException {
+    @Nullable
+    RestingOrder quoteOf(int account, Side side) {
+        RestingOrder quote = orders.find(quotes.get(quoteKey(account, side)));
+        return quote == null || isAnonymous(quote) ? null : quote;
+    }
+
+    /** Returns each maker as its trade left it. */
+    List<RestingOrder> carryOut(Ruling ruling) {
+        var makers = new ArrayList<RestingOrder>(ruling.trades().size());
+        ruling.cuts().forEach(cut -> put(cut.order()));
+        for (Ruling.Trade trade : ruling.trades()) {
+            put(trade.maker());
+            makers.add(trade.maker());
+        }
+        RestingOrder order = ruling.order();
+        if (order != null) {
+            RestingOrder old = isWhole ? null : orders.find(order.id());
+            put(old != null && isAnonymous(old) ? order.ownedBy(NOBODY) : order);
+        }
+        return makers;
+    }
+
+    /** Applies the events of a step that has no ruling, and returns each maker as its trade left it. */
+    List<RestingOrder> follow(long sequence, List<FeedEvent> events, boolean inCall) throws ImpossibleEventException {
+        forgetWhatIsHidden();
         var makers = new ArrayList<RestingOrder>(0);
         RestingOrder removed = null;
         for (FeedEvent event : events) {
             switch (event.kind()) {
                 case REMOVE -> {
-                    removed = named(event);
-                    put(removed.withOpen(0));
+                    RestingOrder order = named(event, inCall);
+                    removed = removed == null ? order : removed;
+                    put(order.withOpen(0));
                 }
                 case RESIZE -> {
-                    RestingOrder order = named(event);
+                    RestingOrder order = named(event, inCall);
                     require(
-                            event.quantity() > 0 && event.quantity() <= order.open(),
+                            event.quantity() > 0 && (inCall || event.quantity() <= order.open()),
                             event,
                             "can't keep its place with that quantity");
-                    put(order.withOpen(event.quantity()));
+                    put(order.movedTo(order.priority(), order.price(), event.quantity()));
                 }
                 case TRADE -> {
-                    makers.add(trade(event));
+                    makers.add(trade(event, inCall));
                     removed = removed == null ? null : removed.afterFill(event.quantity());
                 }
-                default -> add(sequence, event, removed != null ? removed : newOrder);
+                default -> {
+                    boolean isMoved =
+                            removed != null && removed.id() == event.orderId() && removed.side() == event.side();
+                    // A stop that is triggered, or a market order in an uncross, is shown under the number that it has
+                    // long had.
+                    require(
+                            orders.find(event.orderId()) == null && event.orderId() <= sequence,
+                            event,
+                            "is neither a new order nor the one just removed");
+                    add(sequence, event, isMoved ? removed : null, inCall);
+                }
             }
         }
         return makers;
+    }
+
+    void bust(long orderId, long quantity) {
+        RestingOrder order = find(orderId);
+        if (order != null) {
+            put(order.afterBust(quantity));
+        }
     }
 
     /** The resting orders of a mass cancel's owner. */
@@ -112,9 +145,10 @@ final class KnownBook {
             for (Side side : Wire.SIDES) {
                 orders.queue(side).forEach(holdings::put);
             }
+            stops.all().forEach(holdings::put);
         }
         return holdings.orderIdsOf(asked).stream()
-                .map(id -> Objects.requireNonNull(orders.find(id)))
+                .map(id -> Objects.requireNonNull(find(id)))
                 .toList();
     }
 
@@ -122,8 +156,8 @@ final class KnownBook {
     @Nullable
     String differenceFrom(KnownBook other) {
         for (Side side : Wire.SIDES) {
-            Iterator<RestingOrder> ours = orders.queue(side).iterator();
-            Iterator<RestingOrder> theirs = other.orders.queue(side).iterator();
+            Iterator<RestingOrder> ours = shown(side);
+            Iterator<RestingOrder> theirs = other.shown(side);
             while (ours.hasNext() || theirs.hasNext()) {
                 RestingOrder our = ours.hasNext() ? ours.next() : null;
                 RestingOrder their = theirs.hasNext() ? theirs.next() : null;
@@ -131,7 +165,7 @@ final class KnownBook {
                         || their == null
                         || our.id() != their.id()
                         || our.price() != their.price()
-                        || our.open() != their.open()) {
+                        || our.shown() != their.shown()) {
                     return describe(our) + " in place of " + describe(their);
                 }
             }
@@ -139,24 +173,53 @@ final class KnownBook {
         return null;
     }
 
+    private Iterator<RestingOrder> shown(Side side) {
+        return orders.queue(side).stream().filter(RestingOrder::isPublic).iterator();
+    }
+
+    /** A step that nothing explains may have changed any of it. */
+    private void forgetWhatIsHidden() {
+        isWhole = false;
+        if (!hidden.isEmpty()) {
+            List.copyOf(hidden)
+                    .forEach(id -> put(Objects.requireNonNull(find(id)).withOpen(0)));
+        }
+    }
+
     private void put(RestingOrder order) {
         if (holdings != null) {
-            RestingOrder old = orders.find(order.id());
+            RestingOrder old = find(order.id());
             if (old != null) {
                 holdings.put(old.withOpen(0));
             }
             holdings.put(order);
         }
-        orders.put(order);
+        if (!hidden.isEmpty() && hidden.remove(order.id())) {
+            stops.remove(order.id());
+        }
+        if (order.open() > 0 && !order.isPublic()) {
+            hidden.add(order.id());
+        } else if (order.open() > 0 && order.instructions().quote()) {
+            quotes.put(quoteKey(order.owner().account(), order.side()), order.id());
+        }
+        if (order.isParked()) {
+            stops.add(order);
+        } else {
+            orders.put(order);
+        }
     }
 
-    private RestingOrder trade(FeedEvent event) throws ImpossibleEventException {
-        RestingOrder maker = named(event);
+    private static long quoteKey(int account, Side side) {
+        return 2L * account + side.ordinal();
+    }
+
+    private RestingOrder trade(FeedEvent event, boolean inCall) throws ImpossibleEventException {
+        RestingOrder maker = named(event, false);
         RestingOrder best = Objects.requireNonNull(orders.best(maker.side()));
-        if (best.id() != maker.id()) {
+        if (best.id() != maker.id() && !inCall) {
             throw new ImpossibleEventException(event, "passes over " + describe(best));
         }
-        require(event.price() == maker.price(), event, "is not at the resting order's price");
+        require(inCall || event.price() == maker.price(), event, "is not at the resting order's price");
         require(
                 event.quantity() > 0 && event.quantity() <= maker.open(),
                 event,
@@ -166,26 +229,30 @@ final class KnownBook {
         return after;
     }
 
-    private void add(long sequence, FeedEvent event, @Nullable RestingOrder known) throws ImpossibleEventException {
+    private void add(long sequence, FeedEvent event, @Nullable RestingOrder known, boolean inCall)
+            throws ImpossibleEventException {
+        long priority = orders.priorityAt(sequence);
         RestingOrder order = known != null
-                ? known.movedTo(sequence, event.price(), event.quantity())
-                : new RestingOrder(sequence, sequence, NOBODY, event.side(), false, event.price(), event.quantity(), 0);
-        require(
-                order.id() == event.orderId() && order.side() == event.side(),
-                event,
-                "is neither a new order nor the one just removed");
+                ? known.movedTo(priority, event.price(), event.quantity())
+                : new RestingOrder(
+                        event.orderId(), priority, NOBODY, event.side(), false, event.price(), event.quantity(), 0);
         require(event.price() > 0 && event.quantity() > 0, event, "has no price or no quantity");
         RestingOrder opposite = orders.best(order.side().opposite());
-        require(opposite == null || !order.crosses(opposite), event, "leaves the book crossed");
+        require(inCall || opposite == null || !order.crosses(opposite), event, "leaves the book crossed");
         put(order);
     }
 
-    private RestingOrder named(FeedEvent event) throws ImpossibleEventException {
+    /** An order becomes anonymous if the event may not tell all that happened to it: an iceberg, or a buy in an uncross. */
+    private RestingOrder named(FeedEvent event, boolean inCall) throws ImpossibleEventException {
         RestingOrder order = orders.find(event.orderId());
         if (order == null || order.side() != event.side()) {
             throw new ImpossibleEventException(event, "names no resting order");
         }
-        return order;
+        boolean staysKnown = !inCall && order.instructions().peak() == OrderTerms.NO_PEAK;
+        return staysKnown
+                ? order
+                : new RestingOrder(
+                        order.id(), order.priority(), NOBODY, order.side(), false, order.price(), order.shown(), 0);
     }
 
     private static void require(boolean holds, FeedEvent event, String reason) throws ImpossibleEventException {
@@ -197,6 +264,6 @@ final class KnownBook {
     private static String describe(@Nullable RestingOrder order) {
         return order == null
                 ? "nothing"
-                : "order " + order.id() + " (" + order.side() + " " + order.open() + " at " + order.price() + ")";
+                : "order " + order.id() + " (" + order.side() + " " + order.shown() + " at " + order.price() + ")";
     }
 }

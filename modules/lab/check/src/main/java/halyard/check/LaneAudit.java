@@ -89,8 +89,14 @@ final class LaneAudit implements RecordSource.BlockHandler {
         var ack = new SeenAck();
         if (read(connection, ack)) {
             connection.onAck(reportNumber, ack);
-            callers.onAck(connection.client.number, connection.shardOf(ack), ack);
-            ids.ack(ack);
+            if (ack.beginsAnswer()) {
+                callers.onAck(connection.client.number, connection.shardOf(ack), ack);
+            }
+            if (ack.form == SeenAck.Form.CUT) {
+                history.cut(ack);
+            } else {
+                ids.ack(ack);
+            }
         }
     }
 

@@ -1,19 +1,23 @@
 package halyard.check;
 
+import halyard.clientprotocol.TermsFields;
 import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
+import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
+import halyard.orders.OrderTerms;
 import halyard.runtime.Loop;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
@@ -34,6 +38,8 @@ public final class Recorder {
     private final AckDecoder ackDecoder = new AckDecoder();
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
     private final FeedUpdateDecoder updateDecoder = new FeedUpdateDecoder();
+    private final MassQuoteDecoder quoteDecoder = new MassQuoteDecoder();
+    private final OrderTerms terms = new OrderTerms();
     private final Action action = new Action();
     private final SeenAck ack = new SeenAck();
     private final SeenFill fill = new SeenFill();
@@ -105,11 +111,16 @@ public final class Recorder {
         int version = header.version();
         switch (header.templateId()) {
             case SubmitDecoder.TEMPLATE_ID -> {
-                Wire.readAction(submitDecoder.wrap(frame, BODY, blockLength, version), action);
-                begin(NoteKind.ATTEMPT, connection);
-                coder.number(submitDecoder.request());
-                coder.action(action);
+                action.clearTerms();
+                noteSubmit(connection, frame);
             }
+            case SubmitWithTermsDecoder.TEMPLATE_ID -> {
+                Wire.requireNo(TermsFields.read(frame, BODY + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms));
+                action.setTerms(terms);
+                noteSubmit(connection, frame);
+            }
+            case MassQuoteDecoder.TEMPLATE_ID ->
+                noteQuotes(connection, quoteDecoder.wrap(frame, BODY, blockLength, version));
             case AckDecoder.TEMPLATE_ID -> {
                 ack.read(ackDecoder.wrap(frame, BODY, blockLength, version));
                 begin(NoteKind.ACK, connection);
@@ -137,6 +148,33 @@ public final class Recorder {
             case ListingDecoder.TEMPLATE_ID, OpenOrdersDecoder.TEMPLATE_ID, OrderStatusReplyDecoder.TEMPLATE_ID -> {}
             default -> noteWhole(connection, frame, length);
         }
+    }
+
+    private void noteSubmit(int connection, DirectBuffer frame) {
+        Wire.readAction(submitDecoder.wrap(frame, BODY, header.blockLength(), header.version()), action);
+        noteAttempt(connection, submitDecoder.request());
+    }
+
+    private void noteQuotes(int connection, MassQuoteDecoder quote) {
+        var entries = quote.entries();
+        while (entries.hasNext()) {
+            entries.next();
+        }
+        Wire.readId(quote.buffer(), quote.limit(), action.clientId);
+        action.account = quote.account();
+        for (var entry : quote.sbeRewind().entries()) {
+            action.instrument = entry.instrument();
+            action.setQuote(entry.bidPrice(), entry.bidQuantity(), entry.offerPrice(), entry.offerQuantity());
+            if (action.problem() == null) {
+                noteAttempt(connection, entry.request());
+            }
+        }
+    }
+
+    private void noteAttempt(int connection, long request) {
+        begin(NoteKind.ATTEMPT, connection);
+        coder.number(request);
+        coder.action(action);
     }
 
     /** A record is passed around, so the firm's key stays out of it. */

@@ -1,5 +1,6 @@
 package halyard.check;
 
+import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.referencebook.RestingOrder;
 import halyard.referencebook.Ruling;
 import java.util.List;
@@ -10,8 +11,9 @@ final class Replay {
     private final Evidence evidence;
     private final Findings findings;
     private final int instrument;
-    private @Nullable KnownBook book = new KnownBook(List.of());
+    private @Nullable KnownBook book = new KnownBook(0, List.of());
     private final SweepAudit sweeps;
+    private final MarketAudit market;
     private long sequence;
 
     Replay(Evidence evidence, int instrument) {
@@ -19,10 +21,12 @@ final class Replay {
         this.instrument = instrument;
         findings = evidence.findings;
         sweeps = new SweepAudit(evidence, instrument);
+        market = new MarketAudit(evidence, instrument);
     }
 
-    void onSnapshot(long snapshotSequence, List<SnapshotOrder> orders, long seenAt) {
-        var snapshot = new KnownBook(orders);
+    void onSnapshot(long snapshotSequence, long position, List<SnapshotOrder> orders, long seenAt) {
+        market.onSnapshot(position);
+        var snapshot = new KnownBook(snapshotSequence, orders);
         if (book != null && sequence == snapshotSequence) {
             String difference = snapshot.differenceFrom(book);
             if (difference != null) {
@@ -37,38 +41,59 @@ final class Replay {
         }
     }
 
-    /** Takes a step whose messages agree with {@code survivor}, and that has one ack at most. */
-    void onAction(Step step, Sighting survivor, boolean everyIdIsKnown) {
+    /** Takes a step whose messages agree with {@code survivor}, and that has one ack at most. Returns whether it is of a kind that has none. */
+    boolean onAction(Step step, Sighting survivor, boolean everyIdIsKnown) {
         book = sequence == step.sequence - 1 ? book : null;
         sequence = step.sequence;
         sweeps.onAction(step, survivor.stamp.position, book);
+        market.beginStep(step, survivor);
         List<FeedEvent> events =
                 step.updates.isEmpty() ? null : step.updates.get(0).events();
+        if (step.acked.isEmpty() && market.undoesTrade(book, survivor)) {
+            return true;
+        }
+        boolean isUncross = market.isUncross(step, survivor);
         Ruling ruling = null;
         if (step.acked.isEmpty()) {
+            ruling = isUncross && book != null && events != null ? market.ruleOnUncross(book, survivor, events) : null;
             if (events != null) {
-                findings.count(Verdict.FEED_ONLY);
+                findings.count(ruling != null && book != null && book.isWhole ? Verdict.VERIFIED : Verdict.FEED_ONLY);
             }
         } else if (book == null || !canExplain(book, step, events)) {
             findings.count(Verdict.BOOK_UNKNOWN);
         } else {
             AckedAction acked = step.acked.get(0);
-            var explanation = new Explanation(book.orders, step, events, everyIdIsKnown);
-            findings.count(verdictOn(acked, explanation));
+            var explanation = new Explanation(book, market, step, events, everyIdIsKnown);
+            findings.count(
+                    verdictOn(acked, explanation, !book.isWhole && (evidence.hasMarket || showsNewPeak(events))));
             if (acked.sentHere()) {
                 ruling = explanation.rulings.size() == 1 ? explanation.rulings.get(0) : null;
-                events = events != null ? events : commonEvents(explanation.rulings);
+                events = events != null ? events : commonEvents(explanation.rulings, book);
             }
         }
-        RestingOrder.Owner replaced = ownerOfReplaced(step);
-        List<RestingOrder> makers = follow(survivor, events, ruling);
+        RestingOrder.Owner replaced = ownerOfTaker(step, ruling);
+        List<RestingOrder> makers = follow(step, survivor, events, ruling);
         new FillAudit(evidence, step, survivor, events, makers, ruling, replaced).run();
+        return isUncross;
     }
 
-    private RestingOrder.@Nullable Owner ownerOfReplaced(Step step) {
-        SeenAck ack = step.acked.isEmpty() ? null : step.acked.get(0).ack();
-        RestingOrder order = book == null || ack == null || ack.fillCount == 0 ? null : book.orders.find(ack.orderId);
+    /** Only if its order was open before the step. */
+    private RestingOrder.@Nullable Owner ownerOfTaker(Step step, @Nullable Ruling ruling) {
+        SeenAck ack = step.ack();
+        RestingOrder order = ack == null && ruling != null
+                ? ruling.order()
+                : book == null || ack == null || ack.fillCount == 0 ? null : book.find(ack.orderId);
         return order == null || KnownBook.isAnonymous(order) ? null : order.owner();
+    }
+
+    private static boolean showsNewPeak(@Nullable List<FeedEvent> events) {
+        for (int i = 1; events != null && i < events.size(); i++) {
+            if (events.get(i - 1).kind() == FeedEventCode.TRADE
+                    && events.get(i - 1).orderId() == events.get(i).orderId()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A subscriber knew that the instrument was at this sequence number up to a position. */
@@ -88,12 +113,15 @@ final class Replay {
         return order == null || !KnownBook.isAnonymous(order);
     }
 
-    private Verdict verdictOn(AckedAction acked, Explanation explanation) {
+    private Verdict verdictOn(AckedAction acked, Explanation explanation, boolean mayBeHidden) {
         if (!explanation.rulings.isEmpty()) {
             return explanation.assumes ? Verdict.PARTLY_VERIFIED : Verdict.VERIFIED;
         }
         if (!acked.sentHere()) {
             return Verdict.NOT_SENT_HERE;
+        }
+        if (mayBeHidden) {
+            return Verdict.BOOK_UNKNOWN;
         }
         if (!acked.candidates().isEmpty()) {
             findings.report(Promise.RIGHT, acked.ack(), "or its feed update is wrong: " + explanation.expectation());
@@ -101,17 +129,25 @@ final class Replay {
         return Verdict.CONTRADICTED;
     }
 
-    private static @Nullable List<FeedEvent> commonEvents(List<Ruling> rulings) {
-        List<List<FeedEvent>> choices =
-                rulings.stream().map(KnownBook::eventsOf).distinct().toList();
+    private static @Nullable List<FeedEvent> commonEvents(List<Ruling> rulings, KnownBook book) {
+        List<List<FeedEvent>> choices = rulings.stream()
+                .map(ruling -> ShownEvents.of(ruling, book.orders))
+                .distinct()
+                .toList();
         return choices.size() == 1 ? choices.get(0) : null;
     }
 
     private @Nullable List<RestingOrder> follow(
-            Sighting survivor, @Nullable List<FeedEvent> events, @Nullable Ruling ruling) {
+            Step step, Sighting survivor, @Nullable List<FeedEvent> events, @Nullable Ruling ruling) {
+        if (book != null && ruling != null) {
+            List<RestingOrder> makers = book.carryOut(ruling);
+            market.onRuling(book, step, survivor, ruling);
+            return makers;
+        }
+        market.onUnexplained();
         if (book != null && events != null) {
             try {
-                return book.follow(sequence, events, ruling == null ? null : ruling.order());
+                return book.follow(sequence, events, market.isInCall() || market.mayInterrupt());
             } catch (KnownBook.ImpossibleEventException e) {
                 findings.report(Promise.RIGHT, survivor, "is impossible: " + e.getMessage());
             }

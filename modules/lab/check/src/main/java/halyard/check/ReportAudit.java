@@ -10,6 +10,9 @@ final class ReportAudit {
 
     private static final long NOT_STARTED = -1;
 
+    /** The rank of a cut, which may come anywhere after the ack. */
+    private static final long ANY_RANK = -1;
+
     private static final class Stream {
         long highestNumber;
         long coveredAfter = NOT_STARTED;
@@ -18,6 +21,7 @@ final class ReportAudit {
         long lastNumber;
         long lowestPosition;
         int lastInstrument;
+        long lastSequence;
         long lastRank;
         int repeatFillsDue;
         int repeatFillsSeen;
@@ -56,7 +60,7 @@ final class ReportAudit {
             stream.repeatFillsSeen = 0;
             stream.repeatSeenAt = ack.seenAt;
         } else {
-            onReport(stream, number, ack, 0);
+            onReport(stream, number, ack, ack.form == SeenAck.Form.CUT ? ANY_RANK : 0);
         }
     }
 
@@ -104,19 +108,24 @@ final class ReportAudit {
     /** {@code rank} orders the reports of one action: the ack, then for each fill the taker's and the maker's. */
     private void onReport(Stream stream, long number, Sighting report, long rank) {
         Stamp stamp = report.stamp;
-        boolean sameAction = stamp.position == stream.lowestPosition && stamp.instrument == stream.lastInstrument;
+        boolean sameGroup = stamp.position == stream.lowestPosition && stamp.instrument == stream.lastInstrument;
+        boolean sameAction = sameGroup && stamp.sequence == stream.lastSequence;
+        boolean isPassed = sameAction
+                ? rank != ANY_RANK && rank <= stream.lastRank
+                : sameGroup && stamp.sequence < stream.lastSequence;
         if (stream.highestNumber > 0 && number > stream.highestNumber + 1) {
             fault(report, number, "the reports after " + stream.highestNumber + " have not arrived");
         } else if (number < 1 || (stream.lastNumber > 0 && number != stream.lastNumber + 1)) {
             fault(report, number, "it follows report " + stream.lastNumber);
-        } else if (stamp.position < stream.lowestPosition || (sameAction && rank <= stream.lastRank)) {
+        } else if (stamp.position < stream.lowestPosition || isPassed) {
             fault(report, number, "the stream had already passed it, at position " + stream.lowestPosition);
         }
         stream.highestNumber = Math.max(stream.highestNumber, number);
         stream.lastNumber = number;
         stream.lowestPosition = stamp.position;
         stream.lastInstrument = stamp.instrument;
-        stream.lastRank = rank;
+        stream.lastSequence = stamp.sequence;
+        stream.lastRank = rank != ANY_RANK ? rank : sameAction ? stream.lastRank : 0;
         cover(stream, stamp.position, stamp.position - 1);
     }
 

@@ -12,6 +12,19 @@ import halyard.orders.Outcome;
 final class SeenAck extends Sighting {
     private static final int LAST_KIND = Wire.KINDS.length - 1;
 
+    private static final int FORM_SHIFT = 5;
+    private static final Form[] FORMS = Form.values();
+
+    /** The order of the constants is stored. After the first, it is that of the kinds on the wire. */
+    enum Form {
+        PLAIN,
+        BID,
+        OFFER,
+        TRIGGER,
+        CUT
+    }
+
+    Form form = Form.PLAIN;
     ActionKind kind = ActionKind.NEW;
     Outcome outcome = Outcome.RESTED;
     /** For a cancel that the venue made, which has no client ID. */
@@ -33,7 +46,13 @@ final class SeenAck extends Sighting {
 
     void read(AckDecoder ack) {
         stamp.set(ack.instrument(), ack.sequence(), ack.position(), ack.epoch(), ack.timeMicros());
-        kind = ByteReader.constant(Wire.KINDS, ack.kindRaw());
+        form = ByteReader.constant(FORMS, Math.max(0, ack.kindRaw() - LAST_KIND));
+        kind = switch (form) {
+            case PLAIN -> Wire.KINDS[ack.kindRaw()];
+            case BID, OFFER -> ActionKind.NEW;
+            case TRIGGER -> ActionKind.REPLACE;
+            case CUT -> ActionKind.CANCEL;
+        };
         outcome = ByteReader.constant(Wire.OUTCOMES, ack.outcomeRaw());
         repeat = ack.repeatRaw() != 0;
         account = ack.account();
@@ -53,9 +72,12 @@ final class SeenAck extends Sighting {
     @Override
     void codeBody(Coder coder) {
         // The causes follow the kinds, so that records from before there were any read the same.
-        int code = coder.integer(isByVenue() ? LAST_KIND + cancelCause.ordinal() : kind.ordinal());
+        int code = cancelCause != CancelCause.NONE ? LAST_KIND + cancelCause.ordinal() : kind.ordinal();
+        code = coder.integer(code | form.ordinal() << FORM_SHIFT);
+        form = ByteReader.constant(FORMS, code >>> FORM_SHIFT);
+        code &= (1 << FORM_SHIFT) - 1;
         cancelCause = CancelCause.of(Math.max(0, code - LAST_KIND));
-        kind = isByVenue() ? ActionKind.CANCEL : Wire.KINDS[code];
+        kind = cancelCause != CancelCause.NONE ? ActionKind.CANCEL : Wire.KINDS[code];
         outcome = coder.constant(Wire.OUTCOMES, outcome);
         repeat = coder.flag(repeat);
         fillCount = coder.integer(fillCount);
@@ -85,7 +107,16 @@ final class SeenAck extends Sighting {
     }
 
     boolean isByVenue() {
-        return cancelCause != CancelCause.NONE;
+        return cancelCause != CancelCause.NONE || form == Form.TRIGGER;
+    }
+
+    boolean isOfQuote() {
+        return form == Form.BID || form == Form.OFFER;
+    }
+
+    /** Whether it is the first ack of a client's action. */
+    boolean beginsAnswer() {
+        return !isByVenue() && form != Form.OFFER;
     }
 
     boolean hasRef() {
@@ -94,12 +125,13 @@ final class SeenAck extends Sighting {
 
     /** Whether an attempt with this ack's ID can be the one that it acks. */
     boolean fits(Action attempt) {
-        return kind == attempt.kind && (!hasRef() || refId.equals(attempt.refId));
+        return kind == attempt.kind && isOfQuote() == attempt.isQuote() && (!hasRef() || refId.equals(attempt.refId));
     }
 
     boolean sameOutcomeAs(SeenAck other) {
         return stamp.sameAs(other.stamp)
                 && kind == other.kind
+                && form == other.form
                 && cancelCause == other.cancelCause
                 && (!hasRef() || refId.equals(other.refId))
                 && outcome == other.outcome
@@ -111,7 +143,8 @@ final class SeenAck extends Sighting {
 
     @Override
     public String toString() {
-        return (repeat ? "the repeated ack" : "the ack") + " of account " + account + "'s " + kind + " "
+        return (repeat ? "the repeated ack" : "the ack") + " of account " + account + "'s "
+                + (form == Form.PLAIN ? kind : form) + " "
                 + (isByVenue() ? "on " + cancelCause : clientId)
                 + (hasRef() ? " of " + refId : "") + " at " + stamp + " [" + outcome + ", order " + orderId + ", open "
                 + openQuantity + ", filled " + filledQuantity + ", " + fillCount + " fills]";

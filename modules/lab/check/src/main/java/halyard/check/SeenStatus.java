@@ -15,7 +15,12 @@ record SeenStatus(int instrument, long position, int epoch, long timeMicros, Str
 
     static SeenStatus of(FeedStateDecoder in) {
         return new SeenStatus(
-                Wire.instrument(in.instrument()), in.position(), in.epoch(), in.timeMicros(), "state " + in.stateRaw());
+                Wire.instrument(in.instrument()),
+                in.position(),
+                in.epoch(),
+                in.timeMicros(),
+                "state " + in.stateRaw() + " in phase "
+                        + MarketNews.Status.of(in.stateRaw(), in.phaseRaw()).phase());
     }
 
     static SeenStatus of(FeedLimitsDecoder in) {

@@ -2,6 +2,7 @@ package halyard.check;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All that the record says about one sequence number of one instrument. */
 final class Step {
@@ -10,6 +11,7 @@ final class Step {
     final List<AckedAction> acked = new ArrayList<>(1);
     final List<SeenUpdate> updates = new ArrayList<>(3);
     final List<SeenFill> fills = new ArrayList<>(0);
+    final List<SeenAck> cuts = new ArrayList<>(0);
     /** The book just after this number, in any snapshots taken then. */
     final List<SnapshotOrder> snapshotOrders = new ArrayList<>(0);
     /** The sequence number of the action whose ID is this one's ref, or 0 if the record has no ack for that ID. */
@@ -18,6 +20,11 @@ final class Step {
     Step(int instrument, long sequence) {
         this.instrument = instrument;
         this.sequence = sequence;
+    }
+
+    @Nullable
+    SeenAck ack() {
+        return acked.isEmpty() ? null : acked.get(0).ack();
     }
 
     List<Sighting> sightings() {
@@ -30,6 +37,9 @@ final class Step {
         }
         for (SeenFill fill : fills) {
             sightings.add(fill);
+        }
+        for (SeenAck cut : cuts) {
+            sightings.add(cut);
         }
         return sightings;
     }

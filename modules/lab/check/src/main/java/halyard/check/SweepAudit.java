@@ -2,7 +2,6 @@ package halyard.check;
 
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
-import halyard.orders.Outcome;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,7 +62,7 @@ final class SweepAudit {
             if (!dayOrders.remove(ack.orderId) && step.refSequence == ack.orderId) {
                 evidence.findings.report(Promise.RIGHT, ack, "cancels an order that was not sent as a Day order");
             }
-        } else if (ack.kind == ActionKind.NEW && ack.outcome == Outcome.RESTED && mayBeForTheDay(acked)) {
+        } else if (ack.kind == ActionKind.NEW && ack.openQuantity > 0 && mayBeForTheDay(acked)) {
             dayOrders.add(ack.orderId);
         }
     }
@@ -99,8 +98,8 @@ final class SweepAudit {
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
             case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
-            case NONE, BLOCK, END_OF_DAY -> true;
-            default -> false;
+            case SELF_TRADE, REQUOTE -> false;
+            default -> true;
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

@@ -10,6 +10,7 @@ import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the parts of a client protocol frame that are not plain numbers. A bad one throws. */
 final class Wire {
@@ -49,7 +50,10 @@ final class Wire {
             action.side = ByteReader.constant(SIDES, submit.sideRaw());
             action.timeInForce = ByteReader.constant(TIMES_IN_FORCE, submit.timeInForceRaw());
         }
-        String problem = action.problem();
+        requireNo(action.problem());
+    }
+
+    static void requireNo(@Nullable String problem) {
         if (problem != null) {
             throw new MalformedDataException(problem);
         }

@@ -29,7 +29,7 @@ public record AuctionPrice(long price, BigInteger demand, BigInteger supply) {
     }
 
     /** The price at which a book uncrosses (A3), or null if nothing would trade. */
-    static @Nullable AuctionPrice of(ReferenceBook book, long lastPrice) {
+    public static @Nullable AuctionPrice of(ReferenceBook book, long lastPrice) {
         List<AuctionPrice> kept = candidates(book, lastPrice);
         if (kept.isEmpty()) {
             return null;

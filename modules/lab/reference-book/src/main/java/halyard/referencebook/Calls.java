@@ -97,7 +97,7 @@ final class Calls {
     private void uncross(@Nullable AuctionPrice auction) {
         List<Execution> trades = List.of();
         if (auction != null) {
-            trades = new Uncross(market, auction.price()).trade();
+            trades = new Uncross(market.orders.book, auction.price()).trade(market);
             market.prices.staticReference = auction.price();
         }
         Uncross.cancelLeftovers(market);

@@ -32,9 +32,20 @@ public sealed interface Input {
         }
     }
 
-    /** One instrument's entry of a mass quote, with a new client ID. A size is what is to be open, and may be 0. */
-    record Quote(int instrument, RestingOrder.Owner owner, long bidSize, long bid, long offerSize, long offer)
+    /** One instrument's entry of a mass quote, with a new client ID, which a cancel may have reserved. A size is what is to be open, and may be 0. */
+    record Quote(
+            int instrument,
+            RestingOrder.Owner owner,
+            long bidSize,
+            long bid,
+            long offerSize,
+            long offer,
+            boolean isReserved)
             implements OfInstrument {
+        public Quote(int instrument, RestingOrder.Owner owner, long bidSize, long bid, long offerSize, long offer) {
+            this(instrument, owner, bidSize, bid, offerSize, offer, false);
+        }
+
         public Quote {
             requireQuoteSide(bidSize, bid);
             requireQuoteSide(offerSize, offer);

@@ -31,7 +31,13 @@ public record Instructions(
             return forTheDay ? DAY : PLAIN;
         }
         return new Instructions(
-                terms.stopPrice, terms.peak, terms.expiresMicros, terms.selfTrade, terms.auctionOnly, forTheDay, false);
+                terms.stopPrice,
+                terms.peak,
+                terms.expiresMicros,
+                terms.selfTrade,
+                terms.auctionOnly,
+                forTheDay,
+                terms.quote);
     }
 
     private static Instructions withoutTerms(boolean forTheDay, boolean quote) {

@@ -36,14 +36,31 @@ public final class MatchingRules {
         return new MatchingRules(book, claim, new Conditions(band, conditions.corridors(), conditions.inCall()));
     }
 
-    /** Rules on a plain action. {@code named} is the open order that its ref ID names, if there is one. */
+    /** An order whose next trade would be outside them begins a call. */
+    public MatchingRules between(Band corridors) {
+        return new MatchingRules(book, claim, new Conditions(conditions.band(), corridors, conditions.inCall()));
+    }
+
+    public MatchingRules inCall(boolean inCall) {
+        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), inCall));
+    }
+
+    /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
     public Ruling decide(Action action, long sequence, @Nullable RestingOrder named) {
         return decide(action, sequence, named, null);
     }
 
     /** The same, when an operator's settings may call for a refusal. A reservation or a missing order goes first. */
     public Ruling decide(Action action, long sequence, @Nullable RestingOrder named, @Nullable Outcome refusal) {
-        return decide(action, Instructions.PLAIN, sequence, named, Decision.of(refusal));
+        Instructions asked =
+                action.hasTerms() ? Instructions.of(action.timeInForce, action.terms()) : Instructions.PLAIN;
+        boolean suits = action.kind != ActionKind.NEW || suitsPhase(action, asked, conditions.inCall());
+        return decide(
+                action,
+                asked,
+                sequence,
+                named,
+                Decision.firstOf(Decision.of(refusal), suits ? null : Decision.REFUSED_PHASE));
     }
 
     Ruling decide(
@@ -68,7 +85,7 @@ public final class MatchingRules {
     }
 
     /** A triggered stop is an incoming order. Where the band would refuse one, it is cancelled (S5). */
-    Ruling trigger(RestingOrder stop, long sequence) {
+    public Ruling trigger(RestingOrder stop, long sequence) {
         RestingOrder order = stop.under(stop.instructions().triggered()).withPriority(book.priorityAt(sequence));
         boolean limitIsOutsideBand = !order.isMarket() && !conditions.band().holds(order.price());
         return limitIsOutsideBand || refusalByBook(order) != null
@@ -80,6 +97,10 @@ public final class MatchingRules {
     static boolean mayWait(Action action, Instructions asked) {
         boolean isPlainMarket = action.price == Action.MARKET_PRICE && !asked.hasStop() && !asked.auctionOnly();
         return !isPlainMarket && action.timeInForce != TimeInForce.IOC && action.timeInForce != TimeInForce.FOK;
+    }
+
+    static boolean suitsPhase(Action order, Instructions asked, boolean inCall) {
+        return inCall ? mayWait(order, asked) && !order.timeInForce.isPostOnly() : !asked.auctionOnly();
     }
 
     static Ruling shrink(RestingOrder order, long open) {

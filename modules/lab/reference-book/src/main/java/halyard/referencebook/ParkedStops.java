@@ -13,27 +13,25 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The stops that wait off the book, and the order in which trades trigger them (S3, S4). */
-final class ParkedStops {
+public final class ParkedStops {
     private final NavigableMap<Place, RestingOrder> buys = new TreeMap<>();
     private final NavigableMap<Place, RestingOrder> sells = new TreeMap<>();
     private final Map<Long, RestingOrder> byId = new HashMap<>();
 
-    @Nullable
-    RestingOrder find(long orderId) {
+    public @Nullable RestingOrder find(long orderId) {
         return byId.get(orderId);
     }
 
-    Collection<RestingOrder> all() {
+    public Collection<RestingOrder> all() {
         return byId.values();
     }
 
-    void add(RestingOrder stop) {
+    public void add(RestingOrder stop) {
         byId.put(stop.id(), stop);
         waitingOn(stop.side()).put(Place.ofStop(stop), stop);
     }
 
-    @Nullable
-    RestingOrder remove(long orderId) {
+    public @Nullable RestingOrder remove(long orderId) {
         RestingOrder stop = byId.remove(orderId);
         if (stop != null) {
             waitingOn(stop.side()).remove(Place.ofStop(stop));
@@ -42,7 +40,7 @@ final class ParkedStops {
     }
 
     /** The stops that trades between these prices trigger, in the order to run them. Each stays open until it runs. */
-    List<RestingOrder> takeTriggered(long lowestTrade, long highestTrade) {
+    public List<RestingOrder> takeTriggered(long lowestTrade, long highestTrade) {
         Queue<RestingOrder> buying = takeReached(Side.BUY, highestTrade);
         Queue<RestingOrder> selling = takeReached(Side.SELL, lowestTrade);
         var triggered = new ArrayList<RestingOrder>();

@@ -16,7 +16,9 @@ final class Quotes {
     }
 
     void enter(Input.Quote quote) {
-        Decision refusal = Decision.firstOf(refusal(quote, Side.BUY), refusal(quote, Side.SELL));
+        Decision refusal = quote.isReserved()
+                ? Decision.CANCELLED_ON_ARRIVAL
+                : Decision.firstOf(refusal(quote, Side.BUY), refusal(quote, Side.SELL));
         if (refusal != null) {
             BID_THEN_OFFER.forEach(side -> market.take(Cause.QUOTE, Ruling.unchanged(refusal, standing(quote, side))));
             return;

@@ -31,7 +31,7 @@ public final class ReferenceBook {
     }
 
     /** The priority of an order that joins a level: its step's sequence number, unless that has been given out. */
-    long priorityAt(long sequence) {
+    public long priorityAt(long sequence) {
         return Math.max(sequence, lastPriority + 1);
     }
 

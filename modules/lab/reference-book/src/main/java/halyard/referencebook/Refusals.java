@@ -54,7 +54,7 @@ final class Refusals {
     }
 
     private @Nullable Decision ofNew(Action action, Instructions instructions) {
-        if (market.isInCall() ? !suitsACall(action, instructions) : instructions.auctionOnly()) {
+        if (!MatchingRules.suitsPhase(action, instructions, market.isInCall())) {
             return Decision.REFUSED_PHASE;
         }
         if (instructions.expiresMicros() <= market.nowMicros()) {
@@ -75,10 +75,6 @@ final class Refusals {
             return Decision.REFUSED_STOP_PRICE;
         }
         return byRisk(action, order.side(), action.quantity - order.filled() - order.open());
-    }
-
-    private static boolean suitsACall(Action action, Instructions instructions) {
-        return MatchingRules.mayWait(action, instructions) && !action.timeInForce.isPostOnly();
     }
 
     private boolean lastPriceReaches(Side side, long stopPrice) {

@@ -63,7 +63,7 @@ public record RestingOrder(
     /** A fill uses up what is shown, and then whole peaks. The rest of the peak that it ends in is shown (I3). */
     public RestingOrder afterFill(long quantity) {
         long peak = instructions.peak();
-        long restOfPeak = refillsAfter(quantity) ? peak - (quantity - shown) % peak : shown - quantity;
+        long restOfPeak = refillsAfter(quantity) ? peak - (quantity - shown) % peak : Math.max(0, shown - quantity);
         return withQuantities(open - quantity, filled + quantity, Math.min(restOfPeak, open - quantity));
     }
 
@@ -83,8 +83,12 @@ public record RestingOrder(
     }
 
     /** What is open stays, so the total falls too (B2). */
-    RestingOrder afterBust(long quantity) {
+    public RestingOrder afterBust(long quantity) {
         return withQuantities(open, filled - quantity, shown);
+    }
+
+    public RestingOrder ownedBy(Owner other) {
+        return new RestingOrder(id, priority, other, side, postOnly, price, open, filled, shown, instructions);
     }
 
     RestingOrder withPriority(long newPriority) {

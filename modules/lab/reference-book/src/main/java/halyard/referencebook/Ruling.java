@@ -77,7 +77,7 @@ public record Ruling(
         return after.priority() == before.priority() ? BookChange.RESIZED : BookChange.MOVED;
     }
 
-    Ruling afterCuts(List<Cut> earlier) {
+    public Ruling afterCuts(List<Cut> earlier) {
         return new Ruling(
                 decision,
                 change,

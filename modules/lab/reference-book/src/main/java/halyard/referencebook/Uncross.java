@@ -5,25 +5,31 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The fills of an auction (A2, A4, I3). Both sides are ranked once, and then each buy in turn takes from the sells. */
-final class Uncross {
-    private final Market market;
+public final class Uncross {
+    private final ReferenceBook book;
     private final long price;
     private final Deque<RestingOrder> buys;
     private final Deque<RestingOrder> sells;
 
-    Uncross(Market market, long price) {
-        this.market = market;
+    public Uncross(ReferenceBook book, long price) {
+        this.book = book;
         this.price = price;
-        buys = willing(market, Side.BUY, price);
-        sells = willing(market, Side.SELL, price);
+        buys = willing(book, Side.BUY, price);
+        sells = willing(book, Side.SELL, price);
     }
 
-    List<Execution> trade() {
+    /** The next buy's ruling, or null at the end. Carry each one out before asking again. */
+    public @Nullable Ruling next(long sequence) {
+        return buys.isEmpty() || sells.isEmpty() ? null : fill(buys.remove(), sequence);
+    }
+
+    List<Execution> trade(Market market) {
         var executions = new ArrayList<Execution>();
-        while (!buys.isEmpty() && !sells.isEmpty()) {
-            executions.addAll(market.take(Cause.UNCROSS, fill(buys.remove())));
+        for (Ruling buy = next(market.nextSequence()); buy != null; buy = next(market.nextSequence())) {
+            executions.addAll(market.take(Cause.UNCROSS, buy));
         }
         return executions;
     }
@@ -37,8 +43,8 @@ final class Uncross {
         }
     }
 
-    private Ruling fill(RestingOrder buy) {
-        long nextPriority = market.orders.book.priorityAt(market.nextSequence());
+    private Ruling fill(RestingOrder buy, long sequence) {
+        long nextPriority = book.priorityAt(sequence);
         var trades = new ArrayList<Ruling.Trade>();
         long left = buy.open();
         while (left > 0 && !sells.isEmpty()) {
@@ -62,8 +68,8 @@ final class Uncross {
         return new Ruling(decision, Ruling.changeBetween(buy, bought), bought, trades, List.of(), false);
     }
 
-    private static Deque<RestingOrder> willing(Market market, Side side, long price) {
-        return new ArrayDeque<>(market.orders.book.queue(side).stream()
+    private static Deque<RestingOrder> willing(ReferenceBook book, Side side, long price) {
+        return new ArrayDeque<>(book.queue(side).stream()
                 .takeWhile(order -> order.accepts(price))
                 .toList());
     }

@@ -7,14 +7,15 @@ import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
-import halyard.orders.Result;
+import halyard.orders.Notice;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
-import halyard.orders.Side;
 import halyard.orders.StatusChange;
 import halyard.orders.TimeInForce;
+import halyard.referencebook.Input;
 import halyard.referencebook.ReferenceBooks;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayList;
@@ -27,6 +28,7 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays each shard's history on the reference book, for what a record of clients can't show: operators' settings. */
 final class ControlAudit {
@@ -116,7 +118,10 @@ final class ControlAudit {
         final int shard;
 
         private final Set<DayOrder> dayOrders = new HashSet<>();
-        private final ReferenceBooks books = new ReferenceBooks();
+        private final StepAudit steps = new StepAudit(tally);
+        private final ReferenceBooks books = steps.books;
+        private final Set<Integer> blockedAccounts = new HashSet<>();
+        private @Nullable StatusChange latestChange;
         private final Set<Integer> blocked = new HashSet<>();
         private final Set<MassCancel> started = new HashSet<>();
         private long uncounted;
@@ -127,42 +132,41 @@ final class ControlAudit {
         }
 
         void onEvent(EventReader event) {
+            boolean isSwept = steps.onEvent(event);
             if (event.kind == EventKind.ACTION) {
-                onAction(event);
+                onAction(event, isSwept);
             } else if (event.kind == EventKind.CONTROL) {
                 onControl(event, Objects.requireNonNull(event.control));
+                latestChange =
+                        StatusChange.after(latestChange, event.control, event.position, event.epoch, event.timeMicros);
+            }
+            if (event.endsGroup && latestChange != null && latestChange.position() == event.position) {
+                statusChanges.add(latestChange);
             }
         }
 
         void requireGone(Sweep sweep) {
             for (int instrument : sequences.keySet()) {
-                for (Side side : Side.values()) {
-                    books.orders(instrument, side)
-                            .forEach(order -> require(
-                                    !sweep.covers(instrument, order.owner(), order.id()),
-                                    order + " outlived " + sweep.cause));
-                }
+                books.market(instrument)
+                        .openOrders()
+                        .forEach(order -> require(
+                                !sweep.covers(instrument, order.owner(), order.id()),
+                                order + " outlived " + sweep.cause));
             }
         }
 
-        private void onAction(EventReader event) {
+        private void onAction(EventReader event, boolean isSwept) {
             Action action = event.action;
-            var expected = new Result();
-            books.apply(action, expected, fill -> {});
-            require(
-                    expected.outcome == event.result.outcome && expected.openQuantity == event.result.openQuantity,
-                    action + " was " + event.result.outcome + ", and the rules give " + expected.outcome);
-            sequences.put(action.instrument, expected.sequence);
+            sequences.put(action.instrument, event.result.sequence);
             if (action.kind == ActionKind.NEW && DAY_TERMS.contains(action.timeInForce)) {
                 dayOrders.add(new DayOrder(action.account, action.clientId.copy()));
             }
-            tally.add(Milestone.RULE_REFUSAL, expected.outcome.isByRule() ? 1 : 0);
-            if (action.isByVenue()) {
+            if (isSwept) {
                 var owner = new RestingOrder.Owner(action.account, action.session, action.refId);
                 require(
                         sweeps.values().stream()
                                 .anyMatch(sweep -> sweep.cause == event.cancelCause
-                                        && sweep.covers(action.instrument, owner, expected.orderId)),
+                                        && sweep.covers(action.instrument, owner, event.result.orderId)),
                         action + " belongs to no sweep");
                 uncounted++;
             }
@@ -183,6 +187,14 @@ final class ControlAudit {
                 if (guarded.removeAll(swept)) {
                     start(event, CancelCause.DISCONNECT, 0, owner -> swept.contains(owner.session()));
                 }
+            } else if (control instanceof MarketControl.BlockAccount block) {
+                if (!block.blocked()) {
+                    blockedAccounts.remove(block.account());
+                } else if (blockedAccounts.add(block.account())) {
+                    start(event, CancelCause.BLOCK, 0, owner -> owner.account() == block.account());
+                }
+            } else if (control instanceof Notice.Delisting delisting) {
+                start(event, CancelCause.DELISTING, delisting.instrument(), owner -> true);
             } else if (control instanceof Control.Swept swept) {
                 onSwept(event, swept);
             } else if (control instanceof Setting setting) {
@@ -191,15 +203,14 @@ final class ControlAudit {
         }
 
         private void onSetting(EventReader event, Setting setting) {
-            books.set(setting);
+
             accepted.add(new Accepted(shard, setting));
-            if (StatusChange.isPublic(setting)) {
-                statusChanges.add(new StatusChange(event.position, event.epoch, event.timeMicros, setting));
-            }
+
             if (setting instanceof Setting.DayEnd end
                     && end.day() == daysEnded + 1
                     && sweeps.values().stream().noneMatch(sweep -> sweep.cause == CancelCause.END_OF_DAY)) {
                 daysEnded++;
+                books.apply(event.timeMicros, new Input.EndOfDay());
                 start(
                         event,
                         CancelCause.END_OF_DAY,

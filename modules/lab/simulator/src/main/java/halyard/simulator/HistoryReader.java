@@ -37,10 +37,14 @@ final class HistoryReader implements LinkHandler {
         SimulatedReplica source = venue.primaryOf(shard).orElseThrow();
         long end = source.replica().position();
         var reader = new HistoryReader(venue.venue, shard, listener);
-        FakeLoop loop = venue.world.newLoop("history-reader", source.site.ordinal());
-        loop.connect(venue.venue.replicaAddress(shard, source.site), MAX_FRAME, reader);
+        FakeLoop loop = reader.dial(venue, source);
         venue.await("the whole history", 5 * SimulatedVenue.SECOND, () -> reader.position >= end);
         loop.kill();
+    }
+
+    /** Returns at once, with the loop to kill. */
+    static FakeLoop follow(SimulatedVenue venue, SimulatedReplica source, Consumer<EventReader> listener) {
+        return new HistoryReader(venue.venue, source.shard, listener).dial(venue, source);
     }
 
     @Override
@@ -74,4 +78,10 @@ final class HistoryReader implements LinkHandler {
 
     @Override
     public void onClosed(Link link) {}
+
+    private FakeLoop dial(SimulatedVenue simulated, SimulatedReplica source) {
+        FakeLoop loop = simulated.world.newLoop("history-reader", source.site.ordinal());
+        loop.connect(venue.replicaAddress(shard, source.site), MAX_FRAME, this);
+        return loop;
+    }
 }

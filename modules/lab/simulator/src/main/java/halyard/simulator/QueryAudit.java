@@ -7,12 +7,15 @@ import halyard.client.OrderState;
 import halyard.client.Reply;
 import halyard.client.RestingOrder;
 import halyard.client.Subscription;
+import halyard.client.Terms;
 import halyard.orders.Action;
 import halyard.orders.OrderStatus;
+import halyard.orders.OrderTerms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -68,12 +71,16 @@ final class QueryAudit {
         boolean right;
         if (ack == null || ack.position() > state.position()) {
             right = state.status() == OrderStatus.UNKNOWN || state.status() == OrderStatus.RESERVED;
+        } else if (order.isQuote()) {
+            right = state.status() == OrderStatus.QUOTE;
         } else {
             long open = bookAt(order.instrument, state.position()).getOrDefault(ack.orderId(), 0L);
             right = switch (state.status()) {
-                case OPEN -> open > 0 && state.openQuantity() == open && state.orderId() == ack.orderId();
+                case OPEN ->
+                    isShownAs(open, state.openQuantity(), state.price(), state.terms())
+                            && state.orderId() == ack.orderId();
                 case FILLED, CANCELLED, REFUSED -> open == 0;
-                case UNKNOWN, RESERVED -> false;
+                case UNKNOWN, RESERVED, QUOTE -> false;
             };
         }
         if (!right) {
@@ -88,13 +95,27 @@ final class QueryAudit {
             return;
         }
         requireFresh(orders.get(0).position(), acked);
-        var told = new TreeMap<Long, Long>();
-        orders.forEach(order -> told.merge(order.orderId(), order.openQuantity(), Long::sum));
+
         Map<Long, Long> book = bookAt(instrument, orders.get(0).position());
-        if (!told.equals(book)) {
+        var untold = new TreeMap<>(book);
+        boolean agree = orders.stream()
+                .allMatch(order -> isShownAs(
+                        Objects.requireNonNullElse(untold.remove(order.orderId()), 0L),
+                        order.openQuantity(),
+                        order.price(),
+                        order.terms()));
+        if (!agree || !untold.isEmpty()) {
             throw new SimulationFailure("the open orders were " + book + ", not " + orders);
         }
         venue.tally.add(Milestone.OPEN_ORDERS, 1);
+    }
+
+    private static boolean isShownAs(long shown, long open, long price, Terms terms) {
+        if (terms.stopPrice() != OrderTerms.NO_STOP || price == Action.MARKET_PRICE) {
+            return open > 0 && shown == 0;
+        }
+        return shown > 0
+                && (terms.peak() == OrderTerms.NO_PEAK ? shown == open : shown <= Math.min(open, terms.peak()));
     }
 
     private static void requireFresh(long position, long acked) {

@@ -5,6 +5,8 @@ import halyard.client.Subscription;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import java.util.ArrayList;
@@ -22,10 +24,12 @@ final class RandomTrading {
     private final RandomGenerator random;
     private final List<Action> sent = new ArrayList<>();
     private final long meanGapNs;
+    private final boolean hasTerms;
     private long counter;
     private boolean stopped;
 
-    RandomTrading(SimulatedVenue venue, QueryAudit queries) {
+    RandomTrading(SimulatedVenue venue, QueryAudit queries, boolean hasTerms) {
+        this.hasTerms = hasTerms;
         this.queries = queries;
         this.venue = venue;
         random = venue.world.random();
@@ -78,7 +82,7 @@ final class RandomTrading {
             return;
         }
         if (pick >= 89) {
-            Action order = action;
+            Action order = hasTerms ? withTerms(action) : action;
             venue.world.after(random.nextLong(MAX_DELAY_NS), () -> send(anyClient(), order));
             action = change(order, ActionKind.CANCEL);
         } else if (pick >= 50) {
@@ -86,6 +90,8 @@ final class RandomTrading {
                     recent(), pick < 75 ? ActionKind.CANCEL : pick < 80 ? ActionKind.REDUCE : ActionKind.REPLACE);
         } else if (pick % 2 == 1 && (action.timeInForce == TimeInForce.IOC || action.timeInForce == TimeInForce.FOK)) {
             action.price = Action.MARKET_PRICE;
+        } else if (hasTerms) {
+            action = withTerms(action);
         }
         send(client, action);
     }
@@ -112,7 +118,39 @@ final class RandomTrading {
         change.kind = kind;
         change.account = of.account;
         change.refId.set(of.hasRef() && random.nextInt(4) > 0 ? of.refId : of.clientId);
+        if (hasTerms && kind == ActionKind.REPLACE && of.terms().hasStop() && random.nextBoolean()) {
+            var terms = new OrderTerms();
+            terms.stopPrice = random.nextLong(97, 104);
+            change.setTerms(terms);
+        }
         return change;
+    }
+
+    private Action withTerms(Action order) {
+        order.price += order.side == Side.BUY ? 1 : -1;
+        int pick = random.nextInt(10);
+        if (pick < 2) {
+            long bid = random.nextLong(98, 101);
+            order.setQuote(bid, random.nextLong(12), bid + random.nextLong(1, 3), random.nextLong(12));
+            return order;
+        }
+        var terms = new OrderTerms();
+        terms.selfTrade = SelfTradeMode.values()[random.nextInt(SelfTradeMode.values().length)];
+        if (pick < 8) {
+            order.timeInForce = TimeInForce.GTC;
+            terms.stopPrice =
+                    pick < 4 ? 100 + (order.side == Side.BUY ? 1 : -1) * random.nextLong(3) : OrderTerms.NO_STOP;
+            terms.peak = pick == 4 || pick == 5 ? 1 + order.quantity / 5 : OrderTerms.NO_PEAK;
+            terms.auctionOnly = pick == 6;
+            if ((terms.hasStop() || terms.auctionOnly) && random.nextBoolean()) {
+                order.price = Action.MARKET_PRICE;
+            }
+            if (pick == 7 || (!terms.auctionOnly && random.nextInt(5) == 0)) {
+                terms.expiresMicros = anyClient().wallMicros() + random.nextLong(600_000);
+            }
+        }
+        order.setTerms(terms);
+        return order;
     }
 
     private Action recent() {

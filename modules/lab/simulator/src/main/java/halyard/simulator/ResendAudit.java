@@ -27,7 +27,7 @@ final class ResendAudit {
         if (sent == null || action.kind == ActionKind.CANCEL) {
             return;
         }
-        String name = (action.hasRef() ? action.refId : action.clientId).toString();
+        String name = action.isQuote() ? "" : (action.hasRef() ? action.refId : action.clientId).toString();
         Submitted latest = latestSent.merge(
                 new Order(action.account, action.instrument, name),
                 sent,

@@ -102,6 +102,10 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         return core;
     }
 
+    long wallMicros() {
+        return loop.wallMicros();
+    }
+
     /** Returns the tag to ask {@link #answerTo} with. */
     long submit(Action action, boolean idWasUsed) {
         long tag = nextTag++;

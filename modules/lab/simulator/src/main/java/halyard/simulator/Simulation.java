@@ -46,7 +46,7 @@ final class Simulation {
         venue = new SimulatedVenue(
                 world, shards, sharesEngines() ? shards : 1, hasManyGateways() ? 3 : 1, settingsFor(world), log);
         queries = new QueryAudit(venue);
-        trading = new RandomTrading(venue, queries);
+        trading = new RandomTrading(venue, queries, hasMarket());
     }
 
     /** Throws if anything went wrong. */
@@ -68,6 +68,12 @@ final class Simulation {
     /** A site's shards then share a thread and a disk, and two of them their trunks. Otherwise each has a process and a machine of its own. */
     private boolean sharesEngines() {
         return Math.floorMod(world.seed(), 11) < 4;
+    }
+
+    /** Then there are calls, corridors, risk limits and orders with terms. */
+    private boolean hasMarket() {
+        int lot = Math.floorMod(world.seed(), 17);
+        return lot >= 6 && lot <= 12;
     }
 
     private Tally run() {
@@ -125,6 +131,10 @@ final class Simulation {
         if (controls != null) {
             controls.start();
         }
+        RandomMarket market = hasMarket() ? new RandomMarket(venue, controls == null) : null;
+        if (market != null) {
+            market.start();
+        }
         faults.start();
         world.runFor(random.nextLong(SECOND, 6 * SECOND));
         if (world.seed() % 8 == 0) {
@@ -135,6 +145,9 @@ final class Simulation {
         venue.healEverything();
         if (controls != null) {
             controls.stop();
+        }
+        if (market != null) {
+            market.stop();
         }
         if (random.nextInt(3) == 0) {
             goOnWithTwoSoundSites();
@@ -149,6 +162,10 @@ final class Simulation {
         venue.settle();
         if (controls != null) {
             controls.finish();
+        } else if (market != null) {
+            var audit = new ControlAudit(venue);
+            venue.await("every sweep's end", AFTERMATH_LIMIT_NS, audit::isQuiet);
+            audit.verify(session -> false);
         }
         return faults;
     }

@@ -61,7 +61,7 @@ final class StatusAudit {
                 atStart.put(
                         instrument,
                         atStart.getOrDefault(instrument, InstrumentStatus.unrestricted(instrument))
-                                .with(change.setting()));
+                                .with(change));
             }
         }
         atStart.values().removeIf(status -> status.equals(InstrumentStatus.unrestricted(status.instrument())));

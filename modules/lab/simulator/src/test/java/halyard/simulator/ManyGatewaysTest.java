@@ -20,7 +20,7 @@ final class ManyGatewaysTest {
         world.runFor(300 * MS);
 
         venue.losePower(Site.NORTH);
-        long tag = client.submit(new RandomTrading(venue, new QueryAudit(venue)).newOrder(1), false);
+        long tag = client.submit(new RandomTrading(venue, new QueryAudit(venue), false).newOrder(1), false);
 
         assertThat(world.runUntil(() -> client.answerTo(tag) != null, SECOND)).isTrue();
     }

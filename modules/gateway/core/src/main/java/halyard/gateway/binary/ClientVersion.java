@@ -2,6 +2,7 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.orders.CancelCause;
+import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import java.nio.ByteOrder;
@@ -39,6 +40,10 @@ record ClientVersion(int number) {
 
     Outcome nearestTo(Outcome outcome) {
         return knowsTerms() ? outcome : outcome.inRelease02();
+    }
+
+    OrderStatus nearestTo(OrderStatus status) {
+        return status == OrderStatus.QUOTE && !knowsTerms() ? OrderStatus.UNKNOWN : status;
     }
 
     CancelCause nearestTo(CancelCause cause) {

@@ -214,7 +214,7 @@ final class ReportWriter {
                 .openQuantity(order.openQuantity)
                 .filledQuantity(order.filledQuantity)
                 .side(Frames.side(order.side))
-                .status(StatusCode.get((short) status.ordinal()));
+                .status(StatusCode.get((short) version.nearestTo(status).ordinal()));
         TermsFields.write(
                 order.details.terms,
                 orderStatus.buffer(),

@@ -1,0 +1,189 @@
+package halyard.check;
+
+import halyard.clientprotocol.sbe.FeedEventCode;
+import halyard.orders.MarketPhase;
+import halyard.referencebook.AuctionPrice;
+import halyard.referencebook.ReferenceBook;
+import halyard.referencebook.RestingOrder;
+import halyard.referencebook.Ruling;
+import halyard.referencebook.Uncross;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one instrument's phase, and checks the steps that the venue takes by itself: uncrosses, triggers, expiries and busts. */
+final class MarketAudit {
+    private final Evidence evidence;
+    private final MarketNews news;
+
+    /** The rulings whose trades are busted later, by sequence number. Empty until they have come. */
+    private final Long2ObjectHashMap<Optional<Ruling>> toBust = new Long2ObjectHashMap<>();
+
+    /** The order IDs of the stops that this position's trades have reached, in the order to run them. */
+    private final Set<Long> dueStops = new LinkedHashSet<>();
+
+    private MarketNews.Status atEnd = MarketNews.Status.TRADING;
+    private @Nullable Uncross uncross;
+    private long position;
+    private long lastPrice;
+    private boolean inCall;
+    private boolean endsCall;
+
+    MarketAudit(Evidence evidence, int instrument) {
+        this.evidence = evidence;
+        news = evidence.newsOf(instrument);
+        news.bustsBySequence.values().forEach(bust -> toBust.put(bust.tradeSequence(), Optional.empty()));
+    }
+
+    /** A snapshot leaves out the instruments that trade continuously. */
+    void onSnapshot(long snapshotPosition) {
+        if (!news.statusesByPosition.isEmpty()) {
+            news.statusesByPosition.putIfAbsent(snapshotPosition, MarketNews.Status.TRADING);
+        }
+    }
+
+    /** Whether the venue may have corridors. */
+    boolean mayHaveCorridors() {
+        return evidence.hasMarket;
+    }
+
+    boolean isInCall() {
+        return inCall;
+    }
+
+    /** Whether a step of this position may yet begin a call. */
+    boolean mayInterrupt() {
+        return !inCall && atEnd.phase() == MarketPhase.VOLATILITY;
+    }
+
+    void beginStep(Step step, Sighting survivor) {
+        if (survivor.stamp.position != position) {
+            if (!dueStops.isEmpty()) {
+                evidence.findings.report(Promise.RIGHT, survivor, "comes before the triggers of orders " + dueStops);
+                dueStops.clear();
+            }
+            position = survivor.stamp.position;
+            inCall = news.statusAfter(position - 1).phase().isCall();
+            atEnd = news.statusAfter(position);
+            endsCall = inCall && news.statusesByPosition.containsKey(position);
+            uncross = null;
+        }
+        SeenAck ack = step.ack();
+        if (endsCall && ack != null && ack.form == SeenAck.Form.TRIGGER) {
+            endsCall = false;
+            inCall = false;
+        }
+    }
+
+    boolean isUncross(Step step, Sighting survivor) {
+        return endsCall && step.acked.isEmpty() && survivor.showsTrade();
+    }
+
+    /** What the rules give for the next buy of an uncross, or null if the feed has something else. */
+    @Nullable
+    Ruling ruleOnUncross(KnownBook book, Sighting survivor, List<FeedEvent> feed) {
+        long price = feed.stream()
+                .filter(event -> event.kind() == FeedEventCode.TRADE)
+                .mapToLong(FeedEvent::price)
+                .findFirst()
+                .orElse(0);
+        if (uncross == null) {
+            // An operator may have set the last price, which breaks ties.
+            if (book.isWhole && priceOf(book, lastPrice) != price && priceOf(book, price) != price) {
+                evidence.findings.report(
+                        Promise.RIGHT, survivor, "is not at the auction's price of " + priceOf(book, lastPrice));
+            }
+            uncross = new Uncross(book.orders, price);
+        }
+        Ruling ruling = uncross.next(survivor.stamp.sequence);
+        List<FeedEvent> due = ruling == null ? List.of() : ShownEvents.of(ruling, book.orders);
+        if (due.equals(feed)) {
+            return ruling;
+        }
+        if (book.isWhole) {
+            evidence.findings.report(Promise.RIGHT, survivor, "is wrong: the uncross gives " + due);
+        }
+        uncross = new Uncross(new ReferenceBook(), price); // Its ranking is of no more use.
+        return null;
+    }
+
+    /** Returns whether the step is a bust. */
+    boolean undoesTrade(@Nullable KnownBook book, Sighting survivor) {
+        SeenBust bust = toBust.isEmpty() ? null : news.bustsBySequence.get(survivor.stamp.sequence);
+        Ruling ruling = bust == null
+                ? null
+                : toBust.getOrDefault(bust.tradeSequence(), Optional.empty()).orElse(null);
+        if (bust == null || book == null || ruling == null) {
+            return bust != null;
+        }
+        Ruling.Trade trade =
+                bust.fillIndex() >= 0 && bust.fillIndex() < ruling.trades().size()
+                        ? ruling.trades().get(bust.fillIndex())
+                        : null;
+        if (trade == null || trade.price() != bust.price() || trade.quantity() != bust.quantity()) {
+            evidence.findings.report(Promise.RIGHT, survivor, "is " + bust + ", and there was no such trade");
+        } else {
+            book.bust(trade.maker().id(), trade.quantity());
+            book.bust(Objects.requireNonNull(ruling.order()).id(), trade.quantity());
+        }
+        return true;
+    }
+
+    /** Comes after a ruling has been carried out. */
+    void onRuling(KnownBook book, Step step, Sighting survivor, Ruling ruling) {
+        SeenAck ack = step.ack();
+        String fault =
+                ack == null || !ack.isByVenue() || ruling.order() == null ? null : faultOf(book, ack, ruling.order());
+        long lowest = Long.MAX_VALUE;
+        long highest = 0;
+        for (Ruling.Trade trade : ruling.trades()) {
+            lastPrice = trade.price();
+            lowest = Math.min(lowest, lastPrice);
+            highest = Math.max(highest, lastPrice);
+            if (trade.maker().instructions().expiresMicros() <= survivor.stamp.timeMicros) {
+                fault = "trades with order " + trade.maker().id() + ", which had expired";
+            }
+        }
+        inCall |= ruling.interrupts();
+        if (fault != null) {
+            evidence.findings.report(Promise.RIGHT, ack == null ? survivor : ack, fault);
+        }
+        if (highest > 0 && evidence.hasMarket && (atEnd.isOpen() || !endsCall)) {
+            book.stops.takeTriggered(lowest, highest).forEach(stop -> dueStops.add(stop.id()));
+        }
+        if (!toBust.isEmpty()) {
+            toBust.replace(step.sequence, Optional.of(ruling));
+        }
+    }
+
+    /** Nothing explains the step, so it may have been any of the triggers that were due. */
+    void onUnexplained() {
+        dueStops.clear();
+    }
+
+    private @Nullable String faultOf(KnownBook book, SeenAck ack, RestingOrder order) {
+        boolean isNext = !dueStops.isEmpty() && dueStops.iterator().next() == order.id();
+        boolean wasDue = dueStops.remove(order.id());
+        if (ack.form == SeenAck.Form.TRIGGER) {
+            return isNext || (wasDue && !book.isWhole) ? null : "is not the next stop that a trade has reached";
+        }
+        boolean fits = switch (ack.cancelCause) {
+            // The books' clock may be up to a minute ahead of a stamp.
+            case EXPIRY -> order.instructions().expiresMicros() - ack.stamp.timeMicros <= TimeUnit.MINUTES.toMicros(1);
+            case END_OF_AUCTION -> order.instructions().auctionOnly();
+            case PROTECTION -> order.instructions().quote();
+            default -> true;
+        };
+        return fits || KnownBook.isAnonymous(order) ? null : "has a cause that doesn't suit " + order.instructions();
+    }
+
+    private static long priceOf(KnownBook book, long lastPrice) {
+        AuctionPrice auction = AuctionPrice.of(book.orders, lastPrice);
+        return auction == null ? 0 : auction.price();
+    }
+}
