@@ -16,6 +16,7 @@ from .clients import Venue
 from .cluster import ROOT, Cluster, ClusterError
 from .controls import halt_now_and_then
 from .cursors import CursorTrials
+from .market import MarketTrial
 from .record import Record, Trouble
 from .verdict import judge, print_verdict
 from .workload import Workload
@@ -86,6 +87,11 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
         print(f"{log.now():6.1f} s  resubmitting every ID and replaying the streams", flush=True)
         await workload.finish()
         workload.stop()
+    try:
+        heard = await MarketTrial(venue, cluster).run()
+        print(f"{log.now():6.1f} s  order types and auctions gave the reports foretold: {heard}", flush=True)
+    except ClusterError as error:
+        log.add(Trouble(str(error)))
     print(f"{log.now():6.1f} s  trying cursors, before and after a resume that loses an order", flush=True)
     try:
         await CursorTrials(venue, cluster).run()

@@ -77,8 +77,8 @@ class Cluster:
         scope = Scope(shards, tuple(range(first, first + 2 * shards)), _ACCOUNTS + 1, _ACCOUNTS + 12)
         with (self.folder / "venue.toml").open("a") as venue:
             venue.write(
-                f'\n[[instrument]]\nid = {first}\nsymbol = "{symbol_of(first)}"\ncount = {len(scope.instruments)}\n'
-                f'tick = "0.{TICK_CENTS:02}"\nlot = "{LOT}"\n'
+                f'\n[[instrument]]\nid = {first}\nsymbol = "{symbol_of(first)}"\n'
+                f'count = {len(scope.instruments) + 1}\ntick = "0.{TICK_CENTS:02}"\nlot = "{LOT}"\n'
                 f'\n[[firm]]\nid = 1000\nname = "audit"\n'
                 f"first_account = {scope.first_account}\nlast_account = {scope.last_account}\n"
                 f'key_digests = ["{hashlib.sha256(self.key.encode()).hexdigest()}"]\n'

@@ -18,6 +18,11 @@ class Scope(NamedTuple):
     first_account: int
     last_account: int
 
+    @property
+    def market_instrument(self) -> int:
+        """One more, for the order types."""
+        return self.instruments[-1] + 1
+
     def shard_of(self, instrument: int) -> int:
         return (instrument - 1) % self.shards
 

@@ -274,12 +274,12 @@ def era_of(epoch: int) -> int:
     return epoch // 1_000_000
 
 
-def _frame(message_id: int, block: bytes, tail: bytes, version: int) -> bytes:
+def frame(message_id: int, block: bytes, tail: bytes, version: int) -> bytes:
     return struct.pack("<IHHHH", 8 + len(block) + len(tail), len(block), message_id, 1, version) + block + tail
 
 
 def ping(version: int) -> bytes:
-    return _frame(2, b"", b"", version)
+    return frame(2, b"", b"", version)
 
 
 def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, version: int = VERSION) -> bytes:
@@ -294,7 +294,7 @@ def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, ver
             tail += struct.pack("<HH", struct.calcsize("<" + part), len(value))
             tail += b"".join(struct.pack("<" + part, *row) for row in value)
     no_deadline = bytes(8) if isinstance(message, Submit) and version >= 3 else b""
-    return _frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline, tail, version)
+    return frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline, tail, version)
 
 
 def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:

@@ -1,5 +1,6 @@
 package halyard.labcommands;
 
+import halyard.flow.Course;
 import halyard.flow.FlowRow;
 import halyard.flow.FlowSource;
 import halyard.flow.FlowWriter;
@@ -23,8 +24,11 @@ public final class FlowCommand implements Runnable {
     public void run() {
         Profile profile = options.profile(name);
         // System.out would hide a full disk or a closed pipe.
+        var out = new FileOutputStream(FileDescriptor.out);
         try (FlowSource source = profile.source();
-                var writer = new FlowWriter(new FileOutputStream(FileDescriptor.out), profile.scope())) {
+                var writer = profile.course() == Course.STOPS_AND_ICEBERGS
+                        ? FlowWriter.withAllRules(out, profile.scope())
+                        : new FlowWriter(out, profile.scope())) {
             for (var row = new FlowRow(); source.next(row); ) {
                 writer.write(row);
             }

@@ -8,7 +8,9 @@ public enum Course {
     FILL(1),
     CANCEL_STORM(2),
     RESUBMIT_STORM(2.5),
-    SWEEPS(1);
+    SWEEPS(1),
+    STOPS_AND_ICEBERGS(1),
+    MASS_QUOTES(1);
 
     /** How many times faster the rows come in its storm. */
     final double stormSpeed;

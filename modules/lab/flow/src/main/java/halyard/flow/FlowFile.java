@@ -1,6 +1,5 @@
 package halyard.flow;
 
-import halyard.orders.OrderTerms;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -10,8 +9,8 @@ import java.util.Objects;
 
 /**
  * Streams the rows of an order-flow file, gzipped or not. Malformed rows go to a listener and are skipped. A bad header
- * or a broken stream throws {@link FlowFileException}. So does a row that is not {@link FlowRow#isPlain plain}, since the
- * rows after a skipped call or stop would trade otherwise than the file means.
+ * or a broken stream throws {@link FlowFileException}. So does an operator's row, since the
+ * rows after a skipped call would trade otherwise than the file means.
  */
 public final class FlowFile implements FlowSource {
     private final String name;
@@ -19,7 +18,7 @@ public final class FlowFile implements FlowSource {
     private final RowParser parser;
     private final MalformedRowListener listener;
     private long malformedRows;
-    private boolean onlyPlainRows = true;
+    private boolean takesOperatorsRows;
 
     /** Hears of each row that is skipped. */
     public interface MalformedRowListener {
@@ -65,9 +64,9 @@ public final class FlowFile implements FlowSource {
         }
     }
 
-    /** For a caller that obeys orders' terms and operators' rows. */
+    /** For a caller that obeys operators' rows. */
     public FlowFile withAllRules() {
-        onlyPlainRows = false;
+        takesOperatorsRows = true;
         return this;
     }
 
@@ -81,10 +80,11 @@ public final class FlowFile implements FlowSource {
                 }
                 row.line = records.line();
                 parser.parse(record, row);
-                if (onlyPlainRows && !row.isPlain()) {
+                if (row.operatorAction != null && !takesOperatorsRows) {
                     throw new FlowFileException(
-                            name + ", line " + row.line + ": stopped, because a running venue takes no "
-                                    + missingFor(row) + "; only `halyard match` can run this file",
+                            name + ", line " + row.line
+                                    + ": stopped, because a running venue takes no operator's row from a client"
+                                    + "; only `halyard match` can run this file",
                             null);
                 }
                 return true;
@@ -98,22 +98,6 @@ public final class FlowFile implements FlowSource {
                         "can't read " + name + " from line " + records.line() + " on: " + e.getMessage(), e);
             }
         }
-    }
-
-    private static String missingFor(FlowRow row) {
-        if (row.operatorAction != null) {
-            return "auctions or corridors";
-        }
-        if (row.action.terms().stopPrice != OrderTerms.NO_STOP) {
-            return "stop orders";
-        }
-        if (row.action.terms().peak != OrderTerms.NO_PEAK) {
-            return "icebergs";
-        }
-        if (row.action.terms().expiresMicros != OrderTerms.NEVER) {
-            return "gtd orders";
-        }
-        return row.action.terms().auctionOnly ? "auctions" : "self-trade mode but cancel_incoming";
     }
 
     /** How many rows have been skipped so far. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class FlowRow {
     /** An expiry in its terms is on the clock of {@link #timeMicros}. */
     public final Action action = new Action();
-    /** If this is an operator's row, the action means nothing. */
+    /** If this is an operator's row, the action means nothing. Only {@link FlowFile#withAllRules} gives one. */
     public @Nullable OperatorAction operatorAction;
     /** From the start of the flow; never decreasing. */
     public long timeMicros;
@@ -18,11 +18,6 @@ public final class FlowRow {
     public long line;
     /** Whether it is known to repeat an earlier row. A file doesn't say. */
     public boolean resubmission;
-
-    /** Whether it is an action with no terms. Only {@link FlowFile#withAllRules} gives any other. */
-    public boolean isPlain() {
-        return operatorAction == null && !action.hasTerms();
-    }
 
     /** The row's site, or else North or South, always the same for one account. */
     public Site siteOrDefault() {

@@ -17,7 +17,7 @@ public final class FlowWriter implements AutoCloseable {
     private final String[] symbols;
     private final String[] fields;
 
-    /** Takes over the stream and writes the header, for {@link FlowRow#isPlain plain} rows only. */
+    /** Takes over the stream and writes the header, for actions without terms only. */
     public FlowWriter(OutputStream stream, FlowScope scope) {
         this(stream, scope, Column.TIF);
     }
@@ -73,6 +73,9 @@ public final class FlowWriter implements AutoCloseable {
     }
 
     private void setTerms(OrderTerms terms) {
+        if (terms.quote) {
+            throw new IllegalArgumentException("a flow file has no row for a quote");
+        }
         if (terms.stopPrice != OrderTerms.NO_STOP) {
             set(Column.STOP_PRICE, Long.toString(terms.stopPrice));
         }

@@ -84,6 +84,11 @@ public record Profile(
                 false);
     }
 
+    /** The price in ticks that an instrument's orders lie around, in any profile. */
+    public static long midOf(int instrument, long timeMicros) {
+        return Market.mid(instrument, timeMicros);
+    }
+
     /** A random seed that is short, because every counter ID starts with it. */
     public static long freshSeed() {
         return new SecureRandom().nextInt(Integer.MAX_VALUE);

@@ -16,11 +16,13 @@ public enum ProfileName {
     ONE_INSTRUMENT,
     MARKET_MAKERS,
     RETAIL,
-    INSTITUTIONS;
+    INSTITUTIONS,
+    STOPS_AND_ICEBERGS,
+    MASS_QUOTES;
 
     /** For a command's help, which needs a constant. */
     public static final String ALL = "normal, spike, surge, fill, cancel-storm, resubmit-storm, sweeps, one-instrument,"
-            + " market-makers, retail or institutions";
+            + " market-makers, retail, institutions, stops-and-icebergs or mass-quotes";
 
     private static final long FILL_ORDERS = 1_000_000;
 
@@ -53,6 +55,8 @@ public enum ProfileName {
             case ONE_INSTRUMENT -> spike.withHotShare(1);
             case MARKET_MAKERS ->
                 spike.withMix(Mix.MARKET_MAKERS).withUuidShare(0).withHotShare(0.1);
+            case STOPS_AND_ICEBERGS -> spike.withCourse(Course.STOPS_AND_ICEBERGS);
+            case MASS_QUOTES -> MARKET_MAKERS.profile(seed).withCourse(Course.MASS_QUOTES);
             case RETAIL -> spike.withMix(Mix.RETAIL).withUuidShare(1);
             case INSTITUTIONS ->
                 spike.withMix(Mix.INSTITUTIONS).withUuidShare(0).withHotShare(0);

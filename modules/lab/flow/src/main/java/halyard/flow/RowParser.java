@@ -174,7 +174,10 @@ final class RowParser {
     private <T extends Enum<T>> T furtherKeyword(Column column, Enum<?>[] usual, T[] further) throws Malformed {
         T found = find(column, further);
         if (found == null) {
-            throw mustBe(column, oneOf(usual) + " (or, for `halyard match`, " + oneOf(further) + ")");
+            throw mustBe(
+                    column,
+                    oneOf(usual) + (column == Column.ACTION ? " (or, for `halyard match`, " : " (or ") + oneOf(further)
+                            + ")");
         }
         return found;
     }

@@ -51,6 +51,8 @@ final class TradingFlow implements FlowSource {
             case CANCEL_STORM -> new CancelStorm(profile, own, traders, random.split());
             case RESUBMIT_STORM -> new ResubmitStorm(profile, parts, random.split());
             case SWEEPS -> new Sweeps(profile, part, parts, traders, random.split());
+            case STOPS_AND_ICEBERGS -> new StopsAndIcebergs(random.split());
+            case MASS_QUOTES -> new MassQuotes(profile.scope(), traders, random.split());
         };
         hotChangeRow = profile.rowsBeforeMidPeak() / parts;
     }
@@ -68,6 +70,7 @@ final class TradingFlow implements FlowSource {
         }
         row.line = rows + 1;
         row.resubmission = false;
+        row.action.clearTerms();
         if (overlay.takes(row)) {
             return true;
         }

@@ -45,8 +45,8 @@ class RulebookRowsTest {
     }
 
     @Test
-    void aReaderOfPlainRowsStopsAtAnyOther() {
-        ROWS.lines().forEach(other -> {
+    void aClientsReaderStopsAtAnOperatorsRow() {
+        ROWS.lines().filter(row -> row.startsWith("5,,,")).forEach(other -> {
             FlowFile flow = file(HEADER + PLAIN + other + "\n" + PLAIN);
             assertThat(flow.next(new FlowRow())).isTrue();
             assertThatThrownBy(() -> flow.next(new FlowRow()))
@@ -80,7 +80,9 @@ class RulebookRowsTest {
                 Map.entry("new,a,,buy,10,1,gtd,,,,", "expires_us must be a whole number"),
                 Map.entry("new,a,,buy,10,1,gtd,,,31104000000006,", "the expiry must be at most 360 days ahead"),
                 Map.entry("new,a,,buy,10,1,,,,9,", "an order with expires_us must have the tif gtd"),
-                Map.entry("new,a,,buy,10,1,opg,,,,", "tif must be gtc, ioc, fok, post, day or day_post (or, for"),
+                Map.entry(
+                        "new,a,,buy,10,1,opg,,,,",
+                        "tif must be gtc, ioc, fok, post, day or day_post (or auction or gtd)"),
                 Map.entry("new,a,,buy,10,1,gtc,,,,none", "self_trade must be cancel_incoming, cancel_resting,"),
                 Map.entry("reference,,,,,,,,,,", "price must be"),
                 Map.entry("corridor,,narrow,,,5,,,,,", "ref_id must be dynamic, static or wide, not 'narrow'"),

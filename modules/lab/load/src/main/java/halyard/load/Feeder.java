@@ -89,6 +89,12 @@ final class Feeder implements Runnable {
         var bytes = new UnsafeBuffer(new byte[ACTION + Action.MAX_ENCODED_LENGTH]);
         var out = new ByteWriter();
         while (!stopped && source.next(row)) {
+            if (settings.dialect != null && row.action.hasTerms()) {
+                throw new LoadException(
+                        "line " + row.line
+                                + ": stopped, because a load sends terms and quotes only over the binary protocol",
+                        null);
+            }
             int seat = seats.seatOf(row.action.account, row.siteOrDefault(), row.action.instrument);
             if (seat < 0) {
                 if (unowned.incrementAndGet() <= MAX_WARNINGS) {

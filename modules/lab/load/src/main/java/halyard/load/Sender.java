@@ -10,6 +10,7 @@ import halyard.client.Failure;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
+import halyard.orders.OrderTerms;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Duty;
@@ -46,6 +47,7 @@ final class Sender implements Duty {
     private final ControlledMessageHandler onRow = this::onRow;
     private final ByteReader in = new ByteReader();
     private final Action action = new Action();
+    private final OrderTerms terms = new OrderTerms();
     private final RetryQueue retries = new RetryQueue(this::onRetry);
     private final @Nullable RejectedOrders rejectedOrders;
     /** Over an interface without streams, a first ack comes as a repeat too. */
@@ -130,6 +132,9 @@ final class Sender implements Duty {
         }
         Seat seat = Objects.requireNonNull(seats.get(row.getInt(offset + Feeder.SEAT)));
         action.read(in.wrap(row, offset + Feeder.ACTION, length - Feeder.ACTION));
+        if (action.hasTerms()) {
+            moveExpiry(startWallMicros + (scheduledNs - row.getLong(offset)) / 1000);
+        }
         long tag = RowTag.of(scheduledNs, action.kind == ActionKind.CANCEL);
         if (rejectedOrders != null && rejectedOrders.makesMoot(action)) {
             seat.tell(Sample.SKIPPED, tag, action.instrument, 0);
@@ -146,6 +151,15 @@ final class Sender implements Duty {
             seat.onWindowFull(tag, action);
         }
         return ControlledMessageHandler.Action.CONTINUE;
+    }
+
+    /** From the flow's clock to the venue's. The order lives as long as its row says, at any speed. */
+    private void moveExpiry(long byMicros) {
+        terms.set(action.terms());
+        if (terms.expiresMicros != OrderTerms.NEVER) {
+            terms.expiresMicros += byMicros;
+            action.setTerms(terms);
+        }
     }
 
     private boolean onRetry(int number, long tag, Action row) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** A named failure on real processes. Each kind has its full size: how long its fault or spike lasts, and how often. */
 public enum Scenario {
     SITE_LOSS(5, 20, SiteLoss::new),
+    TRADING_DAY(10, 1, TradingDay::new),
     CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
     TWO_SITES_LOST(30, 1, TwoSitesLost::new),

@@ -290,7 +290,7 @@ public final class VenueOperator {
     }
 
     /** By instrument. */
-    Map<Integer, MarketStatus> markets(List<Instrument> instruments) {
+    public Map<Integer, MarketStatus> markets(List<Instrument> instruments) {
         Map<Integer, List<Integer>> byShard =
                 instruments.stream().map(Instrument::id).distinct().collect(Collectors.groupingBy(this::shardOf));
         return byShard.entrySet().stream()

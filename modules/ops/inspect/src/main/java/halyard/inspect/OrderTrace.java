@@ -9,11 +9,12 @@ import halyard.orders.ClientId;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
-import halyard.orders.StepKind;
 import halyard.venue.Instrument;
 import java.io.IOException;
 import java.io.Writer;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Every event about one order: the actions that name it, also a cancel that overtook it or came late, and its fills. */
@@ -139,6 +141,7 @@ public final class OrderTrace {
                 Long.toString(event.position),
                 Long.toString(event.result.sequence)));
         row.addAll(cells);
+        
         return row;
     }
 
@@ -193,8 +196,7 @@ public final class OrderTrace {
         Action action = event.action;
         Result result = event.result;
         boolean hasOrder = result.orderId != 0;
-        boolean isOffer = event.stepKind == StepKind.OFFER;
-        long price = isOffer ? action.terms().offerPrice : action.price;
+        long price = event.price();
         Enum<?> what = switch (event.stepKind) {
             case ACTION -> action.kind;
             case CANCEL -> event.cancelCause;
@@ -207,9 +209,9 @@ public final class OrderTrace {
                 Integer.toString(SessionKey.number(action.session)),
                 hasOrder ? Long.toString(result.orderId) : "",
                 hasOrder ? Cells.word(result.side) : "",
-                action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
+                termsOf(action),
                 price == Action.MARKET_PRICE ? "" : instrument.tick().format(price),
-                action.hasQuantity() ? lots(isOffer ? action.terms().offerQuantity : action.quantity) : "",
+                action.hasQuantity() ? lots(event.quantity()) : "",
                 Cells.word(result.outcome),
                 hasOrder ? lots(result.openQuantity) : "",
                 hasOrder ? lots(result.filledQuantity) : "",
@@ -254,6 +256,18 @@ public final class OrderTrace {
                 "",
                 Integer.toString(event.fill.makerAccount),
                 Cells.text(event.fill.makerId));
+    }
+
+    private String termsOf(Action action) { OrderTerms terms = action.terms(); return Stream.of(action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
+                        terms.hasStop() ? "stop=" + instrument.tick().format(terms.stopPrice) : "",
+                        terms.peak == OrderTerms.NO_PEAK ? "" : "peak=" + lots(terms.peak),
+                        terms.expiresMicros == OrderTerms.NEVER ? "" : "expires=" + Cells.time(terms.expiresMicros),
+                        terms.selfTrade == SelfTradeMode.CANCEL_INCOMING
+                                ? ""
+                                : "self_trade=" + Cells.word(terms.selfTrade),
+                        terms.auctionOnly ? "auction" : "")
+                .filter(term -> !term.isEmpty())
+                .collect(Collectors.joining(" "));
     }
 
     private String lots(long quantity) {
