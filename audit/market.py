@@ -79,9 +79,10 @@ class MarketTrial:
 
     async def _let_one_expire(self) -> None:
         order = Order(self._venue.scope.first_account, "dated", BUY, 1, 1)
+        frame = self._submit(order, expires_micros=time.time_ns() // 1000 + 5_000_000)
         self._book.place(order)
         self._book.cancel(order)
-        await self._hear(self._submit(order, expires_micros=time.time_ns() // 1000 + 3_000_000))
+        await self._hear(frame)
 
     def _act(self, name: str) -> bytes:
         """Tells the book of a random action, and returns its frame."""

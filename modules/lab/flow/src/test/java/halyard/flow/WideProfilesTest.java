@@ -45,12 +45,14 @@ class WideProfilesTest {
         var tiny = new FlowScope(List.of(new Instrument(9, "X")), 5, 5);
         for (Profile profile :
                 List.of(small(name, 1), small(name, 1).withRows(2).withScope(tiny))) {
-            var ids = new HashSet<String>(); long rows = 0;
+            var ids = new HashSet<String>();
+            long rows = 0;
             var row = new FlowRow();
             for (FlowSource part : profile.parts(3)) {
                 for (; part.next(row); rows++) {
                     assertThat(row.action.problem()).isNull();
-                    int ofMassQuote = row.action.isQuote() ? row.action.instrument : 0; assertThat(ids.add(row.action.clientId + " " + ofMassQuote)).isEqualTo(!row.resubmission);
+                    int ofMassQuote = row.action.isQuote() ? row.action.instrument : 0;
+                    assertThat(ids.add(row.action.clientId + " " + ofMassQuote)).isEqualTo(!row.resubmission);
                 }
             }
             assertThat(rows).isEqualTo(profile.rows());

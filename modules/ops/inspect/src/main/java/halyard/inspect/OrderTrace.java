@@ -141,7 +141,7 @@ public final class OrderTrace {
                 Long.toString(event.position),
                 Long.toString(event.result.sequence)));
         row.addAll(cells);
-        
+
         return row;
     }
 
@@ -258,7 +258,10 @@ public final class OrderTrace {
                 Cells.text(event.fill.makerId));
     }
 
-    private String termsOf(Action action) { OrderTerms terms = action.terms(); return Stream.of(action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
+    private String termsOf(Action action) {
+        OrderTerms terms = action.terms();
+        return Stream.of(
+                        action.kind == ActionKind.NEW ? Cells.word(action.timeInForce) : "",
                         terms.hasStop() ? "stop=" + instrument.tick().format(terms.stopPrice) : "",
                         terms.peak == OrderTerms.NO_PEAK ? "" : "peak=" + lots(terms.peak),
                         terms.expiresMicros == OrderTerms.NEVER ? "" : "expires=" + Cells.time(terms.expiresMicros),

@@ -69,7 +69,8 @@ class MarketStepsTest {
                         "7,bust,2.000");
         new OrderTrace(replica, TradingShard.GOLD, names, note -> {})
                 .write(new OrderTrace.Name(3, ClientId.of("stop")), out);
-        assertThat(cells(out, 4, 10, 13)).containsExactly("new,gtc stop=100.00,parked", "trigger,,traded", "taker_fill,,", "taker_fill,,");
+        assertThat(cells(out, 4, 10, 13))
+                .containsExactly("new,gtc stop=100.00,parked", "trigger,,traded", "taker_fill,,", "taker_fill,,");
 
         new ControlExport(names, out, note -> {}).write(replica, 0, Long.MAX_VALUE);
         assertThat(cells(out, 2, 3, 4))
