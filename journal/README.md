@@ -72,5 +72,6 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [fuzzing](fuzzing.md) | The fuzz targets and their findings. |
 | [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
 | [load-generator](load-generator.md) | Keeping the generator out of the latency. |
+| [stage-costs](stage-costs.md) | Each thread's cost, and where an ack's time goes. |
 | [link-relay](link-relay.md) | Delay and partitions between local processes. |
 | [test-bed](test-bed.md) | Twelve processes on two cores. |

@@ -59,3 +59,17 @@ The floor's median in ms, at 400,000 records a second over four journals with no
 An earlier round, while the machine's load doubled, gave 3.1 to 6.5 ms in no useful order. One lane can't keep up, and
 four gain nothing over two. So a relay has two lanes on 16 cores or more, and else one. Under load each takes a core.
 A link of 20 ms or more always has one, since nodes send few, large writes down it.
+
+## Can it take fewer cores?
+
+The relays take 2.3 to 2.5 cores under the spike, two of them in the near link's polling lanes. The nodes now send fewer packets than the floor did, so we tried one lane again:
+400,000/s on 32 cores, alternately, three venues a side with three or four loads of 3 s each. The figure is the median from sequencing to finality on the primary, in µs.
+
+| lanes | relays' cores | venues on a calm host | those that lost 0.5 to 1 core to it |
+| --- | --- | --- | --- |
+| **2** | 2.3 to 2.5 | 3,055 to 3,332 | 3,845 to 4,487; one gave no figure |
+| 1 | 1.4 to 1.6 | 3,146 to 3,386; 3,123 to 3,279 | 5,063 to 5,135 |
+
+That saves a core, but these runs can't show that the delay stays within 0.15 ms, and one lane has cost the floor 0.5 ms. A worse floor would flatter every ratio. So the relay is unchanged.
+
+We didn't build the kernel's receive times. They would spare the wake-up on arrival, but deliveries come less than 100 µs apart, and a sleep costs half of that.
