@@ -177,6 +177,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A logon's first heartbeat passed the reports that it covered](heartbeat-passes-held-reports.md)
 - [After a cut, the libraries had a firm undo orders that still rested](voided-ack-is-live.md)
 - [A FIX session was never told of a second shard's cut](fix-second-cut-never-told.md)
+- [A restore past an earlier cut left a FIX session a gap](fix-gap-after-lost-era.md)
+- [`recover` gave up after it had taken effect](recover-gives-up-after-effect.md)
 - [A repeated FIX News voided fills that stood](fix-news-voids-twice.md)
 - [A made-up cursor hid reports](known-08-made-up-cursor.md)
 - [Giving a firm account 2147483647 hid every session's marks](last-account-loses-fix-marks.md)

@@ -23,7 +23,7 @@ Nor can the libraries pass on every ack that no call waits for, since released p
 
 ## Cost
 
-A few bytes in the cursors for each cut. An ack comes after its own fills, so a program that restarts from cursors saved at one of those hears the fills but not that ack.
+A few bytes in the cursors for each cut. A kept ack's fills wait for it, or a program that restarted from cursors saved at one of them would miss it. At first they didn't, and `onKept` was optional.
 
 ## Test
 

@@ -60,6 +60,8 @@ class Reports:
         self._first_logon = ""
         self._since_ns: int | None = None
         self._undone: list[Undone] = []
+        # By shard, an undone ack that the venue has kept, and what has followed it. No cursor covers them yet.
+        self._kept: dict[int, list[Json]] = {}
         self._on_ack = on_ack
         self._on_report = on_report
         # Acks that await fills: one for each shard's stream, and one for its repeats.
@@ -95,6 +97,7 @@ class Reports:
     def on_accepted(self, accepted: Json) -> Json | None:
         """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
         now_ns = time.monotonic_ns()
+        self._kept.clear()
         is_deferred = self._defers_start()
         self._shard_count = accepted["shard_count"]
         if not self._first_logon:
@@ -114,6 +117,32 @@ class Reports:
         self.cursors.advance(shard, int(shard["report_position"]))
 
     def on_message(self, message: Json) -> None:
+        shard = message["shard"]
+        if message["repeat"]:
+            self._take(message)
+            return
+        if message["type"] == "ack" and message["client_id"] and any(acks.covers(message) for acks in self._undone):
+            self._kept[shard] = []
+        if shard not in self._kept:
+            self._take(message)
+            return
+        held = self._kept[shard]
+        held.append(message)
+        if len(held) > held[0]["fill_count"]:
+            self._deliver_if_whole(held)
+
+    def _deliver_if_whole(self, held: list[Json]) -> None:
+        """The ack goes first, or cursors that are saved at one of its fills would skip it."""
+        ack, *fills = held
+        own = [fill for fill in fills if not fill["maker"]]
+        if len(own) == ack["fill_count"]:
+            del self._kept[ack["shard"]]
+            self._take(ack)
+            self._on_report(decode(Ack, {**ack, "fills": own}))
+            for fill in fills:
+                self._take(fill)
+
+    def _take(self, message: Json) -> None:
         if not message["repeat"]:
             # More reports may follow at this position.
             cursor = self.cursors.advance(message, int(message["position"]) - 1)
@@ -134,7 +163,7 @@ class Reports:
             del self._unfinished[slot]
             if ack["client_id"] is not None:
                 self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
-            if ack["client_id"] is None or (not message["repeat"] and any(acks.covers(ack) for acks in self._undone)):
+            if ack["client_id"] is None:
                 self._on_report(decode(Ack, ack))
 
 

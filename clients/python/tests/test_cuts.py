@@ -49,3 +49,13 @@ class CutsTest(unittest.TestCase):
         self.ack("before the second", 9, era=1)
 
         self.assertEqual(self.heard, ["before the first", "before the second"])
+
+    def test_cursors_that_are_saved_at_a_fill_skip_no_kept_ack(self) -> None:
+        self.restart(cut(1, era=1))
+
+        self.ack("kept", 2, fill_count=2)
+        self.ack("first fill", 2, type="fill", maker=False, report_number=3)
+        self.assertEqual((self.heard, self.reports.cursors[0].report_number), ([], 0))
+        self.ack("second fill", 2, type="fill", maker=False, report_number=4)
+
+        self.assertEqual(self.heard, ["kept", "first fill", "second fill"])

@@ -21,8 +21,13 @@ public final class ClientBuilder {
     Consumer<Restatement> onRestated = restatement -> {};
     Consumer<Bust> onBust = bust -> {};
     Consumer<String> onNotice = line -> {};
-    Consumer<HistoryChange> onHistoryChanged = change -> {};
-    Consumer<Receipt> onKept = receipt -> {};
+
+    @Nullable
+    Consumer<HistoryChange> onHistoryChanged;
+
+    @Nullable
+    Consumer<Receipt> onKept;
+
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
     long graceMs;
@@ -151,7 +156,7 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Hears which reports are void, and where to go on from, just before the client stops because an operator has lost them. */
+    /** Hears which reports are void, and where to go on from, just before the client stops because an operator has lost them. It needs {@link #onKept}. */
     public ClientBuilder onHistoryChanged(Consumer<HistoryChange> listener) {
         onHistoryChanged = listener;
         return this;
@@ -189,6 +194,10 @@ public final class ClientBuilder {
     private HalyardClient create() {
         if (graceMs != 0 && session == 0) {
             throw new IllegalArgumentException("cancel-on-disconnect needs a session");
+        }
+        if (onKept == null && (onHistoryChanged != null || !cursors.undone().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "a program that goes on after a history change needs onKept, or orders that it has undone may still rest");
         }
         Site site = home != null
                 ? home

@@ -66,8 +66,8 @@ public final class HalyardClient implements AutoCloseable {
         onRestated = builder.onRestated;
         onBust = builder.onBust;
         onNotice = builder.onNotice;
-        onHistoryChanged = builder.onHistoryChanged;
-        onKept = builder.onKept;
+        onHistoryChanged = Objects.requireNonNullElse(builder.onHistoryChanged, change -> {});
+        onKept = Objects.requireNonNullElse(builder.onKept, receipt -> {});
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
                 RejectCause.OVERLOAD,

@@ -8,6 +8,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -57,6 +58,7 @@ final class ReportStream {
         for (Cursors.Shard cursor : start.shards()) {
             shards[cursor.shard()].position = cursor.position();
             shards[cursor.shard()].number = cursor.number();
+            shards[cursor.shard()].received = cursor.number();
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
         }
@@ -68,6 +70,11 @@ final class ReportStream {
         nextIsEarlier = false;
         for (Shard shard : shards) {
             shard.repeated.clear();
+            if (!shard.deferred.isEmpty()) {
+                shard.deferred.clear();
+                shard.streamed.clear();
+            }
+            shard.received = shard.number;
         }
     }
 
@@ -83,7 +90,7 @@ final class ReportStream {
 
     void onHeartbeat(int shardIndex, long position, long number, int era) {
         Shard shard = Wire.ofShard(shards, shardIndex);
-        if (number > shard.number) {
+        if (number > shard.received) {
             throw gap(shard, number);
         }
         shard.position = Math.max(shard.position, position);
@@ -106,9 +113,14 @@ final class ReportStream {
             requireNext(shard, ackDecoder.reportNumber());
         }
         if (inStream && ackDecoder.kindRaw() == KindCode.CUT.value()) {
-            cut.read(ackDecoder);
-            shard.pass(cut.position, cut.reportNumber, cut.epoch);
-            listener.onCut(cut);
+            if (shard.deferred.isEmpty()) {
+                cut.read(ackDecoder);
+                reportCut(shard, cut);
+            } else {
+                var copy = new Ack();
+                copy.read(ackDecoder);
+                shard.deferred.add(() -> reportCut(shard, copy));
+            }
             return;
         }
         AnswerAssembler answer = inStream ? shard.streamed : shard.repeated;
@@ -118,14 +130,15 @@ final class ReportStream {
         nextIsOriginal = false;
         nextIsEarlier = false;
         observer.onAnyAck(ack);
-        if (inStream) {
-            shard.pass(ack.position, ack.reportNumber, ack.epoch);
-            listener.onReport(ack);
+        if (inStream && (!shard.deferred.isEmpty() || isKept(ack))) {
+            shard.deferred.add(() -> report(shard, ack));
+        } else if (inStream) {
+            report(shard, ack);
         } else {
             shard.noteRepeat(ack.position, ack.epoch);
         }
         if (answer.isWhole()) {
-            deliver(answer.first);
+            deliver(shard, answer.first);
         }
     }
 
@@ -146,13 +159,16 @@ final class ReportStream {
             requireNext(shard, fill.reportNumber);
         }
         observer.onAnyFill(fill);
-        if (inStream) {
-            shard.pass(fill.position, fill.reportNumber, fill.epoch);
-            listener.onFill(fill);
+        if (inStream && shard.deferred.isEmpty()) {
+            report(shard, fill);
+        } else if (inStream) {
+            var copy = new FillReport();
+            copy.set(fill);
+            shard.deferred.add(() -> report(shard, copy));
         }
         AnswerAssembler answer = inStream ? shard.streamed : shard.repeated;
         if (answer.take(fill) && answer.isWhole()) {
-            deliver(answer.first);
+            deliver(shard, answer.first);
         }
     }
 
@@ -175,15 +191,36 @@ final class ReportStream {
         return new Cursors(venueId, cursors, defersStart() ? firstLogon : "", start.undone());
     }
 
-    private void deliver(Ack whole) {
-        if (whole.reportNumber != 0
-                && !whole.clientId.isEmpty()
-                && !start.undone().isEmpty()
-                && start.haveUndone(
-                        Sharding.shardOf(whole.instrument, shards.length), whole.position, Era.of(whole.epoch))) {
+    private boolean isKept(Ack ack) {
+        return !start.undone().isEmpty()
+                && !ack.clientId.isEmpty()
+                && start.haveUndone(Sharding.shardOf(ack.instrument, shards.length), ack.position, Era.of(ack.epoch));
+    }
+
+    private void deliver(Shard shard, Ack whole) {
+        if (whole.reportNumber != 0 && !shard.deferred.isEmpty()) {
+            shard.deferred.remove().run();
             listener.onKept(whole);
+            while (!shard.deferred.isEmpty()) {
+                shard.deferred.remove().run();
+            }
         }
         onWholeAck.accept(whole);
+    }
+
+    private void report(Shard shard, Ack ack) {
+        shard.pass(ack.position, ack.reportNumber, ack.epoch);
+        listener.onReport(ack);
+    }
+
+    private void report(Shard shard, FillReport report) {
+        shard.pass(report.position, report.reportNumber, report.epoch);
+        listener.onFill(report);
+    }
+
+    private void reportCut(Shard shard, Ack report) {
+        shard.pass(report.position, report.reportNumber, report.epoch);
+        listener.onCut(report);
     }
 
     private Shard shardOf(int instrument) {
@@ -192,20 +229,27 @@ final class ReportStream {
 
     /** A stream that started from now may begin at any number. */
     private static void requireNext(Shard shard, long number) {
-        if (number < 0 || (shard.number != 0 && number != shard.number + 1)) {
+        if (number < 0 || (shard.received != 0 && number != shard.received + 1)) {
             throw gap(shard, number);
         }
+        shard.received = number;
     }
 
     private static MalformedDataException gap(Shard shard, long number) {
-        return new MalformedDataException("the reports went from number " + shard.number + " to " + number);
+        return new MalformedDataException("the reports went from number " + shard.received + " to " + number);
     }
 
     private static final class Shard {
         final AnswerAssembler streamed = new AnswerAssembler();
         final AnswerAssembler repeated = new AnswerAssembler();
+        /** A kept ack and what follows it, until it is whole. Cursors that were saved at one of its fills would skip it. */
+        final ArrayDeque<Runnable> deferred = new ArrayDeque<>(0);
+
         long position = NONE;
         long number;
+        /** The last number, also of what is deferred. */
+        long received;
+
         int era;
         long seen;
 

@@ -1,6 +1,7 @@
 package halyard.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.CutEncoder;
@@ -41,6 +42,34 @@ class HistoryChangeTest {
     @Test
     void anUnheardShardStillStartsFromTheFirstLogon() {
         assertThat(resumeFrom().firstLogon()).isEqualTo("at-1");
+    }
+
+    @Test
+    void cursorsNeverPassAKeptAckThatIsStillUnheard() {
+        Scene scene = new Scene().start(settings -> settings.withCursors(resumeFrom()));
+        scene.north.ack(attempt("never-voided"));
+        scene.north.ack(attempt("trades"), 2, false);
+        scene.north.fill("trades", 100, false, false);
+        scene.run(1);
+        assertThat(scene.client.reportCursors().shards().get(0).number()).isOne();
+
+        scene.north.fill("trades", 100, false, false);
+        scene.run(1);
+
+        assertThat(scene.kept).containsExactly("trades with 2");
+        assertThat(scene.client.reportCursors().shards().get(0).number()).isEqualTo(4);
+    }
+
+    @Test
+    void aProgramThatWouldMissKeptAcksIsRefused() {
+        assertThatIllegalArgumentException()
+                .isThrownBy(() ->
+                        HalyardClient.builder().onHistoryChanged(change -> {}).connect())
+                .withMessageContaining("needs onKept");
+        assertThatIllegalArgumentException()
+                .isThrownBy(
+                        () -> HalyardClient.builder().resumeFrom(resumeFrom()).connect())
+                .withMessageContaining("needs onKept");
     }
 
     private Cursors resumeFrom() {

@@ -28,6 +28,11 @@ public record HistoryCut(
         return keptPosition - positionsInDoubt;
     }
 
+    /** Such an era may have voided any earlier report, or have had others at any position. */
+    public boolean skipsAnEra() {
+        return previousEra + 1 < era;
+    }
+
     @Override
     public int subject() {
         return 0;

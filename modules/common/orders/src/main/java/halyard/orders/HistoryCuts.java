@@ -37,6 +37,10 @@ public final class HistoryCuts {
         return cuts.stream().anyMatch(cut -> cut.previousEra() < era && era < cut.era());
     }
 
+    public boolean skipsAnyAfter(int era) {
+        return cuts.stream().anyMatch(cut -> cut.era() > era && cut.skipsAnEra());
+    }
+
     /** Whether every override since that era has its cut here. */
     public boolean reachBackTo(int era) {
         return !cuts.isEmpty() && cuts.get(0).previousEra() <= era;

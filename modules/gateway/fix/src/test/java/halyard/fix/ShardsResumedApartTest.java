@@ -50,6 +50,26 @@ class ShardsResumedApartTest {
         }
     }
 
+    /** Era 1 is lost whole, as when a backup from before it is restored. Its News may have voided the first order. */
+    @Test
+    void afterALostEraAllIsVoidedAndAllThatStandsComesAgain() {
+        try (var venue = new TestVenue(folder)) {
+            RawClient before = logOn(venue);
+            before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
+            before.logOut();
+            venue.haltWithoutNorth();
+            venue.stopEngine(WEST);
+            venue.startEngine(WEST);
+            venue.resumeShard(0, "--era", "2");
+            venue.restartGateway(SOUTH);
+
+            try (RawClient after = logOn(venue)) {
+                after.next().has("35=B|20034=0|20035=2|20003=0");
+                after.next().has("150=0|11=a");
+            }
+        }
+    }
+
     private static RawClient logOnAfterTheFirstCut(TestVenue venue) {
         RawClient before = logOn(venue);
         before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");

@@ -196,7 +196,9 @@ final class TwoSitesLost implements Scenario.Script {
                 .retries(Retries.ALL)
                 .patience(PATIENCE)
                 .resumeFrom(cursors)
-                .onHistoryChanged(told::add);
+                .onHistoryChanged(told::add)
+                .onKept(kept ->
+                        trial.fail("the voided ack of " + kept.clientId() + " was kept, though West never had it"));
         trial.cluster
                 .venue()
                 .gateways()

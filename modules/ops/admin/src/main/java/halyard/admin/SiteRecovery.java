@@ -7,7 +7,6 @@ import halyard.orders.HistoryCut;
 import halyard.orders.Reopening;
 import halyard.orders.Site;
 import halyard.venue.Venue;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -21,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Brings a venue back on the one site that is left and an empty stand-in. Every step can be run again. */
 public final class SiteRecovery {
-    /** For the stand-in to copy the books. Giving up sooner would invite a second run, which starts that copy again. */
-    private static final Duration COPY_LIMIT = Duration.ofMinutes(10);
-
     private final Venue venue;
     private final Effects effects = new Effects();
     private final List<Integer> shards;
@@ -75,14 +71,9 @@ public final class SiteRecovery {
         requireReady(surveyed);
         onEachShard("keep both lost sites stopped, and run it again", shard -> {
             Remains remains = surveyed.get(shard);
-            if (remains.needsRecovery()) {
-                beginEra(remains, used, leastEra);
-            }
-            HistoryCut cut = barringCut(shard);
+            HistoryCut cut = remains.needsRecovery() ? beginEra(remains, used, leastEra) : barringCut(shard);
             if (cut != null) {
                 onCut.accept(shard, cut);
-            } else if (remains.needsRecovery()) {
-                throw new ClusterException("another command has opened it for orders");
             }
         });
     }
@@ -109,19 +100,31 @@ public final class SiteRecovery {
         return barred.size();
     }
 
-    private void beginEra(Remains remains, UsedEras used, int leastEra) {
+    private HistoryCut beginEra(Remains remains, UsedEras used, int leastEra) {
+        int shard = remains.state.id();
+        int era;
         try {
-            new ShardOperator(venue, remains.state.id()).recoverWithout(siteToLeaveOut(remains), used, leastEra);
+            era = new ShardOperator(venue, shard)
+                    .recoverWithout(siteToLeaveOut(remains), used, leastEra)
+                    .era();
             effects.note();
         } catch (UnfinishedException e) {
             effects.note();
             throw new ClusterException("it is not known whether its new era has begun");
         }
-        Wait.poll(
-                COPY_LIMIT,
-                () -> ReplicaLink.probe(venue, remains.state.id(), Set.of()).join(),
-                state -> state.primary() != null
-                        || state.replicas().stream().filter(SiteRecovery::isOut).count() > 1);
+        return EraStart.awaitCut(era, () -> look(shard));
+    }
+
+    private EraStart.Sight look(int shard) {
+        ShardState state = ReplicaLink.probe(venue, shard, Set.of()).join();
+        Site primary = state.primary();
+        ReplicaLink.Reading reading = primary == null ? null : ReplicaLink.read(venue, shard, primary, true);
+        return new EraStart.Sight(
+                state.replicas().stream().filter(SiteRecovery::isOut).count() <= 1,
+                reading == null
+                        ? List.of()
+                        : reading.rules().definitions().cuts().all(),
+                System.nanoTime());
     }
 
     private static boolean isOut(ReplicaState replica) {

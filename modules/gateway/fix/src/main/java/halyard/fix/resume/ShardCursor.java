@@ -272,7 +272,10 @@ public final class ShardCursor {
         boolean changed = last == null ? !from.isNew && era > 0 : mark.changeUntold() || last.era() < era;
         firstNumber = context.logon().firstNumberOfAnswers(mark.ceiling());
         boolean replaysAll = context.logon().replaysAll() || mark.replays() < from.replays;
-        Mark start = replaysAll ? Mark.first(0) : mark;
+        // The client may have been told of a lost era's cut, and have voided reports that now stand again.
+        boolean mayKnowALostEra =
+                changed && context.core().definitionsOf(shard).cuts().skipsAnyAfter(last == null ? 0 : last.era());
+        Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
         atLogon = new Mark(
                 start.position(),
                 start.rebuildFrom(),

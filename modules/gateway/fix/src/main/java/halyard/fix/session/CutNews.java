@@ -55,6 +55,6 @@ final class CutNews {
 
     /** A report that was kept may be voided only if the replay gives it again, which it doesn't once it is confirmed. */
     static long voidAfter(HistoryCut cut, long confirmed) {
-        return Math.max(cut.position(), Math.min(confirmed, cut.keptPosition()));
+        return Math.max(cut.skipsAnEra() ? 0 : cut.position(), Math.min(confirmed, cut.keptPosition()));
     }
 }
