@@ -30,6 +30,9 @@ public final class GatewayProcess {
     /** For one in each pool, with their tables of instruments and room to collect. */
     private static final long HEAP_BYTES_A_WORKER = 256 << 20;
 
+    /** One thread reads and answers so many sockets sooner than two could pass the work between them. */
+    private static final int SESSIONS_TOGETHER = 32;
+
     private GatewayProcess() {}
 
     /** Gives a gateway the workers and limits that suit this process. */
@@ -70,14 +73,18 @@ public final class GatewayProcess {
 
     private static Duty startPool(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
         var feeds = new WorkerPool<BinaryServer>(host.metersOf("feed"), FEED_TURN_GAP_NS);
+        boolean runsUplink = host.uplink().isRunByFirstWorker();
+        int together = Math.min(SESSIONS_TOGETHER, host.limits().settings.sessions() / (2 * SESSIONS_TOGETHER));
+        var pool = new WorkerPool<BinaryServer>(host.metersOf("binary"), 0, runsUplink ? together : 0);
+        // The first has the core that the other pools leave to the uplink.
+        int workers = host.workers() + (runsUplink && host.workers() > 1 ? 1 : 0);
+        pool.startWorkers(listener, "binary", workers, (loop, thread) -> newServer(host, loop, thread, feeds));
         // Only session 0 goes to a feed's worker, and until then it stays with the listener.
-        return host.<BinaryServer>startPool(
-                "binary", listener, (loop, thread) -> newServer(host, loop, thread, feeds), server -> {
-                    // After the others, since the first core may have to run the uplink.
-                    feeds.startWorkers(
-                            listener, "feed", host.workers(), (loop, thread) -> newServer(host, loop, thread, null));
-                    listen.accept(server);
-                });
+        return pool.listenOn(listener, thread -> newServer(host, listener, thread, feeds), server -> {
+            // After the others, since the first core may have to run the uplink.
+            feeds.startWorkers(listener, "feed", host.workers(), (loop, thread) -> newServer(host, loop, thread, null));
+            listen.accept(server);
+        });
     }
 
     private static BinaryServer newServer(

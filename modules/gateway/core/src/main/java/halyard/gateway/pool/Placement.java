@@ -1,18 +1,26 @@
 package halyard.gateway.pool;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 
-/** Gives each key one worker: the least busy when the key first came. Safe from any thread. */
+/**
+ * Gives each key one worker. The first keys fill the workers in turn, since each busy thread costs wake-ups and packets
+ * however little it carries. Later ones get the least busy. Safe from any thread.
+ */
 final class Placement<W> {
     /** By then nothing that a closed connection left waiting can still be sent, but cancels. */
     static final long LINGER_NS = 10_000_000_000L;
 
     static final long SAMPLE_NS = 1_000_000_000;
+
+    /** A worker that answers more in a sample needs the rest of its time for bursts. */
+    static final long BUSY_ANSWERS = 150_000;
 
     private final class Load {
         final W worker;
@@ -38,6 +46,7 @@ final class Placement<W> {
 
         Place(Load load) {
             this.load = load;
+            load.keys++;
         }
     }
 
@@ -46,7 +55,13 @@ final class Placement<W> {
     /** Since when each key has had no holder. */
     private final Map<Long, Long> unheld = new HashMap<>();
 
+    private final int keysTogether;
     private long answersOfAKey = 1;
+
+    /** With {@code keysTogether} above 0, the first worker is taken to run the uplink too, and gets no more than those. */
+    Placement(int keysTogether) {
+        this.keysTogether = keysTogether;
+    }
 
     /** {@code answers} counts the actions that the worker has ever answered. */
     synchronized void add(W worker, LongSupplier answers) {
@@ -58,7 +73,7 @@ final class Placement<W> {
         if (loads.isEmpty()) {
             return asker;
         }
-        Place place = places.computeIfAbsent(key, absent -> placeOnLeastBusy());
+        Place place = places.computeIfAbsent(key, absent -> new Place(choose()));
         unheld.remove(key);
         if (place.load.worker.equals(asker)) {
             place.holders++;
@@ -93,12 +108,13 @@ final class Placement<W> {
         answersOfAKey = Math.max(1, total / Math.max(1, places.size()));
     }
 
-    private Place placeOnLeastBusy() {
-        Load least = loads.get(0);
+    private Load choose() {
         for (Load load : loads) {
-            least = load.weight() < least.weight() ? load : least;
+            if (load.keys < keysTogether && load.recentAnswers < BUSY_ANSWERS) {
+                return load;
+            }
         }
-        least.keys++;
-        return new Place(least);
+        int first = keysTogether > 0 && loads.size() > 1 ? 1 : 0;
+        return Collections.min(loads.subList(first, loads.size()), Comparator.comparingLong(Load::weight));
     }
 }

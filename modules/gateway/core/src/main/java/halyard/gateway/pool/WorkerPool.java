@@ -27,7 +27,7 @@ public final class WorkerPool<S extends Duty> {
 
     private static final long MAX_TURN_GAP_NS = 1_000_000;
 
-    final Placement<PoolThread<S>> placement = new Placement<>();
+    final Placement<PoolThread<S>> placement;
     private final List<PoolThread<S>> workers = new ArrayList<>();
     private final Meters meters;
     private final long leastTurnGapNs;
@@ -36,6 +36,12 @@ public final class WorkerPool<S extends Duty> {
 
     /** Each thread counts in a part of the meters. A worker's turns come at least {@code leastTurnGapNs} apart. */
     public WorkerPool(Meters meters, long leastTurnGapNs) {
+        this(meters, leastTurnGapNs, 0);
+    }
+
+    /** For the pool whose first worker runs the uplink. So many sessions go to one worker before the next gets any. */
+    public WorkerPool(Meters meters, long leastTurnGapNs, int sessionsTogether) {
+        placement = new Placement<>(sessionsTogether);
         this.leastTurnGapNs = leastTurnGapNs;
         this.meters = meters;
     }

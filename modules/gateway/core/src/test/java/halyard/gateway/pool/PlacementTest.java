@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
     private static final String LISTENER = "listener";
 
-    private final Placement<String> placement = new Placement<>();
+    private Placement<String> placement = new Placement<>(0);
     private long answersOfA;
 
     @BeforeEach
@@ -23,6 +23,25 @@ class PlacementTest {
     @Test
     void keysThatComeTogetherAreSpreadEvenly() {
         assertThat(place(1, 6)).containsExactly("a", "b", "c", "a", "b", "c");
+    }
+
+    @Test
+    void fewKeysFillTheWorkersInTurnAndACrowdSparesTheOneWithTheUplink() {
+        placement = new Placement<>(2);
+        addWorkers();
+
+        assertThat(place(1, 10)).containsExactly("a", "a", "b", "b", "c", "c", "b", "c", "b", "c");
+    }
+
+    @Test
+    void aWorkerIsNotFilledOnceItIsBusy() {
+        placement = new Placement<>(2);
+        addWorkers();
+        place(1, 1);
+        answersOfA = Placement.BUSY_ANSWERS;
+        placement.sample(0);
+
+        assertThat(place(2, 4)).containsExactly("b", "b", "c");
     }
 
     @Test

@@ -53,9 +53,13 @@ public final class Uplink {
         return new Uplink(venue, site, settings, 0, false);
     }
 
-    /** For a gateway with so many workers in each pool. */
+    /** For a gateway with so many workers in each pool. Threads of its own cost each ack two hops, so only a large one has any. */
     public static int threadsFor(int workers) {
-        return workers <= 1 ? 0 : 1 + workers / WORKERS_FOR_ANOTHER_THREAD;
+        return workers < WORKERS_FOR_ANOTHER_THREAD ? 0 : 1 + workers / WORKERS_FOR_ANOTHER_THREAD;
+    }
+
+    public boolean isRunByFirstWorker() {
+        return threadCount == 0;
     }
 
     /** Adds a worker for good. Call it on that worker's loop. All their loops must have the same clock. */
