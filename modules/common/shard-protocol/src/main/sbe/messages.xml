@@ -228,6 +228,7 @@
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
     <field name="historyOffset" id="1" type="int64"/>
+    <field name="onlyTopics" id="3" type="Bool" description="It is known that a reader without topics needs none of these groups."/>
     <data name="blocks" id="2" type="Bytes"/>
   </sbe:message>
   <sbe:message name="Reject" id="23" description="The attempt was not sequenced and never will be.">

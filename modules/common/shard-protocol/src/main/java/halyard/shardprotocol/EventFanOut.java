@@ -30,7 +30,7 @@ public final class EventFanOut {
     /** A page of history. */
     public static final int MAX_PIECE = 256 << 10;
 
-    private static final long ALL_SEATS = -1;
+    static final long ALL_SEATS = -1;
     private static final long NO_PIECE = -1;
     private static final int NO_SESSION = -1;
 
@@ -143,6 +143,14 @@ public final class EventFanOut {
     public void load(long offset, DirectBuffer blocks, int start, int length) {
         piece.putBytes(0, blocks, start, length);
         sort(offset, length);
+    }
+
+    /** Whether a reader without topics needs nothing of this stretch. It knows that only of the piece that it holds. */
+    public boolean concernsOnlyTopics(long offset, int length) {
+        return pieceOffset != NO_PIECE
+                && offset >= pieceOffset
+                && offset + length <= pieceOffset + pieceLength
+                && !groups.hasOneForAll();
     }
 
     /** The seats that want any of the piece. */

@@ -8,6 +8,7 @@ final class GroupSeats {
     private long[] seats = new long[256];
     private int[] sizes = new int[256];
     private int count;
+    private boolean hasOneForAll;
 
     int count() {
         return count;
@@ -26,7 +27,12 @@ final class GroupSeats {
         return sizes[group];
     }
 
+    boolean hasOneForAll() {
+        return hasOneForAll;
+    }
+
     void clear() {
+        hasOneForAll = false;
         count = 0;
     }
 
@@ -39,6 +45,7 @@ final class GroupSeats {
         ends[count] = end;
         sizes[count] = 1;
         seats[count++] = wanting;
+        hasOneForAll |= wanting == EventFanOut.ALL_SEATS;
     }
 
     void addOmitted(int end, int size) {

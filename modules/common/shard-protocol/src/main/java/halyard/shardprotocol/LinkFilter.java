@@ -38,6 +38,10 @@ public final class LinkFilter {
         topics.forEachInt(action);
     }
 
+    public boolean isEmpty() {
+        return topics.isEmpty();
+    }
+
     public boolean wantsEverything() {
         return topics.contains(Topic.EVERYTHING);
     }

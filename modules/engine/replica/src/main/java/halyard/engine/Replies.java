@@ -194,22 +194,20 @@ public final class Replies {
         if (linkFilter != null && !linkFilter.wantsEverything()) {
             int span = linkFilter.eventFanOut.load(history, offset, maxLength);
             if (span > 0) {
-                commitExcerpts(
-                        linkFilter,
-                        events.wrapAndApplyHeader(claim(span), 0, header).historyOffset(offset));
+                commitExcerpts(linkFilter, beginEvents(offset, span).onlyTopics(onlyTopics(offset, span)));
             }
             return span;
         }
-        events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset);
+        beginEvents(offset, maxLength);
         int length = history.read(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
         if (length > 0) {
-            commitData(events, length);
+            commitData(events.onlyTopics(onlyTopics(offset, length)), length);
         }
         return length;
     }
 
     public void events(long offset, DirectBuffer blocks, int length) {
-        commitBlocks(events.wrapAndApplyHeader(claim(length), 0, header).historyOffset(offset), offset, blocks, length);
+        commitBlocks(beginEvents(offset, length), offset, blocks, length);
     }
 
     public void status(
@@ -445,6 +443,14 @@ public final class Replies {
     }
 
     /** Ends a message whose last field is blocks. */
+    private EventsEncoder beginEvents(long offset, int maxLength) {
+        return events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset).onlyTopics(Bool.NO);
+    }
+
+    private Bool onlyTopics(long offset, int length) {
+        return linkFilter != null && linkFilter.eventFanOut.concernsOnlyTopics(offset, length) ? Bool.YES : Bool.NO;
+    }
+
     private void commitBlocks(MessageEncoderFlyweight message, long offset, DirectBuffer blocks, int length) {
         if (linkFilter != null && !linkFilter.wantsEverything()) {
             linkFilter.eventFanOut.load(offset, blocks, 0, length);

@@ -83,6 +83,7 @@ final class GatewayBenchmark implements Loop {
     private final CreditEncoder release = new CreditEncoder();
     private final UnsafeBuffer releaseFrame = new UnsafeBuffer(ByteBuffer.allocateDirect(128));
     private final UnsafeBuffer frame = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
+    private final UnsafeBuffer ownEvents = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer sent = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer id = new UnsafeBuffer(new byte[32]);
     private final UnsafeBuffer[] submits = new UnsafeBuffer[BATCH];
@@ -173,11 +174,12 @@ final class GatewayBenchmark implements Loop {
         takeTurns();
         // The first version had no topics, and the second has all of these.
         echoFilter(2);
-        // With that, it has reached the shared stream.
+        // With that, the later workers have reached the shared stream.
         hearOnChannel(events.wrapAndApplyHeader(frame, 0, shardHeader)
                 .historyOffset(0)
                 .putBlocks(blocks, 0, 0)
                 .limit());
+        new OnChannelEncoder().wrapAndApplyHeader(ownEvents, 0, shardHeader).channel(1);
         Arrays.setAll(submits, i -> new UnsafeBuffer(ByteBuffer.allocateDirect(128)));
         id.putStringWithoutLengthAscii(0, "a-");
         result.change = BookChange.ADDED;
@@ -205,6 +207,7 @@ final class GatewayBenchmark implements Loop {
         for (int turn = 0; turn < turns; turn++) {
             long first = actions;
             int eventsLength = prepareTurn();
+            ownEvents.putBytes(ChannelLink.PREFIX_LENGTH, frame, 0, eventsLength);
             long start = System.nanoTime();
             for (int i = 0; i < BATCH; i++) {
                 sessions.get((int) ((first + i) % sessions.size())).hear(submits[i], submitLengths[i]);
@@ -214,7 +217,10 @@ final class GatewayBenchmark implements Loop {
                 takeTurns();
             }
             releaseThrough(actions);
-            replicas.get(0).hear(frame, eventsLength);
+            replicas.get(0).hear(ownEvents, ChannelLink.PREFIX_LENGTH + eventsLength);
+            if (workers.size() > 1) {
+                replicas.get(0).hear(frame, eventsLength);
+            }
             takeTurns();
             nanos += System.nanoTime() - start;
         }
@@ -283,7 +289,7 @@ final class GatewayBenchmark implements Loop {
             }
         }
         writer.flush();
-        events.wrapAndApplyHeader(frame, 0, shardHeader).historyOffset(historyOffset);
+        events.wrapAndApplyHeader(frame, 0, shardHeader).historyOffset(historyOffset).onlyTopics(halyard.shardprotocol.sbe.Bool.YES);
         historyOffset += blocksLength;
         return events.putBlocks(blocks, 0, blocksLength).limit();
     }

@@ -375,6 +375,7 @@ final class ScriptedReplica implements Duty {
                 send(frame -> new EventsEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
                         .historyOffset(following)
+                        .onlyTopics(Bool.NO)
                         .putBlocks(shard.history, following, end - following)
                         .limit());
                 following = end;

@@ -184,7 +184,7 @@ final class SharedLink implements LinkHandler {
         check(inner);
         CarriedChannel channel = channelsByNumber.get(number);
         if (channel != null) {
-            channel.onAnswer(header, inner, loop.nanoTime());
+            channel.onAnswer(header, inner, loop.recentNanoTime());
         }
     }
 

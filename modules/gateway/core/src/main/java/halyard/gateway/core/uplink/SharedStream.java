@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.orders.MalformedDataException;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SharedStream {
     /** A worker that has nothing in the blocks hears how far they have come this often at most. */
     private static final long SKIPS_INTERVAL_NS = 1_000_000;
+    /** One that has no topics at all takes a turn only at its ticks. */
+    private static final long RESTING_INTERVAL_NS = 10_000_000;
+
     /** A worker further ahead than this would wait too long for the stream to reach it. */
     private static final int NEAR_BYTES = 256 << 10;
 
@@ -28,6 +32,11 @@ final class SharedStream {
     private final LinkRequests replica;
     private final EventFilter allTopics = new EventFilter();
     private final List<WorkerStream> followers = new ArrayList<>();
+
+    // Each follower is in one of these two.
+    private final List<WorkerStream> active = new ArrayList<>();
+    private final RestingWorkers resting = new RestingWorkers();
+
     private final EventsDecoder events = new EventsDecoder();
     private final EventBlock blocks = new EventBlock();
     /** Made late, since most links are never followed. */
@@ -38,6 +47,7 @@ final class SharedStream {
     private long position;
     private boolean hasSkips;
     private long nextSkipsNs;
+    private long nextRestingNs;
 
     SharedStream(LinkRequests replica) {
         this.replica = replica;
@@ -70,10 +80,21 @@ final class SharedStream {
             allTopics.sendAll(replica);
             replica.follow(from);
         }
-        followers.add(follower);
+        if (!followers.contains(follower)) {
+            followers.add(follower);
+            active.add(follower);
+        }
+    }
+
+    /** Call it before a follower's place or topics matter. */
+    void endRest(WorkerStream follower) {
+        if (follower.isResting) {
+            resting.giveBack(follower, active);
+        }
     }
 
     void remove(WorkerStream follower) {
+        active.remove(follower);
         if (followers.remove(follower) && followers.isEmpty()) {
             replica.unfollow();
         }
@@ -104,7 +125,7 @@ final class SharedStream {
             return; // It is left over from an earlier Follow.
         } else if (header.templateId() == EventsDecoder.TEMPLATE_ID) {
             int start = events.wrapAndApplyHeader(frame, 0, header).limit() + EventsDecoder.blocksHeaderLength();
-            onEvents(events.historyOffset(), frame, start, start + events.blocksLength());
+            onEvents(events.historyOffset(), frame, start, start + events.blocksLength(), events.onlyTopicsRaw() == Bool.YES.value());
         } else if (header.templateId() == ShardRulesDecoder.TEMPLATE_ID) {
             followers.forEach(follower -> follower.onRulesChanged(frame, length));
         }
@@ -115,23 +136,32 @@ final class SharedStream {
         if (hasSkips && nowNs >= nextSkipsNs) {
             hasSkips = false;
             nextSkipsNs = nowNs + SKIPS_INTERVAL_NS;
-            for (int i = 0; i < followers.size(); i++) {
-                followers.get(i).tellSkipped();
+            for (int i = 0; i < active.size(); i++) {
+                active.get(i).tellSkipped();
             }
         }
-        return hasSkips ? nextSkipsNs : Long.MAX_VALUE;
+        if (nowNs >= nextRestingNs) {
+            nextRestingNs = nowNs + RESTING_INTERVAL_NS;
+            resting.takeFrom(active, offset);
+        }
+        return hasSkips ? nextSkipsNs : resting.areBehind() ? nextRestingNs : Long.MAX_VALUE;
     }
 
-    private void onEvents(long from, DirectBuffer frame, int start, int end) {
+    private void onEvents(long from, DirectBuffer frame, int start, int end, boolean onlyTopics) {
         if (from != offset || end - start > EventFanOut.MAX_PIECE) {
             throw new MalformedDataException("it left a gap in the events, or sent too many at once");
         }
         offset += spanOf(frame, start, end);
         requireNextPositions(frame, start, end);
+        if (onlyTopics) {
+            resting.skip(frame, start, end);
+        } else {
+            resting.giveAllBack(active);
+        }
         EventFanOut loaded = null;
         long concerned = 0;
-        for (int i = 0; i < followers.size(); i++) {
-            WorkerStream follower = followers.get(i);
+        for (int i = 0; i < active.size(); i++) {
+            WorkerStream follower = active.get(i);
             if (!follower.lacksUpTo(offset)) {
                 continue;
             }

@@ -36,8 +36,8 @@ final class UplinkThread implements Duty {
     }
 
     /** From any thread. */
-    WorkerMailboxes addWorker() {
-        var worker = new WorkerMailboxes(clock, uplink.settings);
+    WorkerMailboxes addWorker(boolean runsUplink) {
+        var worker = new WorkerMailboxes(clock, uplink.settings, runsUplink);
         workers.add(worker);
         return worker;
     }

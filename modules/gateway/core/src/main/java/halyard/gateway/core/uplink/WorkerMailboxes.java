@@ -23,6 +23,8 @@ final class WorkerMailboxes {
     /** The worker writes it. */
     final AtomicLong newsBytesRead = new AtomicLong();
 
+    final boolean runsUplink;
+
     private final AwakeClock clock;
     private final long maxUnreadBytes;
     private final Int2ObjectHashMap<CarriedChannel> channels = new Int2ObjectHashMap<>();
@@ -31,7 +33,8 @@ final class WorkerMailboxes {
     private boolean hasNews;
     private boolean isWorthWaking;
 
-    WorkerMailboxes(AwakeClock clock, GatewaySettings settings) {
+    WorkerMailboxes(AwakeClock clock, GatewaySettings settings, boolean runsUplink) {
+        this.runsUplink = runsUplink;
         this.clock = clock;
         maxUnreadBytes = (long) UNREAD_REPLICA_BACKLOGS * settings.replicaBacklogBytes();
     }

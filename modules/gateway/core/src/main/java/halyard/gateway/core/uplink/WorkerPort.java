@@ -42,7 +42,7 @@ public final class WorkerPort {
         this.isFirst = isFirst;
         mailboxes = new WorkerMailboxes[threads.size()];
         for (int i = 0; i < mailboxes.length; i++) {
-            mailboxes[i] = threads.get(i).addWorker();
+            mailboxes[i] = threads.get(i).addWorker(hosted != null);
             if (hosted == null) {
                 mailboxes[i].requests.deliverTo(threads.get(i).loop);
                 mailboxes[i].news.deliverTo(loop);

@@ -3,6 +3,7 @@ package halyard.gateway.core.uplink;
 import halyard.events.EventBlock;
 import halyard.events.SkippedBlocks;
 import halyard.shardprotocol.LinkFilter;
+import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live events of one worker's channel. After its Follow the replica sends them on the channel itself, from wherever the
  * worker is. Once they have reached the {@link SharedStream}, they are cut from that one. The worker can't tell the two apart.
+ * The worker that runs the uplink never shares: a replica cuts without reading the events, and the uplink would have to.
  */
 final class WorkerStream {
     private static final int BLOCKS_AT =
@@ -34,8 +36,12 @@ final class WorkerStream {
         SHARING
     }
 
+    /** It is among the {@link RestingWorkers}, and its offset may be behind. */
+    boolean isResting;
+
     private final CarriedChannel channel;
     private final SharedStream shared;
+    private final boolean mayShare;
     private final SkippedBlocks skipped = new SkippedBlocks();
     private final MessageHeaderEncoder headerOut = new MessageHeaderEncoder();
     private final EventsEncoder eventsOut = new EventsEncoder();
@@ -47,7 +53,8 @@ final class WorkerStream {
     /** While it shares: the end of what the worker has been sent, and of the {@link #skipped} blocks behind that. */
     private long offset;
 
-    WorkerStream(CarriedChannel channel, SharedStream shared) {
+    WorkerStream(CarriedChannel channel, SharedStream shared, boolean mayShare) {
+        this.mayShare = mayShare;
         this.channel = channel;
         this.shared = shared;
     }
@@ -62,11 +69,12 @@ final class WorkerStream {
         switch (header.templateId()) {
             case FilterDecoder.TEMPLATE_ID -> onFilter(new FilterDecoder().wrapAndApplyHeader(frame, 0, header));
             case FollowDecoder.TEMPLATE_ID -> {
+                shared.endRest(this);
                 state = State.ASKED;
                 followedVersion = lastVersion;
-                shared.add(
-                        this,
-                        new FollowDecoder().wrapAndApplyHeader(frame, 0, header).historyOffset());
+                if (mayShare) {
+                    shared.add(this, new FollowDecoder().wrapAndApplyHeader(frame, 0, header).historyOffset());
+                }
             }
             case UnfollowDecoder.TEMPLATE_ID -> leave();
             default -> {}
@@ -75,11 +83,12 @@ final class WorkerStream {
 
     /** Sees each of the replica's frames on the channel. Returns whether the worker should get it. */
     boolean passes(MessageHeaderDecoder header, DirectBuffer frame) {
+        shared.endRest(this);
         tellSkipped(); // An answer may speak of the place in the stream at which it comes.
         int template = header.templateId();
         if (template == EventsDecoder.TEMPLATE_ID) {
             boolean isAlone = state == State.ALONE;
-            if (isAlone) {
+            if (isAlone && mayShare) {
                 shareIfCaughtUp(eventsIn.wrapAndApplyHeader(frame, 0, header));
             }
             return isAlone;
@@ -95,6 +104,7 @@ final class WorkerStream {
     }
 
     void leave() {
+        shared.endRest(this);
         tellSkipped();
         state = State.STOPPED;
         if (filter != null) {
@@ -115,6 +125,11 @@ final class WorkerStream {
         return state == State.SHARING && offset < end;
     }
 
+    /** Whether it has had the shared stream up to here, and wants only what all must have. */
+    boolean canRestAt(long end) {
+        return state == State.SHARING && offset == end && filter().isEmpty();
+    }
+
     boolean isAt(long from) {
         return offset == from;
     }
@@ -131,6 +146,13 @@ final class WorkerStream {
         LinkFilter own = filter();
         commitEvents(own.eventFanOut.deal(own.bit, claimEvents(from, pieceLength), BLOCKS_AT), true);
         offset = upTo;
+    }
+
+    void takeEmptyExcerpt(DirectBuffer excerpt, int length, int span) {
+        tellSkipped();
+        claimEvents(offset, length).putBytes(BLOCKS_AT, excerpt, 0, length);
+        commitEvents(length, false);
+        offset += span;
     }
 
     /** They are of one epoch, since an epoch's start concerns every worker. */
@@ -152,8 +174,12 @@ final class WorkerStream {
     }
 
     private void onFilter(FilterDecoder change) {
-        LinkFilter own = filter();
         lastVersion = Math.max(lastVersion, change.version());
+        if (!mayShare) {
+            return;
+        }
+        shared.endRest(this);
+        LinkFilter own = filter();
         for (FilterDecoder.AddedDecoder each : change.added()) {
             if (own.add(each.topic())) {
                 shared.want(each.topic());
@@ -180,6 +206,7 @@ final class WorkerStream {
         return eventsOut
                 .wrapAndApplyHeader(channel.claim(BLOCKS_AT + maxLength), 0, headerOut)
                 .historyOffset(from)
+                .onlyTopics(Bool.NO)
                 .buffer();
     }
 
