@@ -15,10 +15,11 @@ public final class HashChains {
 
     private static final int RESIZE_FACTOR = 4;
     private static final int SPARSE_PARTS = 16;
+    private static final int LINK_INTS = 3;
 
     private int[] buckets = emptyBuckets(LEAST_BUCKETS);
-    /** For each slot, its hash and then the next slot in its bucket. */
-    private int[] links = new int[LEAST_BUCKETS];
+    /** For each slot, its hash and then the next and the previous slot in its bucket. */
+    private int[] links = new int[LINK_INTS * LEAST_BUCKETS];
 
     private int size;
     private int sparseRemovals;
@@ -33,27 +34,24 @@ public final class HashChains {
     }
 
     public void add(int hash, int slot) {
-        if (2 * slot >= links.length) {
-            links = Arrays.copyOf(links, RESIZE_FACTOR * slot);
+        if (LINK_INTS * slot >= links.length) {
+            links = Arrays.copyOf(links, 2 * LINK_INTS * slot);
         }
         if (++size > buckets.length / 2) {
             resize(buckets.length * RESIZE_FACTOR);
         }
-        links[2 * slot] = hash;
+        links[LINK_INTS * slot] = hash;
         push(slot);
     }
 
     public void remove(int slot) {
-        int bucket = hashOf(slot) & (buckets.length - 1);
-        int before = buckets[bucket];
-        if (before == slot) {
-            buckets[bucket] = next(slot);
+        int previous = links[LINK_INTS * slot + 2];
+        if (previous == NONE) {
+            buckets[hashOf(slot) & (buckets.length - 1)] = next(slot);
         } else {
-            while (next(before) != slot) {
-                before = next(before);
-            }
-            setNext(before, next(slot));
+            setNext(previous, next(slot));
         }
+        setPrevious(next(slot), previous);
         boolean isSparse = --size < buckets.length / SPARSE_PARTS && buckets.length > KEPT_BUCKETS;
         sparseRemovals = isSparse ? sparseRemovals + 1 : 0;
         if (sparseRemovals > buckets.length / RESIZE_FACTOR) {
@@ -95,19 +93,27 @@ public final class HashChains {
     private void push(int slot) {
         int bucket = hashOf(slot) & (buckets.length - 1);
         setNext(slot, buckets[bucket]);
+        setPrevious(slot, NONE);
+        setPrevious(buckets[bucket], slot);
         buckets[bucket] = slot;
     }
 
     private int hashOf(int slot) {
-        return links[2 * slot];
+        return links[LINK_INTS * slot];
     }
 
     private int next(int slot) {
-        return links[2 * slot + 1];
+        return links[LINK_INTS * slot + 1];
     }
 
     private void setNext(int slot, int next) {
-        links[2 * slot + 1] = next;
+        links[LINK_INTS * slot + 1] = next;
+    }
+
+    private void setPrevious(int slot, int previous) {
+        if (slot != NONE) {
+            links[LINK_INTS * slot + 2] = previous;
+        }
     }
 
     private static int[] emptyBuckets(int count) {

@@ -107,7 +107,7 @@ public final class Acks {
         if (session != null) {
             connectionFence.onForeignAction(session);
         }
-        if (sessionOrderQueue.hasMassCancel(action.session) && !table.isCrowded(action, table.hashOf(action), 1)) {
+        if (sessionOrderQueue.hasMassCancel(action.session) && !table.hasAttemptsAt(action, 1)) {
             sessionOrderQueue.forEachMassCanceller(action.session, connectionFence::onForeignAction);
         }
     }
@@ -117,11 +117,8 @@ public final class Acks {
         boolean awaited = false;
         noteStart(session, event);
         boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
-        for (Attempt attempt = table.candidatesFor(event.action), next; attempt != null; attempt = next) {
-            next = table.candidateAfter(attempt);
-            if (!attempt.isFor(event.action)) {
-                continue;
-            }
+        for (Attempt attempt = table.firstAt(event.action), next; attempt != null; attempt = next) {
+            next = table.nextAt(attempt, event.action);
             awaited = true;
             if (event.action.kind != ActionKind.CANCEL) {
                 attempt.owner().onPassing(shard, attempt.turn);

@@ -64,6 +64,8 @@ public final class Attempt extends Submission {
     boolean isHeldCancel;
 
     // For the AttemptTable.
+    boolean isHashed;
+
 
     @Nullable
     Attempt older;

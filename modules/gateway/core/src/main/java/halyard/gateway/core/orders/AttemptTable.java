@@ -14,7 +14,11 @@ import java.util.function.Consumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's unanswered attempts, by number, by ID and by age. It grows to its working size and then makes no garbage. */
+/**
+ * A shard's unanswered attempts, by number, by age and by ID. Nearly all are sequenced in the order in which they came, so the
+ * next in line is tried first, and only those that an event has passed over are hashed. It grows to its working size and then
+ * makes no garbage.
+ */
 public final class AttemptTable {
     private static final int SLOT_BITS = 24;
     private static final long FULL_LOOK_NS = 100_000_000;
@@ -52,6 +56,10 @@ public final class AttemptTable {
     private long nextFullLookNs;
     private @Nullable Attempt oldest;
     private @Nullable Attempt newest;
+
+    /** Those older than this are in the chains, and no others. */
+    private @Nullable Attempt nextInLine;
+
     private final AttemptTags tags;
 
     AttemptTable(int shard, CoreLimits limits, long seed) {
@@ -91,7 +99,7 @@ public final class AttemptTable {
         return session.pendingAttempts[shard] <= Math.min(QUIET_PENDING, capacity / 32);
     }
 
-    Attempt add(Session session, Action action, int hash) {
+    Attempt add(Session session, Action action) {
         int slot = places.take();
         if (slot == slots.size()) {
             // Many at once lie side by side.
@@ -108,7 +116,8 @@ public final class AttemptTable {
         if (action.attemptTag == Action.NO_ATTEMPT) {
             attempt.action.attemptTag = tags.next();
         }
-        chains.add(hash, slot);
+        attempt.isHashed = false;
+        nextInLine = nextInLine == null ? attempt : nextInLine;
         attempt.older = newest;
         attempt.newer = null;
         if (newest == null) {
@@ -131,25 +140,37 @@ public final class AttemptTable {
         return slot < slots.size() && slots.get(slot).number == number ? slots.get(slot) : null;
     }
 
-    /** The start of a chain, newest first, that holds all attempts at this action among others. */
-    @Nullable
-    Attempt candidatesFor(Action action) {
-        return at(chains.first(hashOf(action)));
-    }
-
-    @Nullable
-    Attempt candidateAfter(Attempt attempt) {
-        return at(chains.after(slotOf(attempt.number)));
-    }
-
     /** The attempt that this sequenced action came of, if it is still here. */
     @Nullable
     Attempt makerOf(Action sequenced) {
-        Attempt attempt = candidatesFor(sequenced);
-        while (attempt != null && !attempt.made(sequenced)) {
-            attempt = candidateAfter(attempt);
+        if (nextInLine != null && nextInLine.made(sequenced)) {
+            return nextInLine;
         }
-        return attempt;
+        for (Attempt attempt = firstHashedAt(sequenced); attempt != null; attempt = nextAt(attempt, sequenced)) {
+            if (attempt.made(sequenced)) {
+                return attempt;
+            }
+        }
+        while (nextInLine != null && !nextInLine.made(sequenced)) {
+            hash(nextInLine);
+        }
+        return nextInLine;
+    }
+
+    /**
+     * The newest of the attempts at a sequenced action. Those that came after its maker may be left out. They then fare as if
+     * they had come after the event, and get a repeat from a replica.
+     */
+    @Nullable
+    Attempt firstAt(Action sequenced) {
+        Attempt maker = makerOf(sequenced);
+        return maker == null || maker.isHashed ? firstHashedAt(sequenced) : maker;
+    }
+
+    /** The next older one. */
+    @Nullable
+    Attempt nextAt(Attempt attempt, Action action) {
+        return attempt.isHashed ? search(chains.after(slotOf(attempt.number)), action) : firstHashedAt(action);
     }
 
     @Nullable
@@ -170,7 +191,11 @@ public final class AttemptTable {
     }
 
     void remove(Attempt attempt) {
-        chains.remove(slotOf(attempt.number));
+        if (attempt.isHashed) {
+            chains.remove(slotOf(attempt.number));
+        } else if (attempt.equals(nextInLine)) {
+            nextInLine = attempt.newer;
+        }
         if (attempt.older == null) {
             oldest = attempt.newer;
         } else {
@@ -189,21 +214,44 @@ public final class AttemptTable {
         places.free(slotOf(attempt.number));
     }
 
-    /** Whether so many attempts at this very action are pending that more would only lengthen their chain. */
-    boolean isCrowded(Action action, int hash, int limit) {
+    /** Whether so many attempts at this very action are pending. */
+    boolean hasAttemptsAt(Action action, int least) {
+        hashAll();
         int count = 0;
-        for (Attempt at = at(chains.first(hash)); at != null; at = candidateAfter(at)) {
-            count += at.isFor(action) ? 1 : 0;
+        for (Attempt at = firstHashedAt(action); at != null && count < least; at = nextAt(at, action)) {
+            count++;
         }
-        return count >= limit;
+        return count == least;
+    }
+
+    /** After this, {@link #firstAt} leaves out none of those that are here now. */
+    void hashAll() {
+        while (nextInLine != null) {
+            hash(nextInLine);
+        }
+    }
+
+    private void hash(Attempt firstInLine) {
+        chains.add(hashOf(firstInLine.action), slotOf(firstInLine.number));
+        firstInLine.isHashed = true;
+        nextInLine = firstInLine.newer;
+    }
+
+    private @Nullable Attempt firstHashedAt(Action action) {
+        return oldest != null && oldest.isHashed ? search(chains.first(hashOf(action)), action) : null;
+    }
+
+    private @Nullable Attempt search(int from, Action action) {
+        for (int slot = from; slot != HashChains.NONE; slot = chains.after(slot)) {
+            if (slots.get(slot).isFor(action)) {
+                return slots.get(slot);
+            }
+        }
+        return null;
     }
 
     private static int slotOf(long number) {
         return (int) number & ((1 << SLOT_BITS) - 1);
-    }
-
-    private @Nullable Attempt at(int slot) {
-        return slot == HashChains.NONE ? null : slots.get(slot);
     }
 
     private Share shareOf(Session session) {
@@ -215,7 +263,7 @@ public final class AttemptTable {
         return share;
     }
 
-    int hashOf(Action action) {
+    private int hashOf(Action action) {
         return (int) action.clientId.quickHash(seed + action.session, action.account, action.instrument);
     }
 }

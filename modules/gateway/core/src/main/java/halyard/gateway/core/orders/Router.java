@@ -83,13 +83,15 @@ public final class Router {
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         boolean admitted = withinRate && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
-        int hash = table.hashOf(action);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
-                || table.isCrowded(action, hash, MAX_ATTEMPTS_AT_ONE_ACTION)) {
+                || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
             rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
             return false;
         }
-        Attempt attempt = table.add(session, action, hash);
+        Attempt attempt = table.add(session, action);
+        if (resubmission) {
+            table.hashAll(); // Its first attempt's event may then answer it, even if no replica will.
+        }
         attempt.request = request;
         attempt.note = note;
         attempt.resubmission = resubmission;
