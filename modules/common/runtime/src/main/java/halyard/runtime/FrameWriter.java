@@ -3,9 +3,13 @@ package halyard.runtime;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.unix.Socket;
+import io.netty.channel.unix.UnixChannel;
+import java.io.IOException;
 import java.util.ArrayDeque;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Packs a link's outgoing frames into pooled buffers. It holds no memory while nothing is queued. */
 final class FrameWriter {
@@ -25,6 +29,20 @@ final class FrameWriter {
     private int claimedLength = NO_CLAIM;
     private long queuedBytes;
     private boolean wroteLittle;
+    private @Nullable Socket plainSocket;
+
+    /** Netty has nothing to send. Asking it would cost a crowd's worker two cache misses for each frame. */
+    private boolean wroteDirectly;
+
+    /** Call it if no handler would change the bytes. They then pass Netty's pipeline and queue only when the socket is full. */
+    void allowDirectWrites(Channel channel) {
+        plainSocket = channel instanceof UnixChannel unix && unix.fd() instanceof Socket socket ? socket : null;
+    }
+
+    /** Whether the operating system has taken all that was written. */
+    boolean isDrained(Channel channel) {
+        return wroteDirectly || channel.isWritable();
+    }
 
     MutableDirectBuffer claim(int maxLength) {
         if (maxLength < 0) {
@@ -64,6 +82,11 @@ final class FrameWriter {
         wroteLittle = queuedBytes <= SMALL_BUFFER_SIZE / 2;
         claimedLength = NO_CLAIM;
         queuedBytes = 0;
+        wroteDirectly = buffers.size() == 1 && isDrained(channel) && sendsWhole(buffers.getFirst());
+        if (wroteDirectly) {
+            buffers.remove().release();
+            return;
+        }
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
             channel.write(next, channel.voidPromise());
         }
@@ -73,7 +96,7 @@ final class FrameWriter {
     int backlog(Channel channel) {
         long bytes = queuedBytes;
         ChannelOutboundBuffer stalled =
-                channel.isWritable() ? null : channel.unsafe().outboundBuffer();
+                isDrained(channel) ? null : channel.unsafe().outboundBuffer();
         if (stalled != null) {
             bytes += stalled.totalPendingWriteBytes()
                     - stalled.currentProgress()
@@ -88,5 +111,18 @@ final class FrameWriter {
         for (ByteBuf next = buffers.poll(); next != null; next = buffers.poll()) {
             next.release();
         }
+    }
+
+    private boolean sendsWhole(ByteBuf bytes) {
+        // A closed socket's number may be another's by now.
+        if (plainSocket == null || !plainSocket.isOpen()) {
+            return false;
+        }
+        try {
+            bytes.skipBytes(plainSocket.sendAddress(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex()));
+        } catch (IOException broken) {
+            return false; // Netty's own write then fails, and tells the pipeline.
+        }
+        return !bytes.isReadable();
     }
 }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
@@ -159,7 +160,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     @Override
     public void flush() {
         // Behind a stalled write, frames stay in our buffers, where later ones can pack in beside them.
-        if (isOpen() && channel().isWritable()) {
+        if (isOpen() && writer.isDrained(channel())) {
             writer.writeTo(channel());
         }
     }
@@ -188,7 +189,7 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     /** Returns true if a backlog that the sender may be waiting on has just gone, which no socket event would tell. */
     boolean finishTurn() {
         flush();
-        boolean relieved = backlogWasSeen && channel().isWritable();
+        boolean relieved = backlogWasSeen && writer.isDrained(channel());
         awaitsFlush = false;
         backlogWasSeen = false;
         return relieved;
@@ -221,6 +222,9 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
             return;
         }
         state = State.OPEN;
+        if (context.pipeline().get(SslHandler.class) == null) {
+            writer.allowDirectWrites(channel());
+        }
         loop.guard(() -> handler().onOpen(this));
     }
 
@@ -293,7 +297,11 @@ final class NettyLink extends ChannelInboundHandlerAdapter implements Link, Fram
     }
 
     private SocketChannel channel() {
-        return Objects.requireNonNull(channel);
+        // Not requireNonNull, whose cast would load the channel into the cache.
+        if (channel == null) {
+            throw new IllegalStateException("the link has no channel yet");
+        }
+        return channel;
     }
 
     private LinkHandler handler() {
