@@ -33,6 +33,10 @@ public final class DirectoryCopies {
 
     private static final long NEVER = Long.MAX_VALUE;
 
+    /** Both only grow, so the journal goes on having all of the directory's first so many changes. */
+    private record Agreement(Definitions journal, Directory directory, int changes) {}
+
+    private final @Nullable Agreement[] agreements;
     private final Context context;
     private final Logins logins;
     private final Shard[] shards;
@@ -52,6 +56,7 @@ public final class DirectoryCopies {
         this.context = context;
         this.logins = logins;
         this.shards = shards;
+        agreements = new Agreement[shards.length];
         file = context.venue();
         logins.revoke(file.revokedKeys());
     }
@@ -139,7 +144,7 @@ public final class DirectoryCopies {
         boolean lacking = !hearsAll;
         for (Shard shard : inTouch) {
             var missing = new ArrayList<Setting>(shard.rules.directory().lacking(logins.revocations()));
-            List<Setting> changes = new Seed(file).missingFrom(shard.rules.definitions, shard.index, source);
+            List<Setting> changes = missingFrom(shard, source);
             if (lacks(shard, fence) || (shard.index != 0 && !changes.isEmpty())) {
                 missing.add(fence);
             }
@@ -151,6 +156,17 @@ public final class DirectoryCopies {
             lacking |= !missing.isEmpty();
         }
         return lacking;
+    }
+
+    /** Comparing all listings holds up the worker's acks for a millisecond, and is asked for all the time while a shard is away. */
+    private List<Setting> missingFrom(Shard shard, Directory source) {
+        var agreement = new Agreement(shard.rules.definitions, source, source.number());
+        if (agreement.equals(agreements[shard.index])) {
+            return List.of();
+        }
+        List<Setting> missing = new Seed(file).missingFrom(shard.rules.definitions, shard.index, source);
+        agreements[shard.index] = missing.isEmpty() ? agreement : null;
+        return missing;
     }
 
     private static boolean lacks(Shard shard, DirectoryFence fence) {
