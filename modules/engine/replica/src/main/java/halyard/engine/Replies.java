@@ -444,7 +444,9 @@ public final class Replies {
 
     /** Ends a message whose last field is blocks. */
     private EventsEncoder beginEvents(long offset, int maxLength) {
-        return events.wrapAndApplyHeader(claim(maxLength), 0, header).historyOffset(offset).onlyTopics(Bool.NO);
+        return events.wrapAndApplyHeader(claim(maxLength), 0, header)
+                .historyOffset(offset)
+                .onlyTopics(Bool.NO);
     }
 
     private Bool onlyTopics(long offset, int length) {

@@ -289,7 +289,9 @@ final class GatewayBenchmark implements Loop {
             }
         }
         writer.flush();
-        events.wrapAndApplyHeader(frame, 0, shardHeader).historyOffset(historyOffset).onlyTopics(halyard.shardprotocol.sbe.Bool.YES);
+        events.wrapAndApplyHeader(frame, 0, shardHeader)
+                .historyOffset(historyOffset)
+                .onlyTopics(halyard.shardprotocol.sbe.Bool.YES);
         historyOffset += blocksLength;
         return events.putBlocks(blocks, 0, blocksLength).limit();
     }

@@ -66,7 +66,6 @@ public final class Attempt extends Submission {
     // For the AttemptTable.
     boolean isHashed;
 
-
     @Nullable
     Attempt older;
 

@@ -125,7 +125,12 @@ final class SharedStream {
             return; // It is left over from an earlier Follow.
         } else if (header.templateId() == EventsDecoder.TEMPLATE_ID) {
             int start = events.wrapAndApplyHeader(frame, 0, header).limit() + EventsDecoder.blocksHeaderLength();
-            onEvents(events.historyOffset(), frame, start, start + events.blocksLength(), events.onlyTopicsRaw() == Bool.YES.value());
+            onEvents(
+                    events.historyOffset(),
+                    frame,
+                    start,
+                    start + events.blocksLength(),
+                    events.onlyTopicsRaw() == Bool.YES.value());
         } else if (header.templateId() == ShardRulesDecoder.TEMPLATE_ID) {
             followers.forEach(follower -> follower.onRulesChanged(frame, length));
         }

@@ -73,7 +73,11 @@ final class WorkerStream {
                 state = State.ASKED;
                 followedVersion = lastVersion;
                 if (mayShare) {
-                    shared.add(this, new FollowDecoder().wrapAndApplyHeader(frame, 0, header).historyOffset());
+                    shared.add(
+                            this,
+                            new FollowDecoder()
+                                    .wrapAndApplyHeader(frame, 0, header)
+                                    .historyOffset());
                 }
             }
             case UnfollowDecoder.TEMPLATE_ID -> leave();
