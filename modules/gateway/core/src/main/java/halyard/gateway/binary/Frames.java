@@ -32,7 +32,7 @@ final class Frames {
 
     /** Writes an ID's text in place, behind its length. Returns where the next field starts. */
     static int putId(MutableDirectBuffer frame, int field, ClientId id) {
-        int length = id.getText(frame, field + 1);
+        int length = id.isEmpty() ? 0 : id.getText(frame, field + 1);
         frame.putByte(field, (byte) length);
         return field + 1 + length;
     }

@@ -37,6 +37,7 @@ import halyard.orders.Site;
 import halyard.orders.StepKind;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes what only a session's own firm may see. */
@@ -56,36 +57,37 @@ final class ReportWriter {
     private final OpenOrdersEncoder openOrders = new OpenOrdersEncoder();
 
     private final ClientId noId = new ClientId();
+    private final FixedFields ackFields = new FixedFields();
+    private final long ackHeader;
     private final int shardCount;
 
     ReportWriter(int shardCount) {
         this.shardCount = shardCount;
+        ackHeader = ack.wrapAndApplyHeader(new UnsafeBuffer(new byte[Frames.ROOM]), 0, header).buffer().getLong(0);
     }
 
     void ack(Link link, ClientVersion version, long request, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
-        beginAck(link, event, repeat ? 0 : event.reportNumber)
-                .orderId(result.orderId)
-                .openQuantity(result.openQuantity)
-                .filledQuantity(result.filledQuantity)
-                .account(action.account)
-                .fillCount(result.fillCount)
-                .kind(kindOf(event, version))
-                .outcome(OutcomeCode.get(
-                        (short) version.nearestTo(result.outcome).ordinal()))
-                .repeat(Frames.bool(repeat))
-                .cancelCause(CancelCauseCode.get(
-                        (short) version.nearestTo(event.cancelCause).ordinal()))
-                .request(request)
-                .attemptTag(action.attemptTag);
-        ClientId id = action.clientId;
-        if (!version.knowsTerms()) {
-            // It takes a cut for an ack, which may not come among the fills that another has announced.
-            ack.fillCount(result.cutCount > 0 && !repeat ? 0 : result.fillCount);
-            id = event.stepKind == StepKind.TRIGGER ? standInId(event.reportNumber) : id;
-        }
-        endAck(link, version, id, action.refId);
+        // An older client takes a cut for an ack, which may not come among the fills that another has announced.
+        boolean announcesFills = version.knowsTerms() || result.cutCount == 0 || repeat;
+        int outcome = version.nearestTo(result.outcome).ordinal();
+        int cause = version.nearestTo(event.cancelCause).ordinal();
+        beginAck(link, event, repeat ? 0 : event.reportNumber);
+        ackFields
+                .putLong(AckEncoder.orderIdEncodingOffset(), result.orderId)
+                .putLong(AckEncoder.openQuantityEncodingOffset(), result.openQuantity)
+                .putLong(AckEncoder.filledQuantityEncodingOffset(), result.filledQuantity)
+                .putInt(AckEncoder.accountEncodingOffset(), action.account)
+                .putInt(AckEncoder.fillCountEncodingOffset(), announcesFills ? result.fillCount : 0)
+                .putCode(AckEncoder.kindEncodingOffset(), kindOf(event, version))
+                .putCode(AckEncoder.outcomeEncodingOffset(), outcome)
+                .putCode(AckEncoder.repeatEncodingOffset(), repeat ? 1 : 0)
+                .putCode(AckEncoder.cancelCauseEncodingOffset(), cause)
+                .putLong(AckEncoder.requestEncodingOffset(), request)
+                .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag);
+        boolean needsStandIn = event.stepKind == StepKind.TRIGGER && !version.knowsTerms();
+        endAck(link, version, needsStandIn ? standInId(event.reportNumber) : action.clientId, action.refId);
     }
 
     void cut(Link link, ClientVersion version, EventReader event) {
@@ -276,14 +278,18 @@ final class ReportWriter {
     }
 
     private AckEncoder beginAck(Link link, EventReader event, long reportNumber) {
-        return ack.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
-                .position(event.position)
-                .reportNumber(reportNumber)
-                .sequence(event.result.sequence)
-                .timeMicros(event.timeMicros)
-                .epoch(event.epoch)
-                .instrument(event.action.instrument)
-                .shard(Sharding.shardOf(event.action.instrument, shardCount));
+        MutableDirectBuffer frame = link.claim(Frames.ROOM);
+        frame.putLong(0, ackHeader);
+        ackFields
+                .wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH, AckEncoder.BLOCK_LENGTH)
+                .putLong(AckEncoder.positionEncodingOffset(), event.position)
+                .putLong(AckEncoder.reportNumberEncodingOffset(), reportNumber)
+                .putLong(AckEncoder.sequenceEncodingOffset(), event.result.sequence)
+                .putLong(AckEncoder.timeMicrosEncodingOffset(), event.timeMicros)
+                .putInt(AckEncoder.epochEncodingOffset(), event.epoch)
+                .putInt(AckEncoder.instrumentEncodingOffset(), event.action.instrument)
+                .putShort(AckEncoder.shardEncodingOffset(), Sharding.shardOf(event.action.instrument, shardCount));
+        return ack.wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH);
     }
 
     private void endAck(Link link, ClientVersion version, ClientId clientId, ClientId refId) {
@@ -296,12 +302,12 @@ final class ReportWriter {
         return ClientId.of("venue:" + reportNumber);
     }
 
-    private static KindCode kindOf(EventReader event, ClientVersion version) {
+    private static int kindOf(EventReader event, ClientVersion version) {
         return switch (version.knowsTerms() ? event.stepKind : StepKind.ACTION) {
-            case BID -> KindCode.BID;
-            case OFFER -> KindCode.OFFER;
-            case TRIGGER -> KindCode.TRIGGER;
-            default -> KindCode.get((short) event.action.kind.ordinal());
+            case BID -> KindCode.BID.value();
+            case OFFER -> KindCode.OFFER.value();
+            case TRIGGER -> KindCode.TRIGGER.value();
+            default -> event.action.kind.ordinal();
         };
     }
 }

@@ -55,6 +55,7 @@ final class RequestReader {
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
     private static final MassCancel.Scope[] SCOPES = MassCancel.Scope.values();
+    private static final int BLOCK_AT = MessageHeaderDecoder.ENCODED_LENGTH;
     private static final int ID_PREFIX = SubmitDecoder.clientIdHeaderLength();
     private static final Layout LOGON = new Layout(
             "Logon",
@@ -95,12 +96,14 @@ final class RequestReader {
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-    private final SubmitDecoder submit = new SubmitDecoder();
+    private final FixedFields submit = new FixedFields();
     private final Action action = new Action();
     private final OrderTerms terms = new OrderTerms();
     private final QuoteReader quotes = new QuoteReader();
     private final Deadline deadline = new Deadline();
     private DirectBuffer frame = new UnsafeBuffer();
+    private int template;
+    private int version;
 
     /** Returns why the frame is malformed, or null if it is safe to decode. */
     @Nullable
@@ -109,14 +112,15 @@ final class RequestReader {
             return "a frame is too short for its 8-byte header";
         }
         this.frame = frame;
-        header.wrap(frame, 0);
+        template = header.wrap(frame, 0).templateId();
+        version = header.version();
         if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
         }
-        if (header.version() < ClientVersion.OLDEST) {
-            return "the protocol's version must be " + ClientVersion.OLDEST + " or later, not " + header.version();
+        if (version < ClientVersion.OLDEST) {
+            return "the protocol's version must be " + ClientVersion.OLDEST + " or later, not " + version;
         }
-        Layout layout = switch (header.templateId()) {
+        Layout layout = switch (template) {
             case SubmitDecoder.TEMPLATE_ID ->
                 hasTags() ? SUBMIT : hasDeadlines() ? SUBMIT_WITHOUT_TAG : SUBMIT_WITHOUT_DEADLINE;
             case SubmitWithTermsDecoder.TEMPLATE_ID -> SUBMIT_WITH_TERMS;
@@ -135,16 +139,16 @@ final class RequestReader {
             default -> null;
         };
         return layout == null
-                ? "a client sends no message with template ID " + header.templateId()
+                ? "a client sends no message with template ID " + template
                 : layout.problem(header, frame, length);
     }
 
     boolean isLogon() {
-        return header.templateId() == LogonDecoder.TEMPLATE_ID;
+        return template == LogonDecoder.TEMPLATE_ID;
     }
 
     boolean isPoll() {
-        return header.templateId() == PollDecoder.TEMPLATE_ID;
+        return template == PollDecoder.TEMPLATE_ID;
     }
 
     Logon logon() {
@@ -174,11 +178,11 @@ final class RequestReader {
                 defersStart,
                 listingDigest,
                 logon.key(),
-                new ClientVersion(header.version()));
+                new ClientVersion(version));
     }
 
     void dispatch(Session session, Connection connection) {
-        switch (header.templateId()) {
+        switch (template) {
             case SubmitDecoder.TEMPLATE_ID, SubmitWithTermsDecoder.TEMPLATE_ID -> submit(session, connection);
             case MassQuoteDecoder.TEMPLATE_ID -> quotes.dispatch(frame, header, session, connection);
             case OrderStatusRequestDecoder.TEMPLATE_ID -> {
@@ -228,36 +232,37 @@ final class RequestReader {
 
     private void submit(Session session, Connection connection) {
         // A SubmitWithTerms begins with the same fields.
-        submit.wrap(frame, MessageHeaderDecoder.ENCODED_LENGTH, header.blockLength(), header.version());
+        int blockLength = header.blockLength();
+        long request = submit.wrap(frame, BLOCK_AT, blockLength).getLong(SubmitDecoder.requestEncodingOffset());
         String problem = codeProblem();
         problem = problem == null ? readTerms() : problem;
         if (problem != null) {
-            connection.onInvalid(submit.request(), problem);
+            connection.onInvalid(request, problem);
             return;
         }
-        action.kind = KINDS[submit.kindRaw()];
-        boolean resubmission = submit.resubmission() == Bool.YES;
-        long deadlineNs = hasDeadlines() ? submit.deadlineNs() : 0;
+        action.kind = KINDS[submit.getCode(SubmitDecoder.kindEncodingOffset())];
+        boolean resubmission = submit.getCode(SubmitDecoder.resubmissionEncodingOffset()) != 0;
+        long deadlineNs = hasDeadlines() ? submit.getLong(SubmitDecoder.deadlineNsEncodingOffset()) : 0;
         boolean sheds = connection.sheds();
         if (sheds && !resubmission && !action.kind.isUrgent()) {
-            connection.shed(submit.request(), deadlineNs);
+            connection.shed(request, deadlineNs);
             return;
         }
         boolean isNew = action.kind == ActionKind.NEW;
-        action.side = isNew ? SIDES[submit.sideRaw()] : Side.BUY;
-        action.timeInForce = isNew ? TIMES_IN_FORCE[submit.timeInForceRaw()] : TimeInForce.GTC;
-        action.account = submit.account();
-        action.instrument = submit.instrument();
-        action.price = submit.price();
-        action.quantity = submit.quantity();
-        action.attemptTag = hasTags() ? submit.attemptTag() : Action.NO_ATTEMPT;
-        int refId = readId(submit.limit(), action.clientId);
+        action.side = isNew ? SIDES[submit.getCode(SubmitDecoder.sideEncodingOffset())] : Side.BUY;
+        action.timeInForce = isNew ? TIMES_IN_FORCE[submit.getCode(SubmitDecoder.timeInForceEncodingOffset())] : TimeInForce.GTC;
+        action.account = submit.getInt(SubmitDecoder.accountEncodingOffset());
+        action.instrument = submit.getInt(SubmitDecoder.instrumentEncodingOffset());
+        action.price = submit.getLong(SubmitDecoder.priceEncodingOffset());
+        action.quantity = submit.getLong(SubmitDecoder.quantityEncodingOffset());
+        action.attemptTag = hasTags() ? submit.getInt(SubmitDecoder.attemptTagEncodingOffset()) : Action.NO_ATTEMPT;
+        int refId = readId(BLOCK_AT + blockLength, action.clientId);
         if (!isNew) {
             readId(refId, action.refId);
         }
         connection.stamp(deadline, sheds);
         session.submit(
-                submit.request(), action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
+                request, action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
     }
 
     private void massCancel(Session session, Connection connection) {
@@ -274,12 +279,12 @@ final class RequestReader {
     }
 
     private @Nullable String readTerms() {
-        if (header.templateId() == SubmitDecoder.TEMPLATE_ID) {
+        if (template == SubmitDecoder.TEMPLATE_ID) {
             action.clearTerms();
             return null;
         }
         String problem =
-                TermsFields.read(frame, submit.offset() + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
+                TermsFields.read(frame, BLOCK_AT + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
         action.setTerms(terms);
         return problem;
     }
@@ -291,23 +296,23 @@ final class RequestReader {
     }
 
     private @Nullable String codeProblem() {
-        String problem = hasTags() ? problemOfTag(submit.attemptTag()) : null;
+        String problem = hasTags() ? problemOfTag(submit.getInt(SubmitDecoder.attemptTagEncodingOffset())) : null;
         if (problem != null) {
             return problem;
         }
-        if (submit.kindRaw() >= KINDS.length) {
+        if (submit.getCode(SubmitDecoder.kindEncodingOffset()) >= KINDS.length) {
             return "the kind must be 0 to 3";
         }
-        if (submit.resubmissionRaw() > 1) {
+        if (submit.getCode(SubmitDecoder.resubmissionEncodingOffset()) > 1) {
             return "resubmission must be 0 or 1";
         }
-        if (submit.kind() != KindCode.NEW) {
+        if (submit.getCode(SubmitDecoder.kindEncodingOffset()) != KindCode.NEW.value()) {
             return null;
         }
-        if (submit.sideRaw() >= SIDES.length) {
+        if (submit.getCode(SubmitDecoder.sideEncodingOffset()) >= SIDES.length) {
             return "the side must be 0 or 1";
         }
-        return submit.timeInForceRaw() >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 5" : null;
+        return submit.getCode(SubmitDecoder.timeInForceEncodingOffset()) >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 5" : null;
     }
 
     private void subscribe(Session session, Connection connection) {
@@ -332,11 +337,11 @@ final class RequestReader {
     }
 
     private boolean hasTags() {
-        return header.version() >= SubmitDecoder.attemptTagSinceVersion();
+        return version >= SubmitDecoder.attemptTagSinceVersion();
     }
 
     private boolean hasDeadlines() {
-        return header.version() >= SubmitDecoder.deadlineNsSinceVersion();
+        return version >= SubmitDecoder.deadlineNsSinceVersion();
     }
 
     private static Layout submitLayout(int blockLength) {
