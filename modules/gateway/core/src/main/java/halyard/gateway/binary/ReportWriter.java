@@ -63,7 +63,9 @@ final class ReportWriter {
 
     ReportWriter(int shardCount) {
         this.shardCount = shardCount;
-        ackHeader = ack.wrapAndApplyHeader(new UnsafeBuffer(new byte[Frames.ROOM]), 0, header).buffer().getLong(0);
+        ackHeader = ack.wrapAndApplyHeader(new UnsafeBuffer(new byte[Frames.ROOM]), 0, header)
+                .buffer()
+                .getLong(0);
     }
 
     void ack(Link link, ClientVersion version, long request, EventReader event, boolean repeat) {

@@ -172,13 +172,7 @@ final class RequestReader {
                 tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
                 tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value());
         return new Logon(
-                logon.session(),
-                program,
-                cursors,
-                defersStart,
-                listingDigest,
-                logon.key(),
-                new ClientVersion(version));
+                logon.session(), program, cursors, defersStart, listingDigest, logon.key(), new ClientVersion(version));
     }
 
     void dispatch(Session session, Connection connection) {
@@ -250,7 +244,8 @@ final class RequestReader {
         }
         boolean isNew = action.kind == ActionKind.NEW;
         action.side = isNew ? SIDES[submit.getCode(SubmitDecoder.sideEncodingOffset())] : Side.BUY;
-        action.timeInForce = isNew ? TIMES_IN_FORCE[submit.getCode(SubmitDecoder.timeInForceEncodingOffset())] : TimeInForce.GTC;
+        action.timeInForce =
+                isNew ? TIMES_IN_FORCE[submit.getCode(SubmitDecoder.timeInForceEncodingOffset())] : TimeInForce.GTC;
         action.account = submit.getInt(SubmitDecoder.accountEncodingOffset());
         action.instrument = submit.getInt(SubmitDecoder.instrumentEncodingOffset());
         action.price = submit.getLong(SubmitDecoder.priceEncodingOffset());
@@ -261,8 +256,7 @@ final class RequestReader {
             readId(refId, action.refId);
         }
         connection.stamp(deadline, sheds);
-        session.submit(
-                request, action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
+        session.submit(request, action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
     }
 
     private void massCancel(Session session, Connection connection) {
@@ -283,8 +277,7 @@ final class RequestReader {
             action.clearTerms();
             return null;
         }
-        String problem =
-                TermsFields.read(frame, BLOCK_AT + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
+        String problem = TermsFields.read(frame, BLOCK_AT + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
         action.setTerms(terms);
         return problem;
     }
@@ -312,7 +305,9 @@ final class RequestReader {
         if (submit.getCode(SubmitDecoder.sideEncodingOffset()) >= SIDES.length) {
             return "the side must be 0 or 1";
         }
-        return submit.getCode(SubmitDecoder.timeInForceEncodingOffset()) >= TIMES_IN_FORCE.length ? "the time in force must be 0 to 5" : null;
+        return submit.getCode(SubmitDecoder.timeInForceEncodingOffset()) >= TIMES_IN_FORCE.length
+                ? "the time in force must be 0 to 5"
+                : null;
     }
 
     private void subscribe(Session session, Connection connection) {

@@ -23,7 +23,10 @@ public final class WorkerPool<S extends Duty> {
     private static final long LISTENER_SLEEP_NS = 15_000_000;
 
     /** Many sessions send a packet each, and waking a worker for every packet costs both ends. See journal/worker-pools.md. */
-    private static final long TURN_GAP_NS_A_SESSION = 800;
+    private static final long TURN_GAP_NS_A_SESSION = 1600;
+
+    /** So few fill their packets anyway, and a shorter rest would cost more than it saves. */
+    private static final int SESSIONS_WITHOUT_GAP = 32;
 
     private static final long MAX_TURN_GAP_NS = 1_000_000;
 
@@ -56,7 +59,9 @@ public final class WorkerPool<S extends Duty> {
                 workers.add(worker);
                 placement.add(worker, worker.meters()::answers);
                 return nowNs -> {
-                    long gapNs = Math.min(MAX_TURN_GAP_NS, worker.meters().sessions() * TURN_GAP_NS_A_SESSION);
+                    long gapNs = Math.min(
+                            MAX_TURN_GAP_NS,
+                            (worker.meters().sessions() - SESSIONS_WITHOUT_GAP) * TURN_GAP_NS_A_SESSION);
                     loop.spaceTurns(Math.max(leastTurnGapNs, gapNs));
                     return server.work(nowNs);
                 };
