@@ -44,7 +44,7 @@ public final class CommitLog {
     public CommitLog(Disk disk, JournalSettings settings, int journals) {
         this.disk = disk;
         halfSize = settings.commitLog() / 2;
-        filling = disk.allocateAligned(settings.maxTransfer() / 2);
+        filling = disk.allocateAligned(settings.longestLogWrite());
         writing = disk.allocateAligned(filling.capacity());
         fillingView = new UnsafeBuffer(filling);
         toWake = new Lane[journals];

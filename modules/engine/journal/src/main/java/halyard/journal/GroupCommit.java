@@ -48,7 +48,7 @@ final class GroupCommit {
         this.writer = writer;
         this.lane = lane;
         // So two shards' bursts fit the log's buffer together.
-        mostForTheLog = settings.maxTransfer() / 4 - settings.maxBatch();
+        mostForTheLog = settings.longestLogWrite() / 2 - settings.maxBatch();
         mostUnfiled = settings.maxTransfer() / 4;
     }
 
@@ -103,11 +103,14 @@ final class GroupCommit {
         poll();
         long from = Math.max(offered, writer.filed());
         boolean isTaken = tag == Tag.IN_USE
-                && state.isDurable()
+                && state.isDurableButForNotes()
                 && end - from <= mostForTheLog
                 && (from >= end || lane.offer(ring, from, end));
         if (isTaken) {
             offered = from < end ? end : offered;
+            if (!state.isDurable() && !writer.isBusy()) {
+                writer.start(writer.filed());
+            }
         } else if (!writer.isBusy()) {
             if (writer.filed() < end) {
                 noteSynced.run(); // The log has no note of what passes it by.

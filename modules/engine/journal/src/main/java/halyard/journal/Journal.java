@@ -298,14 +298,8 @@ public final class Journal {
     }
 
     private void noteSynced() {
-        noteSyncedAt(Math.min(filed(), synced()));
-        if (commit.hasLogged()) {
-            state.markTagLogged();
-        }
-    }
-
-    private void noteSyncedAt(long offset) {
-        state.setSyncedAtLeast(offset, checksumInRingAt(offset), offset <= knownFinal);
+        long offset = Math.min(filed(), synced());
+        state.noteProgress(offset, checksumInRingAt(offset), offset <= knownFinal, commit.hasLogged());
     }
 
     private int checksumEndingAt(long offset) {
@@ -332,7 +326,7 @@ public final class Journal {
     private void cut(long offset) {
         rewrites++;
         if (offset < state.syncedAtLeast()) {
-            noteSyncedAt(offset);
+            state.setSyncedAtLeast(offset, checksumInRingAt(offset), offset <= knownFinal);
         }
         end = offset;
         commit.invalidateFrom(offset);

@@ -5,7 +5,7 @@ package halyard.journal;
  *
  * @param maxBatch the longest batch; it must be the same on all replicas
  * @param memory the tail that is kept in memory, a power of two; whatever is not final must fit many times
- * @param maxTransfer the most that one read or write moves
+ * @param maxTransfer the most that one read or write of the segments moves
  * @param segment the size of a file; a folder keeps the size that it was made with
  */
 public record JournalSettings(int maxBatch, int memory, int maxTransfer, int segment) {
@@ -25,7 +25,11 @@ public record JournalSettings(int maxBatch, int memory, int maxTransfer, int seg
         return commitLogBeside(segment);
     }
 
-    /** The least that it has beside a folder with such segments, whatever the settings have since become. */
+    int longestLogWrite() {
+        return commitLog() / 8;
+    }
+
+    /** The least size of the commit log beside a folder with such segments, whatever the settings have since become. */
     int commitLogBeside(long segmentSize) {
         return (int) Math.max(4L * maxTransfer, Math.min(segmentSize / 2, memory / 2));
     }

@@ -59,6 +59,10 @@ public final class StateFile {
     private long runs;
     private boolean dirty = true;
     private boolean writing;
+    /** Whether a change waits that the journal's writes may pass. */
+    private boolean hasNote;
+
+    private boolean writingOnlyNote;
 
     StateFile(Disk disk, ReplicaIdentity identity, int newSegmentSize) {
         this.identity = identity;
@@ -211,7 +215,23 @@ public final class StateFile {
     }
 
     public boolean isDurable() {
-        return !dirty && !writing;
+        return !dirty && !hasNote && !writing;
+    }
+
+    /** A note only helps a start to tell damage from a torn write, so no batch needs to wait for it. */
+    boolean isDurableButForNotes() {
+        return !dirty && (!writing || writingOnlyNote);
+    }
+
+    /** Like {@link #setSyncedAtLeast}, and only a note unless the offset falls. */
+    void noteProgress(long offset, int checksum, boolean isFinal, boolean isTagLogged) {
+        boolean binds = dirty || offset < syncedAtLeast;
+        setSyncedAtLeast(offset, checksum, isFinal);
+        if (isTagLogged) {
+            set(TAG_IS_LOGGED, true);
+        }
+        hasNote |= dirty;
+        dirty = binds;
     }
 
     int segmentSize() {
@@ -256,10 +276,6 @@ public final class StateFile {
         return has(TAG_IS_LOGGED);
     }
 
-    void markTagLogged() {
-        set(TAG_IS_LOGGED, true);
-    }
-
     private boolean has(int anyOfFlags) {
         return (flags & anyOfFlags) != 0;
     }
@@ -272,7 +288,7 @@ public final class StateFile {
 
     /** Stages any change for {@link #write}. */
     boolean stage() {
-        if (!dirty) {
+        if (!dirty && !hasNote) {
             return false;
         }
         slot.clear().putLong(MAGIC).putInt(format).putLong(identity.venueId());
@@ -289,7 +305,9 @@ public final class StateFile {
         }
         slot.putLong(runs);
         slot.putInt(CHECKSUM_AT, checksum(slot));
+        writingOnlyNote = !dirty;
         dirty = false;
+        hasNote = false;
         writing = true;
         return true;
     }

@@ -112,6 +112,26 @@ class CommitLogTest {
     }
 
     @Test
+    void aNoteOfProgressSendsNoBatchPastTheLog() {
+        var node = new Node(1);
+        TestJournal own = node.any();
+
+        for (long endNs = node.world.nowNs() + 3000 * TestJournal.MS; node.world.nowNs() < endNs; ) {
+            own.append(1, 30);
+            own.journal.learnFinal(own.journal.end());
+            assertThat(node.world.runUntil(() -> own.journal.synced() == own.journal.end(), 100 * TestJournal.MS))
+                    .isTrue();
+            if (!own.journal.state().isDurable()) {
+                long offset = own.append(1, 100);
+                own.sync();
+                assertThat(TestJournal.read(node.disk, CommitLog.NAME)).containsSequence(own.batches.get(offset));
+                return;
+            }
+        }
+        throw new AssertionError("no note was due");
+    }
+
+    @Test
     void aMissingLogMarksTheFoldersIncomplete() {
         var node = new Node(1);
         TestJournal own = node.any();
