@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link FileDisk}. Reads need no alignment. */
 final class ChannelFile implements DiskFile {
+    private static final int WRITE_ONLY_AND_NOT_INHERITED = 0x80001;
+
     private final Path path;
     private final FileChannel cached;
     private final @Nullable FileChannel writeThrough;
@@ -105,6 +107,18 @@ final class ChannelFile implements DiskFile {
         } catch (IOException e) {
             throw FileDisk.failure("truncate", path, e);
         }
+    }
+
+    @Override
+    public boolean reserve(long size) {
+        int descriptor = Linux.call("open", path.toString(), WRITE_ONLY_AND_NOT_INHERITED);
+        if (descriptor == Linux.FAILED) {
+            return false;
+        }
+        boolean reserved = Linux.call("fallocate", descriptor, 0, 0L, size) == 0;
+        Linux.call("close", descriptor);
+        sync();
+        return reserved;
     }
 
     @Override

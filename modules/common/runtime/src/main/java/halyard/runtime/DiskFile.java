@@ -14,6 +14,11 @@ public interface DiskFile extends AutoCloseable {
 
     void truncate(long size);
 
+    /** Durably makes an empty file this many zeros, with their space, without writing them. False if that can't be done. */
+    default boolean reserve(long size) {
+        return false;
+    }
+
     /** Makes the writes so far, and the size, survive a power cut. */
     void sync();
 

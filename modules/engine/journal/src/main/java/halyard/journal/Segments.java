@@ -11,8 +11,8 @@ import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The journal's files. Each is written in full before use, or is an old one renamed, so that a sync on the ack path
- * never has to change the file system's own records.
+ * The journal's files. Each has all its space before use, or is an old one renamed, so that a full disk fails no
+ * write of a batch.
  */
 final class Segments implements SegmentFiles {
     private static final String PREFIX = "segment-";
@@ -145,6 +145,10 @@ final class Segments implements SegmentFiles {
     private void fillChunk() {
         if (unfinished == null) {
             unfinished = disk.openWriteThrough(UNFINISHED);
+            if (unfinished.reserve(size)) {
+                filled = size;
+                return;
+            }
         }
         int length = Math.min(zeros.capacity(), size - filled);
         unfinished.write(filled, zeros.clear().limit(length));
