@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * The sizes of a {@link History}.
  *
  * @param segmentBytes the size at which a log file is full
- * @param chunkBytes the unit in which the log's tail is held, and in which files are written and synced
+ * @param chunkBytes the unit in which the log's tail is held, and in which files are written
  * @param batchBytes how much log makes one sorted run
  * @param pageBytes the unit in which a run is read and checked
  * @param slabBytes the unit in which the filter and the ranges take memory; a power of two
@@ -108,6 +108,11 @@ public record HistorySettings(
                 hashBits,
                 scrubRestNs,
                 capBytes);
+    }
+
+    /** A sync also keeps a writer from getting far ahead of a slow disk. */
+    long bytesBetweenSyncs() {
+        return 16L * chunkBytes;
     }
 
     /** How much of the log is compressed as one piece. */

@@ -8,11 +8,11 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Moves the tail to disk. Each write is synced at once and is about a chunk long, so the page cache never holds a big
- * flush that would delay the journals on the same disk.
+ * Moves the tail to disk, about a chunk at a time. It syncs only now and then, because each sync delays the journals on
+ * the same disk.
  */
 final class LogWriter {
-    private static final int MAX_CHUNKS_PER_SYNC = 4;
+    private static final int MAX_CHUNKS_PER_WRITE = 4;
     private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Storage storage;
@@ -22,7 +22,9 @@ final class LogWriter {
     private final List<Tail.Chunk> chunks = new ArrayList<>();
     private @Nullable DiskFile file;
     private long durableEnd;
+    private long writtenEnd;
     private long writingEnd;
+    private boolean syncing;
     private long wantedEnd;
     private long dueNs;
     private long syncEnd;
@@ -32,8 +34,8 @@ final class LogWriter {
         this.storage = storage;
         this.segments = segments;
         this.tail = tail;
-        durableEnd = tail.end();
-        lane = new Lane(storage, "log", this::write, damage -> durableEnd = writingEnd);
+        skipTo(tail.end());
+        lane = new Lane(storage, "log", this::write, damage -> onWritten());
     }
 
     long durableEnd() {
@@ -43,6 +45,7 @@ final class LogWriter {
     /** All must be durable. */
     void skipTo(long offset) {
         durableEnd = offset;
+        writtenEnd = offset;
     }
 
     void sync(Runnable then) {
@@ -76,23 +79,40 @@ final class LogWriter {
     }
 
     void startIfDue() {
-        if (lane.isBusy() || (wantedEnd <= durableEnd && tail.end() - durableEnd < storage.settings.chunkBytes())) {
+        if (lane.isBusy() || (wantedEnd <= durableEnd && tail.end() - writtenEnd < storage.settings.chunkBytes())) {
             return;
         }
         chunks.clear();
-        writingEnd = durableEnd;
-        while (writingEnd < tail.end() && chunks.size() < MAX_CHUNKS_PER_SYNC) {
+        writingEnd = writtenEnd;
+        while (writingEnd < tail.end() && chunks.size() < MAX_CHUNKS_PER_WRITE) {
             Tail.Chunk chunk = tail.chunkAt(writingEnd);
             chunks.add(chunk);
             writingEnd = chunk.end();
         }
+        syncing = wantedEnd > durableEnd || writingEnd - durableEnd >= storage.settings.bytesBetweenSyncs();
         lane.start();
     }
 
+    private void onWritten() {
+        writtenEnd = writingEnd;
+        if (syncing) {
+            durableEnd = writtenEnd;
+        }
+    }
+
     private void write() {
+        if (!chunks.isEmpty()) {
+            writeChunks();
+        }
+        if (syncing && file != null) {
+            file.sync();
+        }
+    }
+
+    private void writeChunks() {
         DiskFile target = fileWithRoom();
-        long fileStart = segments.startOfFileWith(durableEnd);
-        long offset = durableEnd;
+        long fileStart = segments.startOfFileWith(writtenEnd);
+        long offset = writtenEnd;
         for (int i = 0; i < chunks.size(); i++) {
             Tail.Chunk chunk = chunks.get(i);
             long end = i + 1 < chunks.size() ? chunk.end() : writingEnd; // The last chunk may still be growing.
@@ -100,18 +120,18 @@ final class LogWriter {
             target.write(Segments.positionInFile(fileStart, offset), bytes);
             offset = end;
         }
-        target.sync();
     }
 
     private DiskFile fileWithRoom() {
-        long last = segments.startOfFileWith(durableEnd);
+        long last = segments.startOfFileWith(writtenEnd);
         if (last < segments.missing().end()
-                || segments.stubs.end() == durableEnd
-                || durableEnd - last >= storage.settings.segmentBytes()) {
+                || segments.stubs.end() == writtenEnd
+                || writtenEnd - last >= storage.settings.segmentBytes()) {
             if (file != null) {
+                file.sync();
                 storage.close(file);
             }
-            file = segments.create(durableEnd);
+            file = segments.create(writtenEnd);
         } else if (file == null) {
             file = segments.open(last);
         }

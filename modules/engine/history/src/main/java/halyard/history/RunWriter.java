@@ -3,7 +3,7 @@ package halyard.history;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Writes a run from entries in the order of their hashes, syncing each chunk. For one helper thread. */
+/** Writes a run from entries in the order of their hashes, a chunk at a time. For one helper thread. */
 final class RunWriter {
     static final String UNFINISHED = ".part";
 
@@ -15,6 +15,7 @@ final class RunWriter {
     private int pageAt;
     private int count;
     private long pagesWritten;
+    private long pagesSynced;
     // For a thin run.
     private final char[] firstBlocks;
     private int usedBits;
@@ -80,6 +81,7 @@ final class RunWriter {
         }
         run.writeHeader(storage);
         writeChunk();
+        run.file.sync();
         storage.disk.rename(run.name + UNFINISHED, run.name);
         storage.disk.syncFolder();
         storage.close(run.file);
@@ -150,7 +152,10 @@ final class RunWriter {
 
     private void writeChunk() {
         run.file.write(run.positionOf(pagesWritten), buffer.range(0, pageAt));
-        run.file.sync();
+        if ((page - pagesSynced) * run.pageBytes >= storage.settings.bytesBetweenSyncs()) {
+            run.file.sync();
+            pagesSynced = page;
+        }
         buffer.zero();
         pagesWritten = page;
         pageAt = 0;

@@ -16,6 +16,7 @@ public final class CheckpointWriter {
     public static final String UNFINISHED = "checkpoint.unfinished";
 
     private static final int SCAN_A_TURN = 256;
+    private static final int CHUNKS_A_SYNC = 64;
     private static final long CHUNK_INTERVAL_NS = 5_000_000;
 
     final long journalOffset;
@@ -32,6 +33,7 @@ public final class CheckpointWriter {
     private ExpandableArrayBuffer writing = new ExpandableArrayBuffer();
     private @Nullable DiskFile file;
     private long length;
+    private long chunks;
     private boolean scanned;
     private boolean busy;
     private long nextChunkNs;
@@ -83,6 +85,7 @@ public final class CheckpointWriter {
         int chunkLength = out.offset();
         long position = length;
         boolean last = scanned;
+        boolean syncs = last || ++chunks % CHUNKS_A_SYNC == 0;
         filling = writing;
         writing = chunk;
         out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH);
@@ -95,7 +98,9 @@ public final class CheckpointWriter {
                         file = disk.open(UNFINISHED);
                     }
                     file.write(position, CheckpointFile.sealChunk(chunk.byteArray(), chunkLength, position));
-                    file.sync();
+                    if (syncs) {
+                        file.sync();
+                    }
                     if (last) {
                         file.close();
                     }
