@@ -4,7 +4,7 @@ import halyard.runtime.Loop;
 
 /**
  * Gets a journal's tail onto the disk. A few new batches go to the node's {@link CommitLog} at once, and to the
- * segments later. Many go straight to the segments, as does everything while the log can't be used.
+ * segments later. Many go straight to the segments, as do those that no ack waits for, and all while the log can't be used.
  *
  * <p>A start believes the log over the segments, but only under the tag in the state file. So after a cut, nothing
  * past it counts as synced until what lies before it is filed and the state has a new tag. A start does the same.
@@ -111,7 +111,14 @@ final class GroupCommit {
             if (!state.isDurable() && !writer.isBusy()) {
                 writer.start(writer.filed());
             }
-        } else if (!writer.isBusy()) {
+        } else {
+            file(end);
+        }
+    }
+
+    /** Syncs by way of the segments alone. */
+    void file(long end) {
+        if (!writer.isBusy()) {
             if (writer.filed() < end) {
                 noteSynced.run(); // The log has no note of what passes it by.
             }

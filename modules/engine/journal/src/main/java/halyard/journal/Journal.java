@@ -267,6 +267,13 @@ public final class Journal {
         testify();
     }
 
+    /** The same for a replica that no ack waits for. It takes longer, and writes each batch only once. */
+    public void syncAtLeisure() {
+        commit.poll();
+        commit.file(heldFrom == null ? end : heldFrom.offset());
+        testify();
+    }
+
     /** Puts off the writes of the state that only say how far the journal has come, so that they delay no other. */
     public void deferNotes(boolean deferred) {
         notesWait = deferred;

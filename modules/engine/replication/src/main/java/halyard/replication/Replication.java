@@ -467,7 +467,11 @@ public final class Replication {
                 && journal.end() - journal.synced() < journal.appendLimit() - journal.end();
         if (!relaxed || nowNs >= nextRelaxedSyncNs) {
             nextRelaxedSyncNs = journal.isDurable() ? nextRelaxedSyncNs : nowNs + timeouts.relaxedSyncNs();
-            journal.sync();
+            if (relaxed) {
+                journal.syncAtLeisure();
+            } else {
+                journal.sync();
+            }
         } else if (!journal.isDurable()) {
             deadline = nextRelaxedSyncNs;
         }

@@ -84,7 +84,7 @@ public record Timeouts(long takeoverNs) {
 
     /** How long a sync may wait when finality doesn't need it. */
     long relaxedSyncNs() {
-        return paceNs() / 12;
+        return paceNs() / 6;
     }
 
     /** How long a home site must be well before it gets its shard back. */
