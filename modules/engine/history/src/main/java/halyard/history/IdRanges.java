@@ -66,9 +66,8 @@ final class IdRanges {
     /** A first spike uses every page at once, and fresh memory can be so slow to touch that acks wait for it. */
     private final ArrayDeque<UnsafeBuffer> reserved = new ArrayDeque<>();
 
-    private final RangePool pool = new RangePool();
-    private final Reader warmer = new Reader();
-    private final int[] accounts = new int[WAITING];
+    private final RangePool[] waitingPools = new RangePool[WAITING];
+    private final int[] slots = new int[WAITING];
     private final SortKey[] keys = new SortKey[WAITING];
     private int waiting;
     private int tick;
@@ -92,6 +91,7 @@ final class IdRanges {
         pages = new AtomicReferenceArray<>(layout.pages);
         stems = new StemMarks(storage.allocate(layout.pageBytes).view, layout.seed);
         Arrays.setAll(keys, i -> new SortKey());
+        Arrays.setAll(waitingPools, i -> new RangePool());
         while (layout.bytes() * AMPLE_ROOM <= DirectMemory.STATED_LIMIT && reserved.size() < layout.pages) {
             reserved.add(storage.allocate(layout.pageBytes).view);
         }
@@ -139,7 +139,8 @@ final class IdRanges {
     void add(int account, ClientId id) {
         if (takesBlock) {
             stems.raise(id);
-            accounts[waiting] = account;
+            make(poolOf(account), waitingPools[waiting]);
+            slots[waiting] = slotOf(account);
             keys[waiting].set(id);
             if (++waiting == WAITING) {
                 flush();
@@ -148,11 +149,20 @@ final class IdRanges {
     }
 
     void flush() {
-        loaded = warmer.warm(accounts, waiting);
+        // The fewer instructions a loop has, the more of its cache misses overlap.
+        long sum = 0;
+        for (int i = 0; i < waiting; i++) {
+            sum += waitingPools[i].usedBytes();
+        }
+        for (int i = 0; i < waiting; i++) {
+            sum += waitingPools[i].warm(slots[i]);
+        }
+        loaded = sum;
         long count = unordered;
         for (int i = 0; i < waiting; i++) {
-            usedBytes -= make(poolOf(accounts[i]), pool).usedBytes();
-            count += pool.add(slotOf(accounts[i]), keys[i], tick) ? 1 : 0;
+            RangePool pool = waitingPools[i];
+            usedBytes -= pool.usedBytes();
+            count += pool.add(slots[i], keys[i], tick) ? 1 : 0;
             usedBytes += pool.usedBytes();
         }
         unordered = count;

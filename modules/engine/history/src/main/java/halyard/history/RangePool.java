@@ -180,6 +180,9 @@ final class RangePool {
 
     /** One source leaves narrower gaps behind it than lie between two sources. One that has lain idle for a period goes first. */
     private void makeRoom(int slot, int tick) {
+        if (first(slot + 1) - first(slot) <= MAX_IDLE_GAPS + 1 && first(SLOTS) <= CAPACITY) {
+            return;
+        }
         int idleGaps = 0;
         int narrowest = -1;
         int mostShared = -1;
