@@ -137,12 +137,30 @@ public final class EventReader {
 
     /** Passes over the next event if it is an action without fills, in half the time of {@link #next}. Only the position is read. */
     public boolean skim() {
-        if (!in.hasMore() || !Action.isTag(in.peekByte()) || Action.hasTerms(in.peekByte())) {
+        if (!isAtPlainAction()) {
             return false;
         }
         int start = in.offset();
         Action.skip(in);
-        if (Result.skipIfUnfilled(in)) {
+        return endSkim(start, Result.skipIfUnfilled(in));
+    }
+
+    /** The same for an action of which the ID index needs only its own ID. Its account, instrument and ID are read too. */
+    public boolean skimForId() {
+        if (!isAtPlainAction()) {
+            return false;
+        }
+        int start = in.offset();
+        action.readScopedId(in);
+        return endSkim(start, Result.skipIfUneventful(in));
+    }
+
+    private boolean isAtPlainAction() {
+        return in.hasMore() && Action.isTag(in.peekByte()) && !Action.hasTerms(in.peekByte());
+    }
+
+    private boolean endSkim(int start, boolean passedResult) {
+        if (passedResult) {
             in.readVarLong();
             position += endsGroup ? 1 : 0;
             endsStep = true;

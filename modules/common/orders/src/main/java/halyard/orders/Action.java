@@ -255,6 +255,21 @@ public final class Action {
         ActionKind kind = KINDS[in.readByte() & 3];
         in.skipVarLongs(3);
         ClientId.skip(in);
+        skipAfterId(kind, in);
+    }
+
+    /** Like {@link #skip}, but reads the account, the instrument and the client ID. */
+    public void readScopedId(ByteReader in) {
+        readAttemptTag(in);
+        ActionKind skipped = KINDS[in.readByte() & 3];
+        in.skipVarLongs(1);
+        account = in.readVarInt();
+        instrument = in.readVarInt();
+        clientId.read(in);
+        skipAfterId(skipped, in);
+    }
+
+    private static void skipAfterId(ActionKind kind, ByteReader in) {
         if (kind != ActionKind.NEW) {
             ClientId.skip(in);
         }

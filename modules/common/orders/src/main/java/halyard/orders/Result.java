@@ -116,14 +116,27 @@ public final class Result {
 
     /** Passes over a result. If it has fills, a trail or an extension, it stops anywhere and returns false. */
     public static boolean skipIfUnfilled(ByteReader in) {
+        if (!skipToFilled(in)) {
+            return false;
+        }
+        boolean hasFills = (in.peekByte() & 1) != 0;
+        in.skipVarLongs(1);
+        return !hasFills;
+    }
+
+    /** Like {@link #skipIfUnfilled}, but also false if the order has filled anything before, or an ID was reserved. */
+    public static boolean skipIfUneventful(ByteReader in) {
+        int flags = in.peekByte();
+        return (flags & 0xF) != Outcome.RESERVED.ordinal() && skipToFilled(in) && in.readByte() == 0;
+    }
+
+    private static boolean skipToFilled(ByteReader in) {
         int flags = in.readByte();
         if (flags == HAS_TRAIL || flags == EXTENDED) {
             return false;
         }
         in.skipVarLongs(changeCodeIn(flags) >= DESCRIBED_REMOVED ? 4 : 3);
-        boolean hasFills = (in.peekByte() & 1) != 0;
-        in.skipVarLongs(1);
-        return !hasFills;
+        return true;
     }
 
     public void read(ByteReader in) {

@@ -51,21 +51,22 @@ final class EntryScanner {
     void scan(DirectBuffer buffer, int block, long blockOffset) {
         count = 0;
         events.wrapBlock(buffer, block);
-        for (int start = events.offset(); events.next(); start = events.offset()) {
-            if (events.kind == EventKind.ACTION) {
-                addAction(events.action, events.result, Place.of(blockOffset, start - block, 0));
+        while (true) {
+            long place = Place.of(blockOffset, events.offset() - block, 0);
+            if (events.skimForId()) {
+                add(events.action.account, events.action.clientId, place, Place.ACTION);
+            } else if (!events.next()) {
+                return;
+            } else if (events.kind == EventKind.ACTION) {
+                addAction(events.action, events.result, place);
             } else if (events.kind == EventKind.FILL) {
-                addFill(events.fill, Place.of(blockOffset, start - block, 0));
+                addFill(events.fill, place);
             } else if (events.kind == EventKind.CUT) {
-                addCut(events.cut, Place.of(blockOffset, start - block, 0));
+                addCut(events.cut, place);
             } else if (events.kind == EventKind.BUST) {
-                addBust(events.bust(), Place.of(blockOffset, start - block, 0));
+                addBust(events.bust(), place);
             } else if (events.endedMassCancel() != null) {
-                add(
-                        events.action.account,
-                        events.action.clientId,
-                        Place.of(blockOffset, start - block, 0),
-                        Place.ACTION);
+                add(events.action.account, events.action.clientId, place, Place.ACTION);
             }
         }
     }
