@@ -14,6 +14,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [format-6](format-6.md) | Feature levels, the room left for steps and order terms, and what version 3 of the protocol still gets. |
 | [attempt-tags](attempt-tags.md) | Knowing whose attempt an event came of. |
 | [commit-log](commit-log.md) | One write for all of a node's journals. |
+| [disk-writes](disk-writes.md) | The disk's bytes, a sync's time, and a device for the journal. |
 | [id-index](id-index.md) | Remembering every client ID, under a memory cap. |
 | [rebuild](rebuild.md) | Restarts and rebuilds at any age, and what an aged venue measured. |
 | [archive](archive.md) | Moving old events to slow storage, why the index is thinned and stays, and rebuilds that count before they have the history. |

@@ -84,7 +84,7 @@ gives its peers 360 ms.
 ## Sparing West
 
 While North and South make entries final, West's copy is not waited for. So it gets its batches at most every 0.4 ms and syncs every
-10 ms, which means fewer, larger writes. The primary ends this as soon as the near backup is 48 ms late or has synced less than West, well before a
+[20 ms](disk-writes.md), which means fewer, larger writes. The primary ends this as soon as the near backup is 48 ms late or has synced less than West, well before a
 takeover's timeout. Only real syncs are ever reported, so safety is untouched.
 
 ## Who is fit to succeed

@@ -55,8 +55,8 @@ At first only the state named its owner, and a folder's contents were believed. 
 ## The order of syncs
 
 - **The journal** is written with `O_DSYNC`, and `O_DIRECT` where possible, as soon as the last write returns. A write repeats part of a synced block, so a power cut must leave each 512-byte sector either old or new.
-- **The state** is synced before the journal write that follows a change, and before a peer hears a promise.
-- **A segment** is filled, renamed and synced before its first use.
+- **The state** is synced before the journal write that follows a change, and before a peer hears a promise. A note of how far the journal has come [holds up no write](disk-writes.md).
+- **A segment** gets its space, and is renamed and synced before its first use.
 - **A checkpoint** is renamed into place once it and the history under it are synced.
 - **The history** is synced in the background, since the journal can make it again.
 

@@ -263,14 +263,14 @@ public final class Journal {
 
     /** Starts to sync what is waiting, unless that must wait for a write under way. */
     public void sync() {
-        commit.sync(heldFrom == null ? end : heldFrom.offset());
+        commit.sync(endToSync());
         testify();
     }
 
     /** The same for a replica that no ack waits for. It takes longer, and writes each batch only once. */
     public void syncAtLeisure() {
         commit.poll();
-        commit.file(heldFrom == null ? end : heldFrom.offset());
+        commit.file(endToSync());
         testify();
     }
 
@@ -302,6 +302,10 @@ public final class Journal {
     /** The end of the last batch that is in the segments. */
     long filed() {
         return writer.filed();
+    }
+
+    private long endToSync() {
+        return heldFrom == null ? end : heldFrom.offset();
     }
 
     private void noteSynced() {
