@@ -123,6 +123,15 @@
       <validValue name="CANCEL_ONLY">1</validValue>
       <validValue name="HALTED">2</validValue>
     </enum>
+    <enum name="RiskChangeCode" encodingType="uint8" sinceVersion="4">
+      <validValue name="LIMIT">0</validValue>
+      <validValue name="REMOVE_LIMIT">1</validValue>
+      <validValue name="BLOCK">2</validValue>
+      <validValue name="UNBLOCK">3</validValue>
+      <validValue name="PROTECT">4</validValue>
+      <validValue name="UNFREEZE">5</validValue>
+      <validValue name="PULL_QUOTES">6</validValue>
+    </enum>
     <enum name="ScopeCode" encodingType="uint8">
       <validValue name="ACCOUNT">0</validValue>
       <validValue name="SESSION">1</validValue>
@@ -562,5 +571,47 @@
   <sbe:message name="Original" id="40" sinceVersion="3" description="The Ack that comes next is a repeat only because the session's reports are behind. Its ID was new.">
   </sbe:message>
   <sbe:message name="Earlier" id="41" sinceVersion="3" description="The Ack that comes next is a report that answers no request. Any attempt with its ID gets another answer. Only after a Logon with startedMicros.">
+  </sbe:message>
+
+  <!-- A firm's risk controls. Quantities are in lots, and 2^63 - 1 is no limit. -->
+  <sbe:message name="RiskChangeRequest" id="140" sinceVersion="4" description="Answered by RiskChanged, or by a Reject, Invalid or Unknown. It is always safe to send again.">
+    <field name="request" id="1" type="int64"/>
+    <field name="maxLong" id="2" type="int64" description="For LIMIT, as is the next."/>
+    <field name="maxShort" id="3" type="int64"/>
+    <field name="maxVolume" id="4" type="int64" description="For PROTECT, as are the next three."/>
+    <field name="maxNet" id="5" type="int64"/>
+    <field name="windowMs" id="6" type="int32"/>
+    <field name="freezeMs" id="7" type="int32" description="0 lasts until UNFREEZE."/>
+    <field name="account" id="8" type="int32" description="For a limit, 0 is the firm's default."/>
+    <field name="instrument" id="9" type="int32" description="0 means all."/>
+    <field name="change" id="10" type="RiskChangeCode"/>
+    <data name="clientId" id="11" type="Id"/>
+  </sbe:message>
+  <sbe:message name="RiskChanged" id="141" sinceVersion="4" description="From the gateway. Final on every shard that it concerns.">
+    <field name="request" id="1" type="int64"/>
+    <field name="repeat" id="2" type="Bool" description="They all had it already, so nothing was changed now."/>
+  </sbe:message>
+  <sbe:message name="RiskRequest" id="142" sinceVersion="4" description="Answered by RiskReply, or by a Reject or Invalid.">
+    <field name="request" id="1" type="int64"/>
+    <field name="account" id="2" type="int32"/>
+    <field name="instrument" id="3" type="int32"/>
+  </sbe:message>
+  <sbe:message name="RiskReply" id="143" sinceVersion="4" description="From the gateway. True at position.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <field name="longUse" id="3" type="int64"/>
+    <field name="shortUse" id="4" type="int64"/>
+    <field name="maxLong" id="5" type="int64"/>
+    <field name="maxShort" id="6" type="int64"/>
+    <field name="operatorMaxLong" id="7" type="int64"/>
+    <field name="operatorMaxShort" id="8" type="int64"/>
+    <field name="maxVolume" id="9" type="int64"/>
+    <field name="maxNet" id="10" type="int64"/>
+    <field name="windowMs" id="11" type="int32"/>
+    <field name="freezeMs" id="12" type="int32"/>
+    <field name="blocked" id="13" type="Bool"/>
+    <field name="blockedByOperator" id="14" type="Bool"/>
+    <field name="hasProtection" id="15" type="Bool"/>
+    <field name="frozen" id="16" type="Bool"/>
   </sbe:message>
 </sbe:messageSchema>

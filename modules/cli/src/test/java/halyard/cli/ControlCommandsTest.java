@@ -27,6 +27,7 @@ import halyard.orders.MassCancelResult;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
+import halyard.orders.RiskChange;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -388,6 +389,43 @@ class ControlCommandsTest {
                         "journals for operator: up to 50 lots at 180 to 220 ticks on instrument",
                         "journals for operator: blocked firm 2",
                         "journals for operator-ann: cancel-only instrument 7");
+    }
+
+    @Test
+    @Order(6)
+    void theDeskAndAFirmLimitBustCancelAndDelist() throws InterruptedException {
+        run("instrument list Gone --tick 1 --lot 1").succeeds();
+        try (HalyardClient client = builder(8, 1).connect()) {
+            int account = client.listing().firstAccount();
+            run("risk limit firm-8 --symbol Gone --long 10 --short none").succeeds();
+            run("risk limit firm-8 --account 1 --long 1 --short 1").failsWith("account 1 is not firm-8's");
+            var own = RiskChange.limit(RiskChange.EVERY, RiskChange.EVERY, 50, 7);
+            assertThat(client.changeRisk("r", own).join()).isTrue();
+            assertThat(client.changeRisk("r", own).join()).isFalse();
+            assertThatThrownBy(() -> client.changeRisk("b", RiskChange.block(1)).join())
+                    .hasMessageContaining("not the firm's");
+            assertThat(buy(client, "Gone", "a", 11, 5)).isEqualTo(Outcome.REFUSED_RISK);
+            buy(client, "Gone", "b", 6, 5);
+            client.submit(Request.limit(account + 1, "Gone", "s", Side.SELL, 2, 5))
+                    .join();
+
+            run("desk bust Gone 2 1").failsWith("there is no such trade");
+            assertThat(run("desk bust Gone 3 1").succeeds()).contains("2 Gone at 5", "is busted at sequence number 4");
+            assertThat(client.risk(account, "Gone").join().longUse()).isEqualTo(4);
+            assertThat(run("risk show " + account + " gone").succeeds())
+                    .containsPattern("use +4 +0\\s+firm +50 +7 +open\\s+operator +10 +none");
+
+            buy(client, "Gone", "c", 1, 5);
+            run("desk cancel Gone " + account + " b").succeeds();
+            assertThat(cancellations.take().cause()).isEqualTo(CancelCause.OPERATOR);
+            run("desk cancel Gone " + account + " b").failsWith("has no open order");
+            run("instrument delist Gone").failsWith("halt Gone first");
+            run("instrument halt Gone").succeeds();
+            run("instrument delist Gone").succeeds();
+            assertThat(cancellations.take().cause()).isEqualTo(CancelCause.DELISTING);
+            run("instrument open Gone").failsWith("halted for good");
+            assertThat(run("instrument show Gone").succeeds()).contains("delisted");
+        }
     }
 
     private static String controlsIn(Site site) {

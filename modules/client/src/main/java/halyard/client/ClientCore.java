@@ -17,14 +17,18 @@ import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OriginalDecoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.RiskChangedDecoder;
+import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.UnknownDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
+import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
+import halyard.orders.RiskChange;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
@@ -119,6 +123,22 @@ public final class ClientCore implements Duty {
         beginRequest();
         requireNo(cancel.problem());
         queries.massCancel(cancel, reply);
+    }
+
+    /**
+     * See {@link HalyardClient#changeRisk}.
+     *
+     * @throws IllegalArgumentException if it is malformed
+     */
+    public void changeRisk(ClientId clientId, RiskChange change, Reply<Boolean> reply) {
+        requireOpen();
+        requireNo(change.problem());
+        queries.changeRisk(clientId, change, reply);
+    }
+
+    public void risk(int account, int instrument, Reply<AccountRisk> reply) {
+        requireOpen();
+        queries.risk(account, instrument, reply);
     }
 
     /**
@@ -400,6 +420,8 @@ public final class ClientCore implements Duty {
                 case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
                 case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
                 case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
+                case RiskChangedDecoder.TEMPLATE_ID -> queries.onRiskChanged(frame);
+                case RiskReplyDecoder.TEMPLATE_ID -> queries.onRisk(frame);
                 case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);
                 case CutDecoder.TEMPLATE_ID ->
                     historyChange = Objects.requireNonNullElseGet(

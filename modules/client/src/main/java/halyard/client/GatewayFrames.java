@@ -23,6 +23,8 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.RejectDecoder;
+import halyard.clientprotocol.sbe.RiskChangedDecoder;
+import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
 import halyard.clientprotocol.sbe.SnapshotStatusesDecoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
@@ -40,6 +42,8 @@ final class GatewayFrames {
     private static final Layout ACK = new Layout("Ack", AckDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
     private static final Layout MASS_CANCELLED = fixed(
             "MassCancelled", MassCancelledDecoder.BLOCK_LENGTH, MassCancelledDecoder.ShardsDecoder.sbeBlockLength());
+    private static final Layout RISK_CHANGED = fixed("RiskChanged", RiskChangedDecoder.BLOCK_LENGTH);
+    private static final Layout RISK = fixed("RiskReply", RiskReplyDecoder.BLOCK_LENGTH);
     private static final Layout FILL =
             new Layout("FillReport", FillReportDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout BUST_REPORT =
@@ -106,6 +110,8 @@ final class GatewayFrames {
     private static @Nullable Layout layoutOf(MessageHeaderDecoder header) {
         return switch (header.templateId()) {
             case AckDecoder.TEMPLATE_ID -> ACK;
+            case RiskChangedDecoder.TEMPLATE_ID -> RISK_CHANGED;
+            case RiskReplyDecoder.TEMPLATE_ID -> RISK;
             case MassCancelledDecoder.TEMPLATE_ID -> MASS_CANCELLED;
             case FillReportDecoder.TEMPLATE_ID -> FILL;
             case BustReportDecoder.TEMPLATE_ID -> BUST_REPORT;

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -7,6 +8,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.MassQuote;
 import halyard.orders.RejectCause;
+import halyard.orders.RiskChange;
 import halyard.orders.StepKind;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
@@ -128,6 +130,32 @@ public final class HalyardClient implements AutoCloseable {
         }
         int limit = Submissions.limitFor(ActionKind.CANCEL, settings.window()) + 1;
         return call(limit, (Call<MassCancelResult> call) -> core.massCancel(cancel, call));
+    }
+
+    /**
+     * Changes the firm's risk limits, blocks or protection. The answer is false if this ID had made the same change before, so that nothing was
+     * changed now. Wait for it before changing the same thing again.
+     *
+     * @throws IllegalArgumentException if it is malformed
+     */
+    public CompletableFuture<Boolean> changeRisk(String clientId, RiskChange change) {
+        ClientId id = ClientId.of(clientId);
+        String problem = change.problem();
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return call(
+                Submissions.limitFor(ActionKind.CANCEL, settings.window()) + 1,
+                (Call<Boolean> call) -> core.changeRisk(id, change, call));
+    }
+
+    /** An account's use of an instrument, with the limits, blocks and protection in force. */
+    public CompletableFuture<AccountRisk> risk(int account, String symbol) {
+        if (mayYetBeListed(symbol)) {
+            return noGateway();
+        }
+        int instrument = listing().instrumentOf(symbol);
+        return call(settings.window(), (Call<AccountRisk> call) -> core.risk(account, instrument, call));
     }
 
     /** What has become of the order whose new had this ID. */

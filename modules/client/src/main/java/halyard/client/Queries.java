@@ -7,11 +7,15 @@ import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestEncoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
+import halyard.clientprotocol.sbe.RiskChangedDecoder;
+import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
+import halyard.orders.AccountRisk;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.RejectCause;
+import halyard.orders.RiskChange;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,7 +25,7 @@ import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Order status, open orders and mass cancels. Each is asked until it is answered, or a mass cancel is {@linkplain Overtaking overtaken}. */
+/** Order status, open orders, risk controls and mass cancels. Each is asked until it is answered, or a mass cancel is {@linkplain Overtaking overtaken}. */
 final class Queries {
     /** Queries, and as many mass cancels beside them. */
     static final int MAX_OPEN = 1024;
@@ -74,6 +78,28 @@ final class Queries {
             send(query, connection);
         } else {
             query.setBack();
+        }
+    }
+
+    void changeRisk(ClientId clientId, RiskChange change, Reply<Boolean> reply) {
+        ask(new RiskChangeQuery(clientId.toString(), change, reply));
+    }
+
+    void risk(int account, int instrument, Reply<AccountRisk> reply) {
+        ask(new RiskQuery(account, instrument, reply));
+    }
+
+    void onRiskChanged(DirectBuffer frame) {
+        var in = new RiskChangedDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (find(in.request()) instanceof RiskChangeQuery query) {
+            query.answer(in.repeatRaw() == 0);
+        }
+    }
+
+    void onRisk(DirectBuffer frame) {
+        var in = new RiskReplyDecoder().wrapAndApplyHeader(frame, 0, header);
+        if (find(in.request()) instanceof RiskQuery query) {
+            query.answer(RiskFrames.read(in, query.account, query.instrument));
         }
     }
 
@@ -290,6 +316,40 @@ final class Queries {
                     .instrument(instrument)
                     .clientId(clientId)
                     .limit());
+        }
+    }
+
+    private final class RiskQuery extends Query<AccountRisk> {
+        RiskQuery(int account, int instrument, Reply<AccountRisk> reply) {
+            super(account, instrument, reply);
+        }
+
+        @Override
+        void send(Connection to) {
+            RiskFrames.sendQuestion(to, request, account, instrument);
+        }
+    }
+
+    private final class RiskChangeQuery extends Query<Boolean> {
+        final String clientId;
+        final RiskChange change;
+
+        RiskChangeQuery(String clientId, RiskChange change, Reply<Boolean> reply) {
+            super(change.account(), change.instrument(), reply);
+            this.clientId = clientId;
+            this.change = change;
+        }
+
+        @Override
+        void send(Connection to) {
+            RiskFrames.sendChange(to, request, clientId, change);
+        }
+
+        @Override
+        Failure unanswered() {
+            return inDoubt || request != 0
+                    ? new Failure(Failure.Kind.UNKNOWN, null, "the change may have taken effect: send it again")
+                    : super.unanswered();
         }
     }
 

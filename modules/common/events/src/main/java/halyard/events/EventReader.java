@@ -199,6 +199,19 @@ public final class EventReader {
         throw new MalformedDataException("a bust names no trade");
     }
 
+    /** All that a {@link EventKind#BUST} has, to keep. */
+    public EventReader copyOfBust() {
+        var copy = new EventReader();
+        copy.kind = kind;
+        copy.control = bust();
+        copy.action.instrument = action.instrument;
+        copy.result.begin(result.sequence);
+        copy.position = position;
+        copy.epoch = epoch;
+        copy.timeMicros = timeMicros;
+        return copy;
+    }
+
     /** The control that would bust this fill, which has that index among its step's. */
     public MarketControl.Bust bustOfFill(int index) {
         ClientId takerId = action.hasRef() ? action.refId : action.clientId;
@@ -212,6 +225,7 @@ public final class EventReader {
                 result.sequence,
                 index,
                 position,
+                epoch,
                 fill.price,
                 fill.quantity,
                 result.side,

@@ -72,6 +72,7 @@ class StepsTest {
                 LARGE,
                 Integer.MAX_VALUE,
                 LARGE,
+                3,
                 Action.MAX_PRICE,
                 Action.MAX_QUANTITY,
                 Side.SELL,

@@ -102,12 +102,14 @@ public sealed interface MarketControl extends Control {
      * Undoes the trade with this sequence number and fill index. The books keep no trades, so its sender copies the rest from the history.
      *
      * @param position the trade's on its shard
+     * @param epoch the trade's
      */
     record Bust(
             int instrument,
             long sequence,
             int index,
             long position,
+            int epoch,
             long price,
             long quantity,
             Side takerSide,

@@ -65,6 +65,7 @@ final class MarketControlCodec {
                     bust.sequence(),
                     bust.index(),
                     bust.position(),
+                    bust.epoch(),
                     bust.price(),
                     bust.quantity(),
                     bust.takerSide().ordinal());
@@ -124,6 +125,7 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         in.readVarInt(),
                         in.readVarLong(),
+                        in.readVarInt(),
                         in.readVarLong(),
                         in.readVarLong(),
                         readConstant(Side.values(), in),

@@ -205,7 +205,7 @@ final class ComparedShard {
         } else if (input instanceof Input.Bust bust) {
             return trades.getOrDefault(
                     List.of((long) instrument, bust.sequence(), (long) bust.index()),
-                    new MarketControl.Bust(instrument, Long.MAX_VALUE, 0, 1, 1, 1, Side.BUY, NOBODY, NOBODY));
+                    new MarketControl.Bust(instrument, Long.MAX_VALUE, 0, 1, 1, 1, 1, Side.BUY, NOBODY, NOBODY));
         } else if (input instanceof Input.Cancel cancel) {
             return reference.market(instrument).openOrders().stream()
                     .filter(order -> order.id() == cancel.orderId())

@@ -153,8 +153,8 @@ public final class InstrumentCommand {
                         out.println(listing.symbol() + " was only in the venue file, and is now listed.");
                     }
                 }
-                afterChange(() -> show(named, operator, out));
                 requireObeyed(named, operator);
+                afterChange(() -> show(named, operator, out));
                 if (!unknown.isEmpty()) {
                     throw new ClusterException(unknown.get(0).getMessage()
                             + " (the instruments shown obey; the command is safe to run again)");

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What an operator does to single orders, trades and instruments. Each is safe to repeat. Failures are {@link ClusterException}s. */
 public record MarketDesk(VenueOperator operator) {
-    /** @param sequence the number that the bust took */
+    /** The sequence number is the one that the bust took. */
     public record Busted(MarketControl.Bust trade, long sequence, boolean isRepeat) {}
 
     /** Cancels the order whose new had this ID, or a quote's two sides. Returns false if none was open. */
@@ -34,7 +34,7 @@ public record MarketDesk(VenueOperator operator) {
                 .isPresent();
     }
 
-    /** @param index the trade's among the fills of its sequence number, from 0 */
+    /** The index counts the sequence number's fills from 0. */
     public Busted bust(int instrument, long sequence, int index) {
         ShardHistory history = historyOf(instrument);
         MarketControl.Bust trade = history.findTrade(instrument, sequence, index)

@@ -42,7 +42,7 @@ class MarketStepsTest {
                 .change(new MarketControl.Uncross(1))
                 .trade(List.of(with(
                         Flow.order(1, "own", Side.BUY, 500, 400), terms -> terms.selfTrade = SelfTradeMode.DECREMENT)))
-                .change(new MarketControl.Bust(1, 4, 0, 9, 400, 2000, Side.BUY, buyer, seller))
+                .change(new MarketControl.Bust(1, 4, 0, 9, 3, 400, 2000, Side.BUY, buyer, seller))
                 .replica(Site.SOUTH);
         Names names = TradingShard.names(replica);
 

@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
@@ -111,6 +112,10 @@ final class Connection implements LinkHandler, Client {
         } else {
             Objects.requireNonNull(session).shed(request);
         }
+    }
+
+    RiskFrames risk() {
+        return new RiskFrames(new RiskRequests(server.core, Objects.requireNonNull(session)), () -> link);
     }
 
     Deadline stamp(Deadline deadline, boolean isShed) {

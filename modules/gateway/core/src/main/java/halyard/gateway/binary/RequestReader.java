@@ -15,6 +15,8 @@ import halyard.clientprotocol.sbe.OpenOrdersRequestDecoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
 import halyard.clientprotocol.sbe.PollDecoder;
+import halyard.clientprotocol.sbe.RiskChangeRequestDecoder;
+import halyard.clientprotocol.sbe.RiskRequestDecoder;
 import halyard.clientprotocol.sbe.StartFromDecoder;
 import halyard.clientprotocol.sbe.SubmitDecoder;
 import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
@@ -133,6 +135,8 @@ final class RequestReader {
             case SubscribeDecoder.TEMPLATE_ID -> SUBSCRIBE;
             case UnsubscribeDecoder.TEMPLATE_ID -> UNSUBSCRIBE;
             case MassCancelDecoder.TEMPLATE_ID -> MASS_CANCEL;
+            case RiskChangeRequestDecoder.TEMPLATE_ID -> RiskFrames.CHANGE;
+            case RiskRequestDecoder.TEMPLATE_ID -> RiskFrames.QUESTION;
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
             case GenerationDecoder.TEMPLATE_ID -> GENERATION;
             case StartFromDecoder.TEMPLATE_ID -> START_FROM;
@@ -200,6 +204,18 @@ final class RequestReader {
                 var start = new StartFromDecoder().wrapAndApplyHeader(frame, 0, header);
                 session.start.endDeferral(start.firstLogon(), start.clockNs());
             }
+            case RiskChangeRequestDecoder.TEMPLATE_ID ->
+                connection
+                        .risk()
+                        .onChange(
+                                new RiskChangeRequestDecoder().wrapAndApplyHeader(frame, 0, header),
+                                connection.stamp(deadline, false));
+            case RiskRequestDecoder.TEMPLATE_ID ->
+                connection
+                        .risk()
+                        .onQuestion(
+                                new RiskRequestDecoder().wrapAndApplyHeader(frame, 0, header),
+                                connection.stamp(deadline, false));
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
             case CancelOnDisconnectDecoder.TEMPLATE_ID ->
                 closeFor(

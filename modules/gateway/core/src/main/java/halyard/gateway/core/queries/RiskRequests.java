@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public record RiskRequests(GatewayCore core, Session session) {
     /** Hears that a change is final on every shard that it concerns. */
     public interface Confirmation {
-        /** @param repeat they all had it already, so nothing was changed now */
+        /** In a repeat they all had it already, so nothing was changed now */
         void onChanged(boolean repeat);
     }
 
