@@ -160,7 +160,7 @@ public class ChainsTest extends SharedVenue {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "1=1|55=%s|40=2|38=2|44=6|99=4",
+                "1=1|55=%s|40=2|38=2|44=6|110=4",
                 "1=1|55=%s|40=2|38=2|44=1e2",
                 "1=1|55=%s|40=2|38=2",
                 "1=1|55=%s|40=2|38=2|44=6|354=9|355=short",
@@ -221,7 +221,7 @@ public class ChainsTest extends SharedVenue {
         try (var client = venue().trader(NORTH)) {
             client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
             client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
-            client.ask(order("r", 1, symbol, "buy", "1", "5") + "|99=4").has("35=3");
+            client.ask(order("r", 1, symbol, "buy", "1", "5") + "|110=4").has("35=3");
 
             client.ask(cancel("c", "r", symbol)).has("35=9|20007=RESERVED");
             client.ask(status("a", symbol)).has("150=I|39=0");

@@ -29,7 +29,7 @@ class MessageRulesTest extends SharedVenue {
         "35=D|HEADER|ORDER|40=1|453=1|448=a|802=2|523=b, 371=802|373=16",
         "35=D|HEADER|ORDER|40=1|423=1, 371=423|373=5",
         "35=D|HEADER|ORDER|40=1|65=B, 371=65|373=2",
-        "35=D|HEADER|ORDER|40=1|111=1, 371=111|373=2",
+        "35=D|HEADER|ORDER|40=1|110=1, 371=110|373=2",
         "35=0|HEADER|115=FUND|144=NY|129=, 371=129|373=4|128=FUND|145=NY|116="
     })
     void aWrongMessageGetsItsRejectAndUsesUpItsNumber(String fields, String reject) {

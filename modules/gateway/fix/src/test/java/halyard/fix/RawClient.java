@@ -219,7 +219,8 @@ public final class RawClient implements AutoCloseable {
 
     private static void validate(String wire) {
         try {
-            for (DataDictionary dictionary : DICTIONARIES) {
+            // Only the published one has the venue's own messages, which come only on request.
+            for (DataDictionary dictionary : wire.contains("\u000135=U") ? DICTIONARIES.subList(0, 1) : DICTIONARIES) {
                 dictionary.validate(new Message(wire, dictionary, true));
             }
         } catch (Exception e) {

@@ -13,6 +13,7 @@ import quickfix.ApplicationAdapter;
 import quickfix.ConfigError;
 import quickfix.DefaultMessageFactory;
 import quickfix.FileStoreFactory;
+import quickfix.InvalidMessage;
 import quickfix.Message;
 import quickfix.SLF4JLogFactory;
 import quickfix.Session;
@@ -84,6 +85,11 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
             (parts[0].equals("35") ? message.getHeader() : message).setString(Integer.parseInt(parts[0]), parts[1]);
         }
         session.send(message);
+    }
+
+    /** The same for a message with groups, which the session's dictionary finds. */
+    void sendWithGroups(String fields) throws InvalidMessage {
+        session.send(new Message(RawClient.wrap(fields), session.getDataDictionary()));
     }
 
     /** Waits for the first message with these fields. */

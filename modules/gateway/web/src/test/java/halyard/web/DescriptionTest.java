@@ -9,28 +9,27 @@ import halyard.orders.CancelCause;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
-import halyard.orders.TimeInForce;
+import halyard.orders.RiskChange;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.TradingState;
+import halyard.web.json.Terms;
 import halyard.web.socket.Closing;
 import java.util.Collection;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class DescriptionTest {
     @Test
     void everyValueOfAnEnumIsListed() {
-        // The others come of order terms and controls that nobody can send.
-        Set<Outcome> outcomes = EnumSet.range(Outcome.RESTED, Outcome.REFUSED_PRICE_BAND);
-        outcomes.add(Outcome.REFUSED_PHASE);
-        assertListed("Outcome", outcomes);
-        assertListed("Ack/properties/cancel_cause", EnumSet.range(CancelCause.NONE, CancelCause.END_OF_DAY));
+        assertListed("Outcome", Outcome.class);
+        assertListed("Ack/properties/cancel_cause", CancelCause.class);
+        assertListed("SelfTradeMode", SelfTradeMode.class);
+        assertListed("ChangeRisk/properties/change", RiskChange.Kind.class);
         assertListed("TradingState", TradingState.class);
         assertListed("Cause", RejectCause.class);
         assertListed("Ack/properties/kind", ActionKind.class);
-        assertListed("NewOrder/properties/time_in_force", TimeInForce.class);
+        assertListed("NewOrder/properties/time_in_force", Terms.Life.class);
         assertListed("OrderStatus/properties/status", OrderStatus.class);
         assertListed("Update/properties/events/items/properties/kind", FeedUpdate.Kind.class);
         assertListed("Close/properties/cause", Closing.class);

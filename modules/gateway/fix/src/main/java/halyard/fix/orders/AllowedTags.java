@@ -8,10 +8,11 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 
-/** A request with a term that the venue doesn't have, such as a stop price, is refused rather than half obeyed. */
+/** A request with a term that the venue doesn't have, such as a least quantity, is refused rather than half obeyed. */
 public final class AllowedTags {
     /** A repeating group. Each entry has one {@code first}, and {@code members} has those of nested groups too. */
     private record Group(int first, IntHashSet members) {}
@@ -37,6 +38,7 @@ public final class AllowedTags {
         USUAL.put(114, "N");
         USUAL.put(121, "N");
         USUAL.put(423, "2");
+        USUAL.put(537, "1");
         USUAL.put(854, "0");
         GROUPS.put(386, new Group(336, setOf(new int[] {336, 625})));
         GROUPS.put(453, new Group(448, setOf(new int[] {447, 448, 452, 523, 802, 803})));
@@ -49,7 +51,18 @@ public final class AllowedTags {
     private static final IntHashSet REPEATED = setOf(new int[] {447, 448, 452, 455, 456, 523, 628, 629, 630, 802, 803});
 
     private static final int[] SCOPE = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL, Tag.SIDE};
-    private static final int[] TERMS = {Tag.ORDER_QTY, Tag.ORD_TYPE, Tag.PRICE, Tag.TIME_IN_FORCE, Tag.EXEC_INST};
+    private static final int[] TERMS = {
+        Tag.ORDER_QTY,
+        Tag.ORD_TYPE,
+        Tag.PRICE,
+        Tag.TIME_IN_FORCE,
+        Tag.EXEC_INST,
+        Tag.STOP_PX,
+        Tag.MAX_FLOOR,
+        Tag.EXPIRE_TIME,
+        Tag.EXPIRE_DATE,
+        Tag.SELF_TRADE_MODE
+    };
     private static final int[] NAMED = {Tag.ORIG_CL_ORD_ID, Tag.ORDER_ID};
 
     private static final IntHashSet NEW_ORDER = request(SCOPE, TERMS);
@@ -62,6 +75,19 @@ public final class AllowedTags {
             new int[] {Tag.SECURITY_REQ_ID, Tag.SECURITY_LIST_REQUEST_TYPE, Tag.SYMBOL, Tag.SUBSCRIPTION_REQUEST_TYPE});
     private static final IntHashSet SECURITY_STATUS =
             request(new int[] {Tag.SECURITY_STATUS_REQ_ID, Tag.SYMBOL, Tag.SUBSCRIPTION_REQUEST_TYPE});
+    private static final IntHashSet MASS_QUOTE =
+            request(new int[] {Tag.QUOTE_ID, Tag.ACCOUNT, Tag.NO_QUOTE_SETS, 131, 301});
+    private static final IntHashSet QUOTE_CANCEL =
+            request(new int[] {Tag.QUOTE_ID, Tag.ACCOUNT, Tag.QUOTE_CANCEL_TYPE, Tag.NO_QUOTE_ENTRIES, 131, 301});
+    private static final IntHashSet IN_QUOTE_SETS = setOf(
+            OF_THE_INSTRUMENT,
+            new int[] {Tag.QUOTE_SET_ID, Tag.NO_QUOTE_ENTRIES, Tag.QUOTE_ENTRY_ID, Tag.SYMBOL, 60, 304, 311, 893},
+            new int[] {Tag.BID_PX, Tag.OFFER_PX, Tag.BID_SIZE, Tag.OFFER_SIZE});
+    private static final IntHashSet IN_CANCELLED_QUOTES = setOf(OF_THE_INSTRUMENT, new int[] {Tag.SYMBOL});
+    private static final int[] RISK_SCOPE = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
+    private static final IntHashSet RISK_REQUEST = request(RISK_SCOPE);
+    private static final IntHashSet RISK_CHANGE = request(
+            RISK_SCOPE, IntStream.rangeClosed(Tag.RISK_ACTION, Tag.FREEZE_MS).toArray());
     private static final IntHashSet TEST = setOf(new int[] {Tag.TEST_REQ_ID});
 
     private AllowedTags() {}
@@ -75,10 +101,18 @@ public final class AllowedTags {
             case MsgType.STATUS_REQUEST -> STATUS;
             case MsgType.SECURITY_LIST_REQUEST -> SECURITY_LIST;
             case MsgType.SECURITY_STATUS_REQUEST -> SECURITY_STATUS;
+            case MsgType.MASS_QUOTE -> MASS_QUOTE;
+            case MsgType.QUOTE_CANCEL -> QUOTE_CANCEL;
+            case MsgType.RISK_CHANGE -> RISK_CHANGE;
+            case MsgType.RISK_REQUEST -> RISK_REQUEST;
             default -> TEST;
         };
         for (int i = 0; i < message.getFieldCount(); i++) {
             int tag = message.tagAt(i);
+            if (MsgType.isOfQuotes(type)
+                    && (type == MsgType.MASS_QUOTE ? IN_QUOTE_SETS : IN_CANCELLED_QUOTES).contains(tag)) {
+                continue; // QuoteReader checks the groups.
+            }
             if (GROUPS.containsKey(tag)) {
                 checkCount(message, i);
             }

@@ -2,6 +2,7 @@ package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.adapter.QuietClient;
+import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.HeldReports;
 import halyard.fix.reports.Order;
@@ -32,6 +33,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
+import halyard.orders.StepKind;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,8 @@ public final class OrderEntry extends QuietClient {
     private final ReportWriter writer;
     private final Reports reports;
     private final SecurityStatuses statuses;
+    private final RiskMessages risk;
+    private final MassQuotes quotes;
     /** The repeat that is being read is not sent. */
     private boolean withholdsRepeat;
 
@@ -94,6 +98,8 @@ public final class OrderEntry extends QuietClient {
         reports = new Reports(context, orders, writer);
         lists = new SecurityLists(context, refusals);
         statuses = new SecurityStatuses(context, session, refusals);
+        risk = new RiskMessages(context, session, requests, reader, refusals);
+        quotes = new MassQuotes(risk, marks);
     }
 
     public void onRequest(FIXMessage message, long number, Deadline deadline) {
@@ -124,6 +130,10 @@ public final class OrderEntry extends QuietClient {
                     requests.add(
                             reader.read(message, number, deadline),
                             context.core().awakeNs());
+                case MsgType.MASS_QUOTE, MsgType.QUOTE_CANCEL ->
+                    quotes.onRequest(message, Request.of(message, number, deadline));
+                case MsgType.RISK_CHANGE -> risk.onChange(message, Request.of(message, number, deadline));
+                case MsgType.RISK_REQUEST -> risk.onQuestion(message, Request.of(message, number, deadline));
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
@@ -186,22 +196,45 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onAck(EventReader event, boolean repeat) {
+        if (event.stepKind == StepKind.OFFER) {
+            quotes.onOffer(event, repeat);
+        }
         takeAck(event, repeat, false);
     }
 
     @Override
     public void onAnswer(long number, EventReader event) {
-        takeAck(event, false, true);
+        takeAnswer(number, event, false, true);
     }
 
     @Override
     public void onOriginalAck(long number, EventReader event) {
-        takeAck(event, true, true);
+        takeAnswer(number, event, true, true);
+    }
+
+    @Override
+    public void onRepeat(long number, EventReader event) {
+        takeAnswer(number, event, true, false);
+    }
+
+    private void takeAnswer(long number, EventReader event, boolean repeat, boolean isOriginal) {
+        if (MassQuotes.owns(number)) {
+            quotes.onAnswer(number, event, repeat, isOriginal);
+        } else if (event.action.isQuote()) {
+            onInvalid(number, "a quote has had this ID");
+        }
+        if (repeat && (MassQuotes.owns(number) || event.action.isQuote())) {
+            withholdsRepeat = true;
+        } else {
+            takeAck(event, repeat, isOriginal);
+        }
     }
 
     private void takeAck(EventReader event, boolean repeat, boolean isOriginal) {
-        notes.onAck(event, isOriginal);
-        if (repeat) {
+        if (event.stepKind == StepKind.ACTION) {
+            notes.onAck(event, isOriginal);
+        }
+        if (repeat && event.stepKind == StepKind.ACTION) {
             withholdsRepeat = wouldPassOlderReports(event);
             if (withholdsRepeat) {
                 requests.leaveToReplay(event.action, event.position);
@@ -220,19 +253,40 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (!prepare(event, repeat) || !isToldOf(own.account)) {
-            return;
-        }
-        if (heldReports.takes(event, own, writer.delivery)) {
-            pausesStreams = heldReports.isFull();
-        } else {
+        if (goesNow(event, own, own.account, repeat)) {
             reports.onFill(event, own, repeat);
         }
     }
 
     @Override
+    public void onCut(EventReader event) {
+        if (goesNow(event, null, event.cut.order.account, false)) {
+            reports.onCut(event);
+        }
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        if (goesNow(event, own, own.account, false)) {
+            reports.onBust(event, own, null);
+        }
+    }
+
+    private boolean goesNow(EventReader event, @Nullable OwnFill own, int account, boolean repeat) {
+        if (!prepare(event, repeat) || !isToldOf(account)) {
+            return false;
+        }
+        if (heldReports.takes(event, own, writer.delivery)) {
+            pausesStreams = heldReports.isFull();
+            return false;
+        }
+        return true;
+    }
+
+    @Override
     public void onReject(long number, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         queries.onFailed(number);
+        quotes.onSetback(number, cause, retryAfterMs);
         if (cause == RejectCause.DISK_FULL) {
             marks.onFullDisk();
         }
@@ -245,6 +299,7 @@ public final class OrderEntry extends QuietClient {
     @Override
     public void onInvalid(long number, String reason) {
         queries.onAnswer(number, OrderStatus.UNKNOWN, new OpenOrder());
+        quotes.onInvalid(number, reason);
         Request request = requests.take(number);
         if (request != null) {
             refusals.invalid(request, reason);
@@ -253,6 +308,7 @@ public final class OrderEntry extends QuietClient {
 
     @Override
     public void onUnknown(long number) {
+        quotes.onSetback(number, null, 0);
         Request request = requests.take(number);
         if (request != null) {
             refusals.inDoubt(request);
@@ -324,7 +380,11 @@ public final class OrderEntry extends QuietClient {
         EventReader event = held.event.unpack();
         pausesStreams = heldReports.isFull();
         writer.delivery = held.delivery;
-        if (held.own != null) {
+        if (event.kind == EventKind.CUT) {
+            reports.onCut(event);
+        } else if (held.own != null && event.kind == EventKind.BUST) {
+            reports.onBust(event, held.own, held.order);
+        } else if (held.own != null) {
             reports.onFill(event, held.own, held.delivery == Delivery.REPEAT);
         } else if (held.wasQueried) {
             requests.take(event.action);
@@ -335,7 +395,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     private void deliverAck(EventReader event) {
-        if (writer.delivery != Delivery.NONE) {
+        if (writer.delivery != Delivery.NONE && event.stepKind == StepKind.ACTION) {
             requests.take(event.action);
             if (!event.action.hasRef()) {
                 reportedIds.add(event.action.clientId);
@@ -347,7 +407,8 @@ public final class OrderEntry extends QuietClient {
     /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */
     private boolean isInUse(FIXMessage message) {
         var id = new ClientId();
-        return Fields.readId(message, Tag.CL_ORD_ID, id)
+        return MsgType.of(message) == MsgType.NEW_ORDER
+                && Fields.readId(message, Tag.CL_ORD_ID, id)
                 && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
     }
 

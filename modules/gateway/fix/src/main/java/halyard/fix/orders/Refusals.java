@@ -31,6 +31,7 @@ public final class Refusals {
     static final int MAYBE_LISTED = -1;
 
     static final int RETRY_AFTER_MS = 20;
+    static final String IN_DOUBT = "IN_DOUBT";
 
     // Values of BusinessRejectReason.
     private static final int BUSINESS_OTHER = 0;
@@ -91,6 +92,10 @@ public final class Refusals {
             return;
         }
         char type = MsgType.of(message);
+        if (MsgType.isOfQuotes(type) || type == MsgType.RISK_CHANGE || type == MsgType.RISK_REQUEST) {
+            invalidWithNoStatus(number, type, idOf(message), problem.text);
+            return;
+        }
         boolean namesAnOrder =
                 Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && idIsInUse);
         if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
@@ -119,8 +124,7 @@ public final class Refusals {
     }
 
     void retry(FIXMessage message, long number, RejectCause cause, String why) {
-        Draft out = business(number, MsgType.of(message), NOT_AVAILABLE)
-                .put(Tag.BUSINESS_REJECT_REF_ID, Fields.required(message, Tag.CL_ORD_ID));
+        Draft out = business(number, MsgType.of(message), NOT_AVAILABLE).put(Tag.BUSINESS_REJECT_REF_ID, idOf(message));
         putReject(out, number, MsgType.of(message), cause, RETRY_AFTER_MS, why);
         sender.send();
     }
@@ -157,6 +161,10 @@ public final class Refusals {
     void inDoubt(Request request) {
         putDoubt(business(request, NOT_AVAILABLE), 0);
         sender.send();
+    }
+
+    private static CharSequence idOf(FIXMessage message) {
+        return Fields.required(message, MsgType.isOfQuotes(MsgType.of(message)) ? Tag.QUOTE_ID : Tag.CL_ORD_ID);
     }
 
     private void sendInvalid(Draft out, long number, Invalid problem) {
@@ -214,7 +222,7 @@ public final class Refusals {
     }
 
     private static void putDoubt(Draft out, int afterMs) {
-        putRetry(out, "IN_DOUBT", afterMs, "in doubt: a report may still come");
+        putRetry(out, IN_DOUBT, afterMs, "in doubt: a report may still come");
     }
 
     private static void putRetry(Draft out, String cause, int afterMs, String what) {
@@ -233,7 +241,7 @@ public final class Refusals {
     private Draft business(long number, char type, int reason) {
         return begin(MsgType.BUSINESS_REJECT, number)
                 .put(Tag.REF_SEQ_NUM, number)
-                .putChar(Tag.REF_MSG_TYPE, type)
+                .putType(Tag.REF_MSG_TYPE, type)
                 .put(Tag.BUSINESS_REJECT_REASON, reason);
     }
 

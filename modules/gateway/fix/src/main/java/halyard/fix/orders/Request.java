@@ -1,5 +1,6 @@
 package halyard.fix.orders;
 
+import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.MsgType;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Deadline;
@@ -32,6 +33,9 @@ public final class Request {
     @Nullable
     MassCancel massCancel;
 
+    @Nullable
+    AccountRequest body;
+
     /** Of a replace, until they have been compared with its order's. */
     @Nullable
     Terms terms;
@@ -51,7 +55,7 @@ public final class Request {
     long arrivedNs;
     final Deadline deadline;
 
-    /** Null for a mass cancel. */
+    /** Null unless it is about one order. */
     @Nullable
     RequestNote note;
 
@@ -88,6 +92,12 @@ public final class Request {
         this.type = type;
     }
 
+    /** Throws {@link Malformed} if the message has a tag that its type doesn't take. */
+    static Request of(FIXMessage message, long number, Deadline deadline) {
+        AllowedTags.check(message, MsgType.of(message));
+        return new Request(number, MsgType.of(message), deadline);
+    }
+
     Request asInvalid(Flaw found) {
         var invalid = new Request(number, type, deadline);
         invalid.action.set(action);
@@ -100,7 +110,7 @@ public final class Request {
 
     /** Whether an ack answers it. */
     boolean isAction() {
-        return type != MsgType.STATUS_REQUEST && type != MsgType.MASS_CANCEL;
+        return type == MsgType.NEW_ORDER || Echo.amends(type);
     }
 
     boolean isCancel() {

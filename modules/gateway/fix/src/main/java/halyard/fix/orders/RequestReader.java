@@ -15,10 +15,7 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
-import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
-import halyard.venue.Step;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,23 +23,17 @@ import org.jspecify.annotations.Nullable;
  * refusal could be about an order that exists. That one is returned with a {@link Request#flaw}.
  */
 public final class RequestReader {
-    // Values of OrdType.
-    public static final char MARKET = '1';
-    public static final char LIMIT = '2';
 
     // Values of MassCancelRequestType.
     public static final char ONE_INSTRUMENT = '1';
     public static final char ALL_INSTRUMENTS = '7';
 
     private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
-    // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
-    private static final String ORD_TYPES_OF_FIX = "123456789ABCDEFGHIJKLMP";
-    private static final Pattern DECIMAL_OF_FIX = Pattern.compile("-?(\\d+(\\.\\d*)?|\\.\\d+)");
 
     /** No listed one is longer. */
     private static final int MAX_SYMBOL_LENGTH = 32;
 
-    private static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
+    static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
 
     private final SessionContext context;
 
@@ -55,8 +46,7 @@ public final class RequestReader {
     }
 
     Request read(FIXMessage message, long number, Deadline deadline) {
-        var request = new Request(number, MsgType.of(message), deadline);
-        AllowedTags.check(message, request.type);
+        Request request = Request.of(message, number, deadline);
         if (request.type == MsgType.MASS_CANCEL) {
             request.massCancel = readMassCancel(message, request.action);
             return request;
@@ -90,7 +80,8 @@ public final class RequestReader {
                 readAmendment(message, request, instrument);
             } else {
                 readClOrdId(message, action.clientId);
-                readOrder(message, action, instrument);
+                OrderFields.readOrder(
+                        message, action, instrument, context.server().loop.wallMicros());
             }
         } catch (Invalid e) {
             request.flaw = new Request.Flaw(e, Echo.of(message));
@@ -165,7 +156,7 @@ public final class RequestReader {
                 : MassCancel.ofSession((int) session, action.instrument, action.clientId);
     }
 
-    private int readAccount(FIXMessage message) {
+    int readAccount(FIXMessage message) {
         long account = Fields.numberOrNegative(Fields.required(message, Tag.ACCOUNT));
         if (account > Integer.MAX_VALUE
                 || !context.core().belongsTo(context.login().firm(), (int) account)) {
@@ -174,10 +165,12 @@ public final class RequestReader {
         return (int) account;
     }
 
-    private Instrument readInstrument(FIXMessage message) {
-        Instrument instrument = context.core()
-                .instruments()
-                .bySymbol(Fields.required(message, Tag.SYMBOL).toString());
+    Instrument readInstrument(FIXMessage message) {
+        return instrumentOf(Fields.required(message, Tag.SYMBOL).toString());
+    }
+
+    Instrument instrumentOf(String symbol) {
+        Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument == null && !context.core().knowsAllListings()) {
             throw new Invalid(Refusals.MAYBE_LISTED, "this gateway can't tell yet whether the symbol is listed");
         }
@@ -187,22 +180,10 @@ public final class RequestReader {
         return instrument;
     }
 
-    private static void readClOrdId(FIXMessage message, ClientId id) {
+    static void readClOrdId(FIXMessage message, ClientId id) {
         if (!Fields.readId(message, Tag.CL_ORD_ID, id)) {
             throw new Invalid(Refusals.OTHER, "ClOrdID" + ID_RULE);
         }
-    }
-
-    private static void readOrder(FIXMessage message, Action action, Instrument instrument) {
-        Fields.oneOf(message, Tag.ORD_TYPE, ORD_TYPES_OF_FIX);
-        boolean market = choice(message, Tag.ORD_TYPE, "12", "OrdType must be 1 (market) or 2 (limit)") == MARKET;
-        action.timeInForce = timeInForce(message);
-        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
-        if (market && Fields.has(message, Tag.PRICE) && !isZero(Fields.required(message, Tag.PRICE))) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a market order takes no Price but 0");
-        }
-        action.price = market ? Action.MARKET_PRICE : steps(message, Tag.PRICE, "Price", instrument.tick());
-        requireWellFormed(action);
     }
 
     private void readAmendment(FIXMessage message, Request request, Instrument instrument) {
@@ -217,85 +198,11 @@ public final class RequestReader {
             throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
         }
         if (request.type == MsgType.REPLACE) {
-            request.terms = readReplace(message, action, instrument);
+            request.terms = OrderFields.readReplace(message, action, instrument);
         } else if (Fields.has(message, Tag.REDUCE_QTY)) {
             action.kind = ActionKind.REDUCE;
-            action.quantity = steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
+            action.quantity = OrderFields.steps(message, Tag.REDUCE_QTY, "ReduceQty", instrument.lot());
         }
-        requireWellFormed(action);
-    }
-
-    private static Terms readReplace(FIXMessage message, Action action, Instrument instrument) {
-        action.kind = ActionKind.REPLACE;
-        choice(message, Tag.ORD_TYPE, "2", "a replace's OrdType must be 2 (limit)");
-        TimeInForce asked = timeInForce(message);
-        if (!asked.mayRest()) {
-            throw Terms.problem();
-        }
-        action.quantity = steps(message, Tag.ORDER_QTY, "OrderQty", instrument.lot());
-        action.price = steps(message, Tag.PRICE, "Price", instrument.tick());
-        return new Terms(
-                Fields.has(message, Tag.SIDE) ? action.side : null,
-                asked.isPostOnly(),
-                !asked.isForTheDay() && Fields.has(message, Tag.TIME_IN_FORCE),
-                Echo.of(message));
-    }
-
-    private static boolean isZero(CharSequence decimal) {
-        return decimal.toString().matches("0+(\\.0*)?");
-    }
-
-    private static TimeInForce timeInForce(FIXMessage message) {
-        char code = Fields.has(message, Tag.TIME_IN_FORCE)
-                ? choice(message, Tag.TIME_IN_FORCE, "0134", "TimeInForce must be 0 (day), 1 (GTC), 3 (IOC) or 4 (FOK)")
-                : '1';
-        TimeInForce asked = switch (code) {
-            case '0' -> TimeInForce.DAY;
-            case '3' -> TimeInForce.IOC;
-            case '4' -> TimeInForce.FOK;
-            default -> TimeInForce.GTC;
-        };
-        if (!Fields.has(message, Tag.EXEC_INST)) {
-            return asked;
-        }
-        choice(message, Tag.EXEC_INST, "6", "ExecInst can only be 6 (post-only)");
-        if (!asked.mayRest()) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, "a post-only order can't be IOC or FOK");
-        }
-        return asked.isForTheDay() ? TimeInForce.DAY_POST : TimeInForce.POST;
-    }
-
-    private static char choice(FIXMessage message, int tag, String allowed, String rule) {
-        CharSequence value = Fields.required(message, tag);
-        if (value.length() != 1 || allowed.indexOf(value.charAt(0)) < 0) {
-            throw new Invalid(Refusals.UNSUPPORTED_TERMS, rule);
-        }
-        return value.charAt(0);
-    }
-
-    /** Never 0, which as a price would mean a market order. */
-    private static long steps(FIXMessage message, int tag, String name, Step step) {
-        int reason = tag == Tag.PRICE ? Refusals.OTHER : Refusals.WRONG_QUANTITY;
-        try {
-            long count = step.count(Fields.required(message, tag).toString());
-            if (count == 0) {
-                throw new Invalid(reason, name + " must be above 0");
-            }
-            return count;
-        } catch (IllegalArgumentException e) {
-            if (!DECIMAL_OF_FIX
-                    .matcher(Fields.required(message, tag).toString())
-                    .matches()) {
-                throw new Malformed(tag, Malformed.WRONG_FORMAT, "(" + name + "): " + e.getMessage());
-            }
-            throw new Invalid(reason, name + ": " + e.getMessage());
-        }
-    }
-
-    private static void requireWellFormed(Action action) {
-        String problem = action.problem();
-        if (problem != null) {
-            throw new Invalid(Refusals.OTHER, problem);
-        }
+        OrderFields.requireWellFormed(action);
     }
 }

@@ -6,6 +6,7 @@ import halyard.fix.reports.Orders;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
+import halyard.fix.wire.MsgType;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.session.Session;
@@ -91,13 +92,18 @@ public final class Requests {
     }
 
     void add(Request request, long arrivedNs) {
-        request.note = request.massCancel == null ? notes.note(request) : null;
+        request.note = request.massCancel == null && request.body == null ? notes.note(request) : null;
         if (request.flaw != null) {
             onInvalid.accept(request);
             return;
         }
         // Orders leave half of the room to cancels.
-        int share = request.action.kind.isUrgent() || request.massCancel != null ? 1 : 2;
+        int share = request.action.kind.isUrgent()
+                        || request.massCancel != null
+                        || request.type == MsgType.QUOTE_CANCEL
+                        || request.type == MsgType.RISK_CHANGE
+                ? 1
+                : 2;
         if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
             endNote(request);
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
@@ -183,6 +189,11 @@ public final class Requests {
         });
     }
 
+    /** It is in doubt at its deadline, even if the core has nothing more to say of it. */
+    void watchDeadline(Request request) {
+        delayed.add(request);
+    }
+
     /** The core has no more answers for the requests with an action's ID, and its ack has to wait. */
     void onAckHeld(Action acked) {
         for (Request request = open.newest(acked, acked.clientId); request != null; request = request.twin) {
@@ -192,7 +203,9 @@ public final class Requests {
 
     private void release(ArrayDeque<Request> queue) {
         for (Request request = queue.peek(); request != null; request = queue.peek()) {
-            if (request.massCancel == null && mustWait(request)) {
+            if (request.body != null
+                    ? request.body.isEarly() && context.core().awakeNs() - request.arrivedNs < WAIT_LIMIT_NS
+                    : request.massCancel == null && mustWait(request)) {
                 return;
             }
             queue.remove();
@@ -364,8 +377,9 @@ public final class Requests {
     }
 
     private void send(Request request) {
-
-        if (request.failure != null) {
+        if (request.body != null) {
+            request.body.send();
+        } else if (request.failure != null) {
             take(request.number);
             refusals.retry(request, request.failure, Refusals.RETRY_AFTER_MS, null);
         } else if ((request.missing || request.massCancel != null) && isFromBeforeLogon(request)) {

@@ -49,15 +49,15 @@ final class TermsCheck {
         Request first = unanswered.apply(name);
         if (known != null && known.timeInForce != null) {
             note.expect(known.name.id);
-            end(replace, terms, terms.fit(known.side, known.timeInForce));
+            end(replace, terms, terms.fit(known.side, known.timeInForce, known.terms));
         } else if (first != null && first.action.kind == ActionKind.NEW) {
             note.expect(name.id);
-            end(replace, terms, terms.fit(first.action.side, first.action.timeInForce));
+            end(replace, terms, terms.fit(first.action.side, first.action.timeInForce, first.action.terms()));
         } else {
             queries.ask(action, note.basis(), () -> !replace.released, (status, state) -> {
                 boolean open = status == OrderStatus.OPEN;
                 note.expect(state.clientId);
-                end(replace, terms, !open || terms.fit(state.side, state.postOnly, state.forTheDay));
+                end(replace, terms, !open || terms.fit(state.side, state.timeInForce(), state.details.terms));
             });
             if (replace.resubmission) {
                 context.server().stir(() -> passIfRepeat(replace, terms));

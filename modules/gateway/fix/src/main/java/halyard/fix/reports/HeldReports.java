@@ -1,5 +1,6 @@
 package halyard.fix.reports;
 
+import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.resume.Marks;
@@ -19,22 +20,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * The refusal of an amendment doesn't say how its order ended, or whether there was one. Nor does one that is sent again
  * say what the client has heard since, and it has no ExecID to be dropped by. Such a refusal waits until the venue has
- * given its order's state, and the shard's later reports behind it.
+ * given its order's state, and the shard's later reports behind it. So does a bust, whose event has no quantities.
  */
 public final class HeldReports {
     /** Past this, the session's streams wait too. */
     private static final int MAX_HELD = 16_384;
 
-    /** A copy of an ack or a fill. */
+    /** A copy of a report. */
     public static final class Held {
         public final PackedEvent event;
         public final Delivery delivery;
 
-        /** Null for an ack. */
+        /** Null for an ack or a cut. */
         @Nullable
         public OwnFill own;
 
-        /** It is such a refusal, and {@link #order} is what the venue has said of its order, or of one that has its ID elsewhere. */
+        /** It is such a refusal or bust, and {@link #order} is what the venue has said of its order, or of one that has its ID elsewhere. */
         public boolean wasQueried;
 
         @Nullable
@@ -86,13 +87,17 @@ public final class HeldReports {
     /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
     public boolean takes(EventReader event, @Nullable OwnFill own, Delivery delivery) {
         ArrayDeque<Held> line = byShard.get(context.shardOf(event.action.instrument));
-        List<Name> names = own == null && delivery != Delivery.NONE
-                ? ordersToAskAbout(event, delivery, !line.isEmpty())
-                : List.of();
+        List<Name> names = List.of();
+        if (event.kind == EventKind.ACTION && delivery != Delivery.NONE) {
+            names = ordersToAskAbout(event, delivery, !line.isEmpty());
+        } else if (event.kind == EventKind.BUST && own != null && delivery != Delivery.NONE) {
+            names = List.of(
+                    context.server().sharedCaches.name(own.account, event.action.instrument, own.orderName.copy()));
+        }
         if (line.isEmpty() && names.isEmpty()) {
             return false;
         }
-        var held = new Held(new PackedEvent(event, own != null), delivery);
+        var held = new Held(new PackedEvent(event), delivery);
         held.own = own == null ? null : own.copy();
         line.add(held);
         count++;
@@ -113,7 +118,9 @@ public final class HeldReports {
                 askForFirstThatExists(names.subList(1, names.size()), held, line);
                 return;
             }
-            held.order = state.orderId == 0 ? null : Order.asQueried(name, state.side, status, state, 0);
+            held.order = state.orderId == 0
+                    ? null
+                    : Order.asQueried(name, held.own == null ? state.side : held.own.side, status, state, 0);
             held.awaitsOrder = false;
             release(line);
         });

@@ -5,6 +5,7 @@ import halyard.gateway.core.orders.Name;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.orders.TradedValue;
@@ -24,6 +25,8 @@ public final class Order {
     static final char FILLED = '2';
     static final char CANCELLED = '4';
     public static final char REJECTED = '8';
+    static final char CALCULATED = 'B';
+    static final char EXPIRED = 'C';
 
     static final long UNKNOWN = -1;
 
@@ -43,6 +46,9 @@ public final class Order {
 
     @Nullable
     public TimeInForce timeInForce;
+
+    /** Never changed in place. */
+    public OrderTerms terms = OrderTerms.PLAIN;
 
     OpenIds.@Nullable Entry<Order> byFirstId;
 
@@ -75,6 +81,7 @@ public final class Order {
         switch (status) {
             case OPEN -> {
                 order.price = state.price;
+                order.takeTerms(state.details.terms);
                 order.setQuantities(state.filledQuantity, state.openQuantity);
             }
             case FILLED -> order.setQuantities(state.filledQuantity, 0);
@@ -86,6 +93,28 @@ public final class Order {
             order.latestId = state.trail.latestId.copy();
         }
         return order;
+    }
+
+    void takeTerms(OrderTerms latest) {
+        if (latest.isPlain()) {
+            terms = OrderTerms.PLAIN;
+        } else {
+            terms = new OrderTerms();
+            terms.set(latest);
+        }
+    }
+
+    /** What it has open stays. */
+    void undoFill(long fillPrice, long fillQuantity) {
+        addFill(fillPrice, -fillQuantity);
+        filled -= fillQuantity;
+        quantity = quantity == UNKNOWN ? UNKNOWN : quantity - fillQuantity;
+        status = open > 0 && filled == 0 ? NEW : status;
+    }
+
+    /** Its next event's trail gives it again. */
+    void forgetValue() {
+        seenQuantity = UNKNOWN;
     }
 
     void setQuantities(long newFilled, long newOpen) {

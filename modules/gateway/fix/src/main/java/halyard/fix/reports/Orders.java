@@ -64,11 +64,12 @@ public final class Orders {
     public void inherit(OpenOrder open, long position) {
         Name name = sharedCaches.name(open.account, open.instrument, open.clientId.copy());
         Order seen = anyNamed(name);
-        if (open(name) != null || (seen != null && seen.open == 0)) {
+        if (open.details.terms.quote || open(name) != null || (seen != null && seen.open == 0)) {
             return;
         }
         var order = new Order(name, open.orderId, open.side, position);
         order.timeInForce = open.timeInForce();
+        order.takeTerms(open.details.terms);
         order.setQuantities(open.filledQuantity, open.openQuantity);
         add(order);
         if (!open.trail.latestId.isEmpty()) {

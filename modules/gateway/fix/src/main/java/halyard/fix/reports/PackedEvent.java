@@ -1,16 +1,19 @@
 package halyard.fix.reports;
 
+import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.StepKind;
-import java.util.Arrays;
-import org.agrona.ExpandableArrayBuffer;
+import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
-/** An ack's or a fill's event, in a tenth of the memory that its reader takes. */
+/** A report's event, in a tenth of the memory that its reader takes. */
 public final class PackedEvent {
     final int instrument;
     final long position;
@@ -18,28 +21,22 @@ public final class PackedEvent {
     private final byte[] bytes;
     private final CancelCause cancelCause;
     private final StepKind stepKind;
+    private final EventKind kind;
+    private final @Nullable Control control;
+    private final long sequence;
     private final boolean isByVenue;
     private final int epoch;
     private final long timeMicros;
     private final long reportNumber;
 
-    PackedEvent(EventReader event, boolean isFill) {
-        var buffer = new ExpandableArrayBuffer();
-        var out = new ByteWriter().wrap(buffer, 0);
+    PackedEvent(EventReader event) {
+        kind = event.kind;
+        control = kind == EventKind.BUST ? event.control : null;
+        sequence = event.result.sequence;
         cancelCause = event.cancelCause;
         stepKind = event.stepKind;
         isByVenue = event.action.isByVenue();
-        Action action = new Action();
-        action.set(event.action);
-        if (action.isByVenue()) {
-            action.clientId.set(action.refId); // An empty ID has no encoding.
-        }
-        action.write(out);
-        event.result.write(out);
-        if (isFill) {
-            event.fill.write(out);
-        }
-        bytes = Arrays.copyOf(buffer.byteArray(), out.offset());
+        bytes = EncodedLists.encode(kind == EventKind.BUST ? List.of() : List.of(event), PackedEvent::writeStep);
         instrument = event.action.instrument;
         position = event.position;
         epoch = event.epoch;
@@ -49,14 +46,13 @@ public final class PackedEvent {
 
     public EventReader unpack() {
         var event = new EventReader();
-        var in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
-        event.action.read(in);
-        if (isByVenue) {
-            event.action.clientId.clear();
-        }
-        event.result.read(in);
-        if (in.hasMore()) {
-            event.fill.read(in);
+        event.kind = kind;
+        event.control = control;
+        if (kind == EventKind.BUST) {
+            event.action.instrument = instrument;
+            event.result.begin(sequence);
+        } else {
+            readStep(event);
         }
         event.cancelCause = cancelCause;
         event.stepKind = stepKind;
@@ -65,5 +61,34 @@ public final class PackedEvent {
         event.timeMicros = timeMicros;
         event.reportNumber = reportNumber;
         return event;
+    }
+
+    private static void writeStep(EventReader event, ByteWriter out) {
+        Action action = new Action();
+        action.set(event.action);
+        if (action.isByVenue()) {
+            action.clientId.set(action.refId); // An empty ID has no encoding.
+        }
+        action.write(out);
+        event.result.write(out);
+        if (event.kind == EventKind.FILL) {
+            event.fill.write(out);
+        } else if (event.kind == EventKind.CUT) {
+            event.cut.write(out);
+        }
+    }
+
+    private void readStep(EventReader event) {
+        var in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+        event.action.read(in);
+        if (isByVenue) {
+            event.action.clientId.clear();
+        }
+        event.result.read(in);
+        if (kind == EventKind.FILL) {
+            event.fill.read(in);
+        } else if (kind == EventKind.CUT) {
+            event.cut.read(in);
+        }
     }
 }

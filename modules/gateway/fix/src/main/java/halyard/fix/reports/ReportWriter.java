@@ -1,6 +1,7 @@
 package halyard.fix.reports;
 
 import halyard.events.EventReader;
+import halyard.fix.orders.OrderFields;
 import halyard.fix.orders.Refusals;
 import halyard.fix.orders.Request;
 import halyard.fix.orders.RequestReader;
@@ -13,9 +14,12 @@ import halyard.gateway.core.OwnFill;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancelResult;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.StepKind;
@@ -31,18 +35,25 @@ public final class ReportWriter {
     static final char CANCELLED = '4';
     static final char REPLACED = '5';
     public static final char REJECTED = '8';
+    static final char EXPIRED = 'C';
+    static final char RESTATED = 'D';
     static final char TRADE = 'F';
+    static final char TRADE_CANCEL = 'H';
     public static final char STATUS = 'I';
 
     public static final String NO_ORDER = "NONE";
 
     private static final String NO_AVERAGE = "AvgPx is unknown";
 
-    // Values of OrdRejReason and CxlRejReason.
-    private static final int EXCHANGE_CLOSED = 2;
-    private static final int EXCEEDS_LIMIT = 3;
+    // Values of ExecRestatementReason.
+    private static final int PARTIAL_DECLINE = 5;
+    private static final int BY_THE_MARKET = 8;
+    /** A value of QuoteStatus. */
+    private static final int REMOVED_FROM_MARKET = 6;
+    // Values of CxlRejReason.
     private static final int TOO_LATE_TO_CANCEL = 0;
     private static final int UNKNOWN_ORDER = 1;
+    private static final int BY_A_RULE = 2;
     private static final int OTHER = 99;
 
     /** How the next reports go out. */
@@ -88,10 +99,12 @@ public final class ReportWriter {
             out.put(Tag.ORIG_CL_ORD_ID, previousId);
         }
         if (type == REJECTED) {
-            out.put(Tag.ORD_REJ_REASON, rejectReason(event.result.outcome))
-                    .put(Tag.TEXT, explain(event.result.outcome));
+            out.put(Tag.ORD_REJ_REASON, Outcomes.rejectReason(event.result.outcome))
+                    .put(Tag.TEXT, Outcomes.explain(event.result.outcome));
         }
-        if (event.action.isByVenue()) {
+        if (type == RESTATED) {
+            out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET).putChar(Tag.WORKING_INDICATOR, 'Y');
+        } else if (event.action.isByVenue()) {
             out.put(Tag.CANCEL_CAUSE, event.cancelCause.name());
         }
         putOutcome(out, event);
@@ -124,9 +137,74 @@ public final class ReportWriter {
                             CANCELLED,
                             execId(event).append("-C"),
                             order.latestId,
-                            explain(event.result.outcome))
+                            Outcomes.explain(event.result.outcome))
                     .put(Tag.OUTCOME, event.result.outcome.name());
             send(out, event, event.action.session, 0);
+        }
+    }
+
+    /** An incoming order has lost a part to self-trade prevention, before the fill with this index. Like a cancelled rest, it has no number. */
+    void decremented(EventReader event, Order order, int index) {
+        if (delivery != Delivery.NONE) {
+            Draft out =
+                    execution(order, order, RESTATED, execId(event).append("-D").append(index), order.latestId, "");
+            send(out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE), event, event.action.session, 0);
+        }
+    }
+
+    void cut(EventReader event, Order order) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        Draft out = execution(
+                order,
+                order,
+                order.open > 0 ? RESTATED : CANCELLED,
+                execId(event).append("-X").append(order.id),
+                order.latestId,
+                "");
+        if (order.open > 0) {
+            out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE);
+        } else {
+            out.put(Tag.CANCEL_CAUSE, event.cutCause().name());
+        }
+        send(out, event, event.cut.order.session, event.reportNumber);
+    }
+
+    void bust(EventReader event, Order order, OwnFill own) {
+        if (delivery == Delivery.NONE) {
+            return;
+        }
+        MarketControl.Bust trade = event.bust();
+        Instrument instrument = context.instrument(trade.instrument());
+        String party = own.maker ? "-M" : "-T";
+        String text = order.status == Order.CALCULATED ? "the quote's quantities are unknown" : "";
+        Draft out = execution(order, order, TRADE_CANCEL, execId(event).append(party), order.latestId, text)
+                .put(
+                        Tag.EXEC_REF_ID,
+                        execId(trade.instrument(), trade.epoch(), trade.sequence())
+                                .append(party)
+                                .append(trade.index()))
+                .put(Tag.LAST_QTY, instrument.lot(), trade.quantity())
+                .put(Tag.LAST_PX, instrument.tick(), trade.price());
+        send(out, event, own.session, own.reportNumber);
+        if (order.quantity != Order.UNKNOWN) {
+            out = execution(order, order, RESTATED, execId(event).append(party).append("-D"), order.latestId, "");
+            send(out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET), event, own.session, 0);
+        }
+    }
+
+    /** Follows the report of a side that protection has cancelled. */
+    void quoteRemoved(Order side) {
+        if (delivery != Delivery.NONE && !context.logon().dropCopy()) {
+            begin(MsgType.MASS_QUOTE_ACK)
+                    .put(Tag.QUOTE_ID, side.latestId)
+                    .put(Tag.QUOTE_STATUS, REMOVED_FROM_MARKET)
+                    .put(Tag.ACCOUNT, side.name.account)
+                    .put(
+                            Tag.ORDER_SYMBOL,
+                            context.instrument(side.name.instrument).symbol());
+            sender.send();
         }
     }
 
@@ -156,8 +234,12 @@ public final class ReportWriter {
                 .put(Tag.ACCOUNT, action.account)
                 .put(Tag.ORDER_SYMBOL, instrument.symbol())
                 .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
-                .put(Tag.CXL_REJ_REASON, noOrder ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER) : OTHER)
-                .put(Tag.TEXT, meant == null ? explain(event.result.outcome) : context.whereIs(meant))
+                .put(
+                        Tag.CXL_REJ_REASON,
+                        noOrder
+                                ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER)
+                                : event.result.outcome == Outcome.REFUSED_RISK ? BY_A_RULE : OTHER)
+                .put(Tag.TEXT, meant == null ? Outcomes.explain(event.result.outcome) : context.whereIs(meant))
                 .put(Tag.FIRST_CL_ORD_ID, action.refId);
         if (stays) {
             out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
@@ -235,11 +317,14 @@ public final class ReportWriter {
         if (order.quantity != Order.UNKNOWN) {
             out.put(Tag.ORDER_QTY, instrument.lot(), order.quantity);
         }
+        boolean isStop = order.terms.hasStop();
         if (order.price == Action.MARKET_PRICE) {
-            out.putChar(Tag.ORD_TYPE, RequestReader.MARKET);
+            out.putChar(Tag.ORD_TYPE, isStop ? OrderFields.STOP : OrderFields.MARKET);
         } else if (order.price != Order.UNKNOWN) {
-            out.putChar(Tag.ORD_TYPE, RequestReader.LIMIT).put(Tag.PRICE, instrument.tick(), order.price);
+            out.putChar(Tag.ORD_TYPE, isStop ? OrderFields.STOP_LIMIT : OrderFields.LIMIT)
+                    .put(Tag.PRICE, instrument.tick(), order.price);
         }
+        putTerms(out, order, instrument);
         if (!priced.knowsValueOf(order.filled)) {
             // FIX 4.4 requires the field, and an engine that validates would drop the report without it.
             out.put(Tag.TEXT, text.isEmpty() ? NO_AVERAGE : text + "; " + NO_AVERAGE);
@@ -250,6 +335,22 @@ public final class ReportWriter {
                 .put(Tag.CUM_QTY, instrument.lot(), order.filled)
                 .put(Tag.AVG_PX, priced.averagePrice(order.filled, instrument.tick()))
                 .put(Tag.FIRST_CL_ORD_ID, order.name.id);
+    }
+
+    private static void putTerms(Draft out, Order order, Instrument instrument) {
+        OrderTerms terms = order.terms;
+        if (terms.hasStop()) {
+            out.put(Tag.STOP_PX, instrument.tick(), terms.stopPrice).putChar(Tag.WORKING_INDICATOR, 'N');
+        }
+        if (terms.peak != OrderTerms.NO_PEAK) {
+            out.put(Tag.MAX_FLOOR, instrument.lot(), terms.peak);
+        }
+        if (terms.expiresMicros != OrderTerms.NEVER) {
+            out.putChar(Tag.TIME_IN_FORCE, OrderFields.GOOD_TILL_DATE).putTime(Tag.EXPIRE_TIME, terms.expiresMicros);
+        }
+        if (terms.selfTrade != SelfTradeMode.CANCEL_INCOMING) {
+            out.put(Tag.SELF_TRADE_MODE, terms.selfTrade.ordinal() + 1);
+        }
     }
 
     private Draft begin(char type) {
@@ -280,13 +381,17 @@ public final class ReportWriter {
 
     /** The epoch keeps it unique even when an operator's override gives sequence numbers out again. */
     private StringBuilder execId(EventReader event) {
+        return execId(event.action.instrument, event.epoch, event.result.sequence);
+    }
+
+    private StringBuilder execId(int instrument, int epoch, long sequence) {
         execIdText.setLength(0);
         return execIdText
-                .append(event.action.instrument)
+                .append(instrument)
                 .append('-')
-                .append(event.epoch)
+                .append(epoch)
                 .append('-')
-                .append(event.result.sequence);
+                .append(sequence);
     }
 
     private CharSequence orderId(int instrument, long id) {
@@ -296,31 +401,5 @@ public final class ReportWriter {
 
     public static CharSequence orderId(StringBuilder text, int instrument, long id) {
         return id == 0 ? NO_ORDER : text.append(instrument).append('-').append(id);
-    }
-
-    private static int rejectReason(Outcome outcome) {
-        return switch (outcome) {
-            case REFUSED_HALTED, REFUSED_CANCEL_ONLY -> EXCHANGE_CLOSED;
-            case REFUSED_TOO_LARGE -> EXCEEDS_LIMIT;
-            default -> OTHER;
-        };
-    }
-
-    private static String explain(Outcome outcome) {
-        return switch (outcome) {
-            case CANCELLED_UNFILLED -> "the rest could not fill at once";
-            case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
-            case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
-            case RESERVED -> "no such order here, and a later one with this ID never trades";
-            case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
-            case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
-            case REFUSED_HALTED -> "the instrument is halted";
-            case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
-            case REFUSED_BLOCKED -> "the firm is blocked";
-            case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
-            case REFUSED_PRICE_BAND -> "the price, or the best on the other side, is outside the band";
-            case REFUSED_PHASE -> "the instrument is in a call, and takes only orders that can rest";
-            default -> outcome.name();
-        };
     }
 }

@@ -7,10 +7,18 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
+import halyard.orders.StepKind;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,12 +26,24 @@ import org.jspecify.annotations.Nullable;
  * follow. FIX says first that the order is new or replaced, then each fill, and last that its rest is cancelled.
  */
 public final class Reports {
+    private static final int MAX_TRADED_QUOTES = 1024;
+
+    private record QuoteSide(int instrument, long orderId) {}
+
     private final SessionContext context;
     private final SharedCaches sharedCaches;
     private final Orders orders;
     private final ReportWriter writer;
     /** By shard, the order of the repeat that is being sent. A repeat tells of the past, so it changes no open order. */
     private final @Nullable Order[] repeated;
+
+    /** The latest sides of quotes that have traded, in case of a bust. Any other event of a side describes it in full. */
+    private final Map<QuoteSide, Order> tradedQuotes = new LinkedHashMap<>() {
+        @Override
+        protected boolean removeEldestEntry(Map.Entry<QuoteSide, Order> eldest) {
+            return size() > MAX_TRADED_QUOTES;
+        }
+    };
 
     public Reports(SessionContext context, Orders orders, ReportWriter writer) {
         sharedCaches = context.server().sharedCaches;
@@ -36,12 +56,17 @@ public final class Reports {
     public void onAck(EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
+        if (action.isQuote()) {
+            onQuoteSide(event);
+            return;
+        }
         if (action.kind == ActionKind.NEW) {
             onNew(event, repeat);
             return;
         }
         Name name = sharedCaches.name(action.account, action.instrument, action.refId);
-        Order known = repeat ? null : orders.open(name);
+        OrderTerms terms = result.details.terms;
+        Order known = repeat ? null : find(name, result.orderId, terms);
 
         if (result.outcome.isRefusal() || result.outcome == Outcome.RESERVED) {
             Order named = result.openQuantity > 0 ? null : orders.anyNamed(name);
@@ -49,20 +74,28 @@ public final class Reports {
             return;
         }
         long filled = result.fillCount == 0 ? result.filledQuantity : result.filledBefore;
-        Order otherView = known == null ? orders.anyNamed(name) : null;
-        Order order = known != null ? known : adopt(name, result.orderId, result.side, event, repeat);
+        Order otherView = known == null && !result.trail.value.isKnown() ? orders.anyNamed(name) : null;
+        Order order = known != null ? known : adopt(name, result.orderId, result.side, terms, event, repeat);
         if (otherView != null) {
             order.takeFillsFrom(otherView, filled);
         }
         order.follow(result.trail, filled);
         ClientId previousId = order.latestId;
-        if (result.orderPrice != 0) {
+        if (result.orderPrice != 0
+                || result.cancelledQuantity != 0
+                || (result.details.exists && action.kind == ActionKind.REDUCE)) {
             order.price = result.orderPrice;
             order.quantity = filled + result.openQuantity + result.cancelledQuantity;
         }
-        if (result.outcome == Outcome.CANCELLED) {
+        if (event.stepKind == StepKind.TRIGGER) {
+            order.price = action.price;
+            order.setQuantities(filled, action.quantity - filled);
+            writer.ack(event, order, ReportWriter.RESTATED, null);
+        } else if (action.isByVenue()) {
+            onVenueCancel(event, order);
+        } else if (result.outcome == Outcome.CANCELLED) {
             order.end(Order.CANCELLED, result.filledQuantity);
-            writer.ack(event, order, ReportWriter.CANCELLED, action.isByVenue() ? null : previousId);
+            writer.ack(event, order, ReportWriter.CANCELLED, previousId);
         } else {
             order.latestId = action.clientId.copy();
             boolean replace = action.kind == ActionKind.REPLACE;
@@ -92,9 +125,10 @@ public final class Reports {
 
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
         Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName);
-        Order order = repeat ? repeated[context.shardOf(name.instrument)] : orders.open(name);
+        OrderTerms terms = (own.maker ? event.fill.makerDetails : event.result.details).terms;
+        Order order = repeat ? repeated[context.shardOf(name.instrument)] : find(name, own.orderId, terms);
         if (order == null) {
-            order = adopt(name, own.orderId, own.side, event, repeat);
+            order = adopt(name, own.orderId, own.side, terms, event, repeat);
         }
         if (own.maker) {
             order.follow(event.fill.makerTrail, event.fill.makerFilledQuantity - event.fill.quantity);
@@ -102,20 +136,93 @@ public final class Reports {
             // The order's own session has had no ack, if the replace was another's.
             order.follow(event.result.trail, event.result.filledBefore);
             order.latestId = event.action.isByVenue() ? order.latestId : event.action.clientId.copy();
+            order.quantity = event.action.quantity;
         }
-        order.price = own.maker ? event.fill.makerPrice() : event.action.price;
-        order.setQuantities(
-                own.maker ? event.fill.makerFilledQuantity : event.action.quantity - own.openQuantity,
-                own.openQuantity);
+        order.price = own.maker ? event.fill.makerPrice() : event.price();
+        if (!own.maker
+                && terms.selfTrade == SelfTradeMode.DECREMENT
+                && own.filledQuantity + own.openQuantity < order.quantity) {
+            order.setQuantities(own.filledQuantity - event.fill.quantity, own.openQuantity + event.fill.quantity);
+            writer.decremented(event, order, own.index);
+        }
+        order.setQuantities(own.filledQuantity, own.openQuantity);
         order.addFill(event.fill.price, event.fill.quantity);
         writer.fill(event, order, own);
         afterStep(event, order, !own.maker && own.index == event.result.fillCount - 1, repeat);
     }
 
+    /** A side that its account's next quote has replaced gets no report. */
+    public void onCut(EventReader event) {
+        OpenOrder after = event.cut.order;
+        boolean isRequote = event.cutCause() == CancelCause.REQUOTE;
+        if (isRequote && tradedQuotes.isEmpty()) {
+            return;
+        }
+        Name name = sharedCaches.name(after.account, after.instrument, after.clientId);
+        Order known = find(name, after.orderId, after.details.terms);
+        if (known == null && isRequote) {
+            return;
+        }
+        Order order = known != null ? known : adopt(name, after.orderId, after.side, after.details.terms, event, false);
+        order.follow(after.trail, after.filledQuantity);
+        order.price = after.price;
+        order.setQuantities(after.filledQuantity, after.openQuantity > 0 ? after.openQuantity : event.cut.quantity);
+        if (after.openQuantity == 0) {
+            order.end(Order.CANCELLED, after.filledQuantity);
+        }
+        if (!isRequote) {
+            writer.cut(event, order);
+        }
+        afterStep(event, order, false, false);
+    }
+
+    /** {@code queried} is the order as it is now. It serves unless the reports have followed the order up to the bust. */
+    public void onBust(EventReader event, OwnFill own, @Nullable Order queried) {
+        Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName.copy());
+        Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, own.orderId), orders.open(name));
+        if (known != null && known.since < event.position) {
+            known.undoFill(event.bust().price(), event.bust().quantity());
+            // The session's reports don't show whether another session has cancelled it.
+            boolean hasEnded = queried != null
+                    && queried.id == known.id
+                    && queried.status == Order.CANCELLED
+                    && queried.filled == known.filled;
+            writer.bust(event, hasEnded ? Objects.requireNonNull(queried) : known, own);
+            return;
+        }
+        if (known != null) {
+            known.forgetValue();
+        }
+        var order = new Order(name, own.orderId, own.side, event.position);
+        order.status = Order.CALCULATED;
+        writer.bust(event, queried != null && queried.id == own.orderId ? queried : order, own);
+    }
+
+    private void onVenueCancel(EventReader event, Order order) {
+        boolean expired = event.cancelCause == CancelCause.EXPIRY;
+        order.end(expired ? Order.EXPIRED : Order.CANCELLED, event.result.filledQuantity);
+        writer.ack(event, order, expired ? ReportWriter.EXPIRED : ReportWriter.CANCELLED, null);
+        if (event.cancelCause == CancelCause.PROTECTION) {
+            writer.quoteRemoved(order);
+        }
+    }
+
+    /** The mass quote's own ack tells of it. A side that has kept its place has the new ID and size. */
+    private void onQuoteSide(EventReader event) {
+        Result result = event.result;
+        Order kept = tradedQuotes.isEmpty()
+                ? null
+                : tradedQuotes.get(new QuoteSide(event.action.instrument, result.orderId));
+        if (kept != null && result.outcome == Outcome.RESTED) {
+            kept.latestId = event.action.clientId.copy();
+            kept.setQuantities(result.filledQuantity, result.openQuantity);
+        }
+    }
+
     private void onNew(EventReader event, boolean repeat) {
         Action action = event.action;
         Name name = sharedCaches.name(action.account, action.instrument, action.clientId);
-        Order order = adopt(name, event.result.orderId, action.side, event, repeat);
+        Order order = adopt(name, event.result.orderId, action.side, action.terms(), event, repeat);
         order.timeInForce = action.timeInForce;
         order.price = action.price;
         order.setQuantities(0, action.quantity);
@@ -128,20 +235,36 @@ public final class Reports {
     }
 
     private void afterStep(EventReader event, Order order, boolean endsItsAction, boolean repeat) {
-        if (endsItsAction && order.open > 0 && event.result.outcome != Outcome.RESTED) {
-            order.end(Order.CANCELLED, event.result.filledQuantity);
+        Result result = event.result;
+        if (endsItsAction && order.open > 0 && result.outcome != Outcome.RESTED && result.outcome != Outcome.PARKED) {
+            order.end(Order.CANCELLED, result.filledQuantity);
             writer.restCancelled(event, order);
+        } else if (endsItsAction && order.open > result.openQuantity) {
+            order.setQuantities(result.filledQuantity, result.openQuantity);
+            writer.decremented(event, order, result.fillCount);
         }
-        if (order.open == 0 && !repeat) {
+        if (order.open == 0 && !repeat && !order.terms.quote) {
             orders.finish(order);
         }
     }
 
-    private Order adopt(Name name, long id, Side side, EventReader event, boolean repeat) {
+    /** An open order, with its terms brought up to date. */
+    private @Nullable Order find(Name name, long id, OrderTerms terms) {
+        Order order = terms.quote ? tradedQuotes.get(new QuoteSide(name.instrument, id)) : orders.open(name);
+        if (order != null) {
+            order.takeTerms(terms);
+        }
+        return order;
+    }
+
+    private Order adopt(Name name, long id, Side side, OrderTerms terms, EventReader event, boolean repeat) {
         var order =
                 new Order(sharedCaches.name(name.account, name.instrument, name.id.copy()), id, side, event.position);
+        order.takeTerms(terms);
         if (repeat) {
             repeated[context.shardOf(name.instrument)] = order;
+        } else if (terms.quote) {
+            tradedQuotes.put(new QuoteSide(name.instrument, id), order);
         } else {
             orders.add(order);
         }

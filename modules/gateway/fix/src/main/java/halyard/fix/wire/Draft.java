@@ -10,9 +10,10 @@ import org.agrona.concurrent.UnsafeBuffer;
 
 /** The message that is being written. One serves all the connections of a thread. */
 public final class Draft {
-    static final int MAX_LENGTH = 4096;
+    // Only the ack of a mass quote comes near these.
+    static final int MAX_LENGTH = 30 << 10;
 
-    private static final int MAX_FIELDS = 48;
+    private static final int MAX_FIELDS = 1024;
     private static final int RECENT_TIMES = 16;
     /** What the client wrote, such as a TestReqID, must go back whole. */
     private static final int MAX_VALUE_LENGTH = MessageReader.MAX_VALUE_LENGTH;
@@ -36,7 +37,7 @@ public final class Draft {
 
     /** A long Text is cut short. */
     public Draft put(int tag, CharSequence value) {
-        message.addField(tag).setString(tag == Tag.TEXT ? Text.fitted(value) : value);
+        message.addField(tag).setString(tag == Tag.TEXT || tag == Tag.ENTRY_TEXT ? Text.fitted(value) : value);
         return this;
     }
 
@@ -51,6 +52,10 @@ public final class Draft {
     public Draft putChar(int tag, char value) {
         message.addField(tag).setChar(value);
         return this;
+    }
+
+    public Draft putType(int tag, char type) {
+        return type < MsgType.RISK_CHANGE ? putChar(tag, type) : put(tag, MsgType.textOfOwn(type));
     }
 
     /** False is left out. */

@@ -14,7 +14,7 @@ final class FieldParser {
 
     private static final int MAX_TAG_DIGITS = 9;
 
-    final FIXMessage message = new FIXMessage(MessageReader.MAX_FIELDS, MessageReader.MAX_VALUE_LENGTH + 1);
+    final FIXMessage message = new FIXMessage(MessageReader.MAX_QUOTE_FIELDS, MessageReader.MAX_VALUE_LENGTH + 1);
 
     private final AsciiSequenceView value = new AsciiSequenceView();
     private @Nullable Malformed overLimit;
@@ -69,14 +69,16 @@ final class FieldParser {
 
     /** It reads on past a long field, since the rest of the header may follow. */
     private void add(int tag, CharSequence text) {
-        if (message.getFieldCount() < MessageReader.MAX_FIELDS && text.length() <= MessageReader.MAX_VALUE_LENGTH) {
+        int most = message.getFieldCount() >= MessageReader.MAX_FIELDS && MsgType.mayBeLong(MsgType.of(message))
+                ? MessageReader.MAX_QUOTE_FIELDS
+                : MessageReader.MAX_FIELDS;
+        if (message.getFieldCount() < most && text.length() <= MessageReader.MAX_VALUE_LENGTH) {
             message.addField(tag).setString(text);
         } else if (overLimit == null) {
             overLimit = text.length() > MessageReader.MAX_VALUE_LENGTH
                     ? new Malformed(
                             tag, Malformed.WRONG_VALUE, "is over " + MessageReader.MAX_VALUE_LENGTH + " bytes long")
-                    : new Malformed(
-                            Malformed.WRONG_VALUE, "the message has over " + MessageReader.MAX_FIELDS + " fields");
+                    : new Malformed(Malformed.WRONG_VALUE, "the message has over " + most + " fields");
         }
     }
 

@@ -16,6 +16,9 @@ public final class MessageReader {
 
     static final int MAX_FIELDS = 128;
     static final int MAX_VALUE_LENGTH = 511;
+    // A MassQuote or QuoteCancel may have more.
+    static final int MAX_QUOTE_BODY_LENGTH = 30_000;
+    static final int MAX_QUOTE_FIELDS = 1536;
 
     private static final ByteBuf START =
             Unpooled.wrappedBuffer("8=FIX.4.4\u00019=".getBytes(StandardCharsets.US_ASCII));
@@ -24,13 +27,15 @@ public final class MessageReader {
     private static final int TRAILER_LENGTH = 7;
     private static final byte SOH = FieldParser.SOH;
 
-    private final byte[] frame = new byte[START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_BODY_LENGTH + TRAILER_LENGTH];
+    private final byte[] frame =
+            new byte[START.capacity() + MAX_LENGTH_DIGITS + 1 + MAX_QUOTE_BODY_LENGTH + TRAILER_LENGTH];
     private final UnsafeBuffer frameView = new UnsafeBuffer(frame);
     private final FieldParser parser = new FieldParser();
     private int frameLength;
     private @Nullable Malformed flaw;
     private int garbledBytes;
     private int excessBytes;
+    private int bodyLimit;
     private boolean otherVersion;
 
     /**
@@ -103,7 +108,14 @@ public final class MessageReader {
         for (int digits = 0, at = start + START.capacity(); at < input.writerIndex(); digits++, at++) {
             byte next = input.getByte(at);
             if (next == SOH) {
-                excessBytes = Math.max(0, bodyLength - MAX_BODY_LENGTH);
+                int type = at + "|35=".length();
+                if (bodyLength > MAX_BODY_LENGTH && type >= input.writerIndex()) {
+                    break;
+                }
+                bodyLimit = bodyLength > MAX_BODY_LENGTH && MsgType.mayBeLong((char) input.getByte(type))
+                        ? MAX_QUOTE_BODY_LENGTH
+                        : MAX_BODY_LENGTH;
+                excessBytes = Math.max(0, bodyLength - bodyLimit);
                 return at + 1 - start + bodyLength - excessBytes + TRAILER_LENGTH;
             }
             if (next < '0' || next > '9' || digits == MAX_LENGTH_DIGITS) {
@@ -129,10 +141,9 @@ public final class MessageReader {
         }
         flaw = parser.parse(frameView, body, end);
         if (excessBytes > 0) {
-            int bodyLength = MAX_BODY_LENGTH + excessBytes;
+            int bodyLength = bodyLimit + excessBytes;
             flaw = new Malformed(
-                    Malformed.WRONG_VALUE,
-                    "a body of " + bodyLength + " bytes is over the limit of " + MAX_BODY_LENGTH);
+                    Malformed.WRONG_VALUE, "a body of " + bodyLength + " bytes is over the limit of " + bodyLimit);
         }
         return parser.message.getFieldCount() > 0 && parser.message.tagAt(0) == Tag.MSG_TYPE;
     }

@@ -29,7 +29,7 @@ public final class Sender {
     public Draft begin(char type) {
         begunType = type;
         draft.message.reset();
-        return draft.putChar(Tag.MSG_TYPE, type)
+        return draft.putType(Tag.MSG_TYPE, type)
                 .put(Tag.SENDER_COMP_ID, senderCompId)
                 .put(Tag.TARGET_COMP_ID, targetCompId)
                 .put(Tag.MSG_SEQ_NUM, nextNumber)

@@ -22,6 +22,7 @@ import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.json.Risk;
 import halyard.web.market.MarketData;
 import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
@@ -136,7 +137,11 @@ public final class Api {
     }
 
     private void start(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
-        if (kind == null) {
+        if (exchange.asked == Route.MASS_QUOTE) {
+            onCore(exchange, (core, login) -> massQuote(exchange, Fields.ofJson(body), core, login));
+        } else if (exchange.asked == Route.CHANGE_RISK) {
+            onCore(exchange, (core, login) -> callRisk(exchange, Risk.change(Fields.ofJson(body), core), core, login));
+        } else if (kind == null) {
             onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {
             onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
@@ -174,6 +179,8 @@ public final class Api {
         switch (route) {
             case ORDER_STATUS -> onCore(exchange, (core, login) -> askStatus(exchange, fields, core, login));
             case OPEN_ORDERS -> onCore(exchange, (core, login) -> askOpenOrders(exchange, fields, core, login));
+            case RISK ->
+                onCore(exchange, (core, login) -> callRisk(exchange, Risk.question(fields, core), core, login));
             case FILLS -> onCore(exchange, (core, login) -> FillPage.start(fillPages, exchange, fields, core, login));
             case VENUE -> {
                 fields.requireAllRead();
@@ -220,6 +227,21 @@ public final class Api {
         SharedSession session = sessions.find(core, login, 0, exchange);
         if (session != null) {
             session.massCancel(exchange, cancel);
+        }
+    }
+
+    private void massQuote(Exchange exchange, Fields fields, GatewayCore core, Login login) {
+        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+        SharedSession session = sessions.find(core, login, number, exchange);
+        if (session != null) {
+            session.massQuote(exchange, fields);
+        }
+    }
+
+    private void callRisk(Exchange exchange, Risk.Call call, GatewayCore core, Login login) {
+        SharedSession session = sessions.find(core, login, 0, exchange);
+        if (session != null) {
+            session.callRisk(exchange, call);
         }
     }
 

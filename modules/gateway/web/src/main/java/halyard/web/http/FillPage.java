@@ -1,6 +1,7 @@
 package halyard.web.http;
 
 import halyard.adapter.QuietClient;
+import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
@@ -22,7 +23,9 @@ import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.json.Restatements;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -60,6 +63,9 @@ final class FillPage extends QuietClient {
 
     private final long sinceNs;
     private final JsonOut json = JsonOut.of("fills").array("fills");
+    /** They have an array of their own, since a reader that knows no busts would book one as a fill. */
+    private final List<Runnable> busts = new ArrayList<>();
+
     private final Session session;
     private int count;
     private boolean ended;
@@ -95,6 +101,11 @@ final class FillPage extends QuietClient {
         for (int shard = 0; shard < shared.shardCount; shard++) {
             page.read(shard);
         }
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        onFill(event, own, false); // It counts like one, for the cursor and the limit.
     }
 
     @Override
@@ -176,13 +187,23 @@ final class FillPage extends QuietClient {
             fail(RejectCause.UNREACHABLE, null); // This gateway has yet to learn its tick.
             return;
         }
-        Reports.fill(json.object().text("type", "fill"), event, own, instrument, shard, false)
-                .integer("session", SessionKey.number(own.session))
-                .wide("report_number", own.reportNumber)
-                .end();
+        if (event.kind == EventKind.BUST) {
+            EventReader kept = event.copyOfBust();
+            OwnFill party = own.copy();
+            busts.add(() -> endItem(
+                    Restatements.bust(json.object().text("type", "bust"), kept, party, instrument, shard), party));
+        } else {
+            endItem(Reports.fill(json.object().text("type", "fill"), event, own, instrument, shard, false), own);
+        }
         if (++count == limit) {
             shared.later.execute(this::finishIfDue);
         }
+    }
+
+    private static void endItem(JsonOut out, OwnFill own) {
+        out.integer("session", SessionKey.number(own.session))
+                .wide("report_number", own.reportNumber)
+                .end();
     }
 
     private void finishIfDue() {
@@ -202,6 +223,8 @@ final class FillPage extends QuietClient {
         }
         long tookNs = core.awakeNs() - sinceNs;
         if (full || !more || (started && tookNs > READ_LIMIT_NS)) {
+            json.end().array("busts");
+            busts.forEach(Runnable::run);
             exchange.answer(
                     json.end().text("cursor", FillCursor.format(cursors)).flag("more", more));
             end();

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpConnection implements Peer.Protocol {
     private static final int MAX_BODY_BYTES = 4096;
+    private static final int MAX_MASS_QUOTE_BYTES = 32 << 10;
     private static final int MAX_PIPELINED = 1024;
     private static final int MAX_PIPELINED_WITHOUT_KEY = 16;
     private static final long FIRST_REQUEST_LIMIT_NS = 10_000_000_000L;
@@ -205,8 +206,8 @@ public final class HttpConnection implements Peer.Protocol {
         HttpRules.Refusal refusal = HttpRules.check(request);
         if (refusal != null) {
             refuseAndEnd(refusal.status(), refusal.reason());
-        } else if (HttpUtil.getContentLength(request, 0L) > MAX_BODY_BYTES) {
-            refuseBody();
+        } else if (HttpUtil.getContentLength(request, 0L) > bodyLimitOf(request)) {
+            refuseBody(request);
         } else {
             request.setUri(HttpRules.targetOf(request));
             owesContinue = HttpUtil.is100ContinueExpected(request);
@@ -235,8 +236,8 @@ public final class HttpConnection implements Peer.Protocol {
     private void onContent(HttpRequest request, HttpContent content) {
         ByteBuf piece = content.content();
         int length = piece.readableBytes();
-        if (body.length + length > MAX_BODY_BYTES) {
-            refuseBody();
+        if (body.length + length > bodyLimitOf(request)) {
+            refuseBody(request);
             return;
         }
         body = Arrays.copyOf(body, body.length + length);
@@ -294,8 +295,12 @@ public final class HttpConnection implements Peer.Protocol {
         refuseAndEnd(HttpResponseStatus.BAD_REQUEST, "this is not an HTTP/1.1 request: " + reason);
     }
 
-    private void refuseBody() {
-        refuseAndEnd(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "a body may have " + MAX_BODY_BYTES + " bytes");
+    private static int bodyLimitOf(HttpRequest request) {
+        return request.uri().endsWith(Route.MASS_QUOTE.path) ? MAX_MASS_QUOTE_BYTES : MAX_BODY_BYTES;
+    }
+
+    private void refuseBody(HttpRequest request) {
+        refuseAndEnd(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, "a body may have " + bodyLimitOf(request) + " bytes");
     }
 
     /** The requests before it still get their answers. */

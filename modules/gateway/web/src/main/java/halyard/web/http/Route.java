@@ -18,6 +18,9 @@ enum Route {
     REDUCE("/v1/orders/reduce", ActionKind.REDUCE),
     REPLACE("/v1/orders/replace", ActionKind.REPLACE),
     MASS_CANCEL("/v1/orders/mass_cancel", null),
+    MASS_QUOTE("/v1/quotes", ActionKind.NEW),
+    CHANGE_RISK("/v1/risk", null),
+    RISK("/v1/risk", null),
     OPEN_ORDERS("/v1/orders", null),
     ORDER_STATUS("/v1/orders/status", null),
     FILLS("/v1/fills", null),
@@ -74,7 +77,7 @@ enum Route {
     }
 
     boolean isAction() {
-        return kind != null || this == MASS_CANCEL;
+        return kind != null || this == MASS_CANCEL || this == CHANGE_RISK;
     }
 
     /** Whether it needs no key. A WebSocket shows its key in its first message. */

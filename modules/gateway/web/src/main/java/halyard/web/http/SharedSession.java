@@ -6,6 +6,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
@@ -18,13 +19,17 @@ import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.venue.Instrument;
+import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.json.Risk;
+import halyard.web.orders.MassQuotes;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +45,13 @@ final class SharedSession extends QuietClient {
     /** An answer that waits for the rest of its fills. */
     private record Receipt(Waiter waiter, long position, JsonOut json) {}
 
-    /** An order's status, a list, or with neither, a mass cancel. */
+    /** An order's status, a list, or with neither, a mass cancel or a request about risk. */
     private record Query(
             Exchange exchange,
             Requests.@Nullable OrderName name,
             @Nullable OrderList list) {
-        boolean isMassCancel() {
-            return name == null && list == null;
+        boolean isChange() {
+            return Objects.requireNonNull(exchange.asked).isAction();
         }
     }
 
@@ -54,6 +59,7 @@ final class SharedSession extends QuietClient {
     private final GatewayCore core;
     private final int key;
     private final Session session;
+    private final MassQuotes quotes;
     private final Long2ObjectHashMap<Waiter> waiters = new Long2ObjectHashMap<>();
 
     private final Map<Long, Query> queries = new HashMap<>();
@@ -67,6 +73,7 @@ final class SharedSession extends QuietClient {
         this.sessions = sessions;
         this.core = core;
         this.key = key;
+        quotes = new MassQuotes(core);
         receipts = new Receipt[sessions.shardCount + 1];
         session = core.open(login, SessionKey.number(key), List.of(), this);
     }
@@ -82,6 +89,21 @@ final class SharedSession extends QuietClient {
         long request = nextRequest();
         queries.put(request, new Query(exchange, null, null));
         session.massCancel(request, cancel, exchange.deadline);
+    }
+
+    void massQuote(Exchange exchange, Fields fields) {
+        usedNs = core.awakeNs();
+        session.timer.wake();
+        quotes.start(session, fields, exchange.deadline, exchange);
+    }
+
+    void callRisk(Exchange exchange, Risk.Call call) {
+        long request = nextRequest();
+        queries.put(request, new Query(exchange, null, null));
+        call.start(new RiskRequests(core, session), request, exchange.deadline, answer -> {
+            take(request);
+            exchange.answer(answer);
+        });
     }
 
     void askStatus(Exchange exchange, Requests.OrderName name) {
@@ -109,7 +131,16 @@ final class SharedSession extends QuietClient {
         answer(request, event, sessions.shardCount, true);
     }
 
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        quotes.onAck(event, repeat);
+    }
+
     private void answer(long request, EventReader event, int slot, boolean wasUsed) {
+        if (MassQuotes.owns(request)) {
+            quotes.onAnswer(request, event, slot == sessions.shardCount, wasUsed);
+            return;
+        }
         sessions.chains.onAck(core, event, !wasUsed);
         Waiter waiter = waiters.get(request);
         if (waiter == null) {
@@ -141,6 +172,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        quotes.onReject(request, cause, retryAfterMs);
         Exchange exchange = take(request);
         if (exchange != null) {
             exchange.reject(cause, retryAfterMs, trySite);
@@ -149,6 +181,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onInvalid(long request, String reason) {
+        quotes.onInvalid(request, reason);
         Exchange exchange = take(request);
         if (exchange != null) {
             exchange.invalid(reason);
@@ -157,6 +190,7 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onUnknown(long request) {
+        quotes.onUnknown(request);
         Exchange exchange = take(request);
         if (exchange != null) {
             exchange.unknown();
@@ -189,7 +223,8 @@ final class SharedSession extends QuietClient {
 
     @Override
     public void onTick() {
-        if (!answerOverdue()) {
+        boolean awaitsQuotes = quotes.answerOverdue(core.context.loop().nanoTime());
+        if (!answerOverdue() && !awaitsQuotes) {
             session.timer.restFor(usedNs + IDLE_LIMIT_NS - core.awakeNs());
         }
         if (waiters.isEmpty() && queries.isEmpty() && core.awakeNs() - usedNs > IDLE_LIMIT_NS) {
@@ -201,9 +236,10 @@ final class SharedSession extends QuietClient {
     @Override
     public void onEnded(EndCause cause, String reason) {
         sessions.forget(key);
+        quotes.onSessionEnded();
         List.copyOf(waiters.keySet()).forEach(this::onUnknown);
         Map.copyOf(queries).forEach((request, query) -> {
-            if (query.isMassCancel()) {
+            if (query.isChange()) {
                 onUnknown(request);
             } else {
                 onReject(request, RejectCause.UNREACHABLE, ENDED_RETRY_MS, null);

@@ -1,5 +1,6 @@
 package halyard.web.json;
 
+import halyard.gateway.core.session.Client;
 import halyard.orders.RejectCause;
 
 /** A request that can't be carried out as it stands. Its message is for the client. */
@@ -25,6 +26,14 @@ public final class BadRequest extends RuntimeException {
             reply.reject(RejectCause.NO_PRIMARY, RETRY_MS, null);
         } else {
             reply.invalid(reason());
+        }
+    }
+
+    public void tell(Client client, long request) {
+        if (mayPassLater) {
+            client.onReject(request, RejectCause.NO_PRIMARY, RETRY_MS, null);
+        } else {
+            client.onInvalid(request, reason());
         }
     }
 

@@ -41,11 +41,12 @@ public final class Fields {
     private static final Map<String, Field> BY_NAME =
             Arrays.stream(Field.values()).collect(Collectors.toMap(Field::toString, field -> field));
     private static final Set<Field> FLAGS =
-            EnumSet.of(Field.DEFERS_START, Field.RESUBMISSION, Field.SNAPSHOT, Field.STATUS);
+            EnumSet.of(Field.DEFERS_START, Field.RESTATEMENTS, Field.RESUBMISSION, Field.SNAPSHOT, Field.STATUS);
 
     private final @Nullable String[] values = new String[BY_NAME.size()];
     private final Set<Field> unread = EnumSet.noneOf(Field.class);
     private List<Fields> cursors = List.of();
+    private List<Fields> quotes = List.of();
     private List<String> instruments = List.of();
     private List<String> earlierIds = List.of();
     /** Kept for {@link #requireAllRead}, so that the answer can still name the request. */
@@ -150,6 +151,11 @@ public final class Fields {
         return cursors;
     }
 
+    public List<Fields> quotes() {
+        unread.remove(Field.QUOTES);
+        return quotes;
+    }
+
     public List<String> instruments() {
         unread.remove(Field.INSTRUMENTS);
         return instruments;
@@ -184,12 +190,15 @@ public final class Fields {
 
     private static Fields readObject(JsonParser parser, boolean outermost) throws IOException {
         if (!parser.isExpectedStartObjectToken()) {
-            throw new BadRequest((outermost ? "a request" : "a cursor") + " must be a JSON object");
+            throw new BadRequest((outermost ? "a request" : "a cursor or quote") + " must be a JSON object");
         }
         var fields = new Fields();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
             Field field = parser.nextToken() == JsonToken.VALUE_NULL ? null : fields.add(name);
-            if (field == Field.CURSORS || field == Field.INSTRUMENTS || field == Field.EARLIER_IDS) {
+            if (field == Field.CURSORS
+                    || field == Field.QUOTES
+                    || field == Field.INSTRUMENTS
+                    || field == Field.EARLIER_IDS) {
                 fields.readList(field, parser, outermost);
             } else if (field != null) {
                 fields.values[field.ordinal()] = fields.readScalar(field, parser);
@@ -201,17 +210,24 @@ public final class Fields {
 
     private void readList(Field field, JsonParser parser, boolean allowed) throws IOException {
         if (!allowed || !parser.isExpectedStartArrayToken()) {
-            note(field + (allowed ? " must be an array" : " has no place in a cursor"));
+            note(field + (allowed ? " must be an array" : " has no place in a cursor or quote"));
         } else if (field == Field.CURSORS) {
-            cursors = new ArrayList<>();
-            while (parser.nextToken() != JsonToken.END_ARRAY) {
-                cursors.add(readObject(parser, false));
-            }
+            cursors = readObjects(parser);
+        } else if (field == Field.QUOTES) {
+            quotes = readObjects(parser);
         } else if (field == Field.INSTRUMENTS) {
             instruments = readTexts(field, parser);
         } else {
             earlierIds = readTexts(field, parser);
         }
+    }
+
+    private static List<Fields> readObjects(JsonParser parser) throws IOException {
+        List<Fields> objects = new ArrayList<>();
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+            objects.add(readObject(parser, false));
+        }
+        return objects;
     }
 
     private List<String> readTexts(Field field, JsonParser parser) throws IOException {

@@ -100,6 +100,11 @@ public final class JsonOut {
         return write(() -> json.writeStartObject());
     }
 
+    /** Starts an object, which {@link #end} ends. */
+    public JsonOut object(String name) {
+        return field(name).object();
+    }
+
     /** Adds a string to an array. */
     public JsonOut item(String value) {
         return write(() -> json.writeString(value));

@@ -5,6 +5,7 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
 import halyard.orders.Era;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -23,11 +24,15 @@ public final class Reports {
     private Reports() {}
 
     public static JsonOut ack(EventReader event, Instrument instrument, int shard, boolean repeat) {
+        return ack(event, event.action.clientId, instrument, shard, repeat);
+    }
+
+    static JsonOut ack(EventReader event, ClientId id, Instrument instrument, int shard, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
-        return stamp(JsonOut.of("ack"), event, instrument, shard)
+        JsonOut out = stamp(JsonOut.of("ack"), event, instrument, shard)
                 .integer("account", action.account)
-                .id("client_id", action.clientId)
+                .id("client_id", id)
                 .id("ref_id", action.refId)
                 .name("kind", action.kind)
                 .name("outcome", result.outcome)
@@ -37,6 +42,9 @@ public final class Reports {
                 .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
                 .integer("fill_count", result.fillCount)
                 .flag("repeat", repeat);
+        return action.isQuote()
+                ? out.flag("quote", true).name("side", result.side)
+                : Terms.describe(out, result.details.terms, instrument);
     }
 
     public static JsonOut fill(EventReader event, OwnFill own, Instrument instrument, int shard, boolean repeat) {
@@ -97,7 +105,7 @@ public final class Reports {
     public static JsonOut orderStatus(Requests.OrderName name, long position, OrderStatus status, OpenOrder order) {
         Instrument instrument = name.instrument();
         boolean open = status == OrderStatus.OPEN;
-        return JsonOut.of("order_status")
+        return Terms.describe(JsonOut.of("order_status"), order.details.terms, instrument)
                 .text("instrument", instrument.symbol())
                 .integer("account", name.account())
                 .id("client_id", name.clientId())
@@ -112,7 +120,7 @@ public final class Reports {
 
     /** Adds an order to an array. */
     public static void openOrder(JsonOut out, OpenOrder order, Instrument instrument) {
-        out.object()
+        Terms.describe(out.object(), order.details.terms, instrument)
                 .text("instrument", instrument.symbol())
                 .integer("account", order.account)
                 .integer("session", SessionKey.number(order.session))
@@ -145,7 +153,7 @@ public final class Reports {
         return out.end();
     }
 
-    private static JsonOut stamp(JsonOut out, EventReader event, Instrument instrument, int shard) {
+    static JsonOut stamp(JsonOut out, EventReader event, Instrument instrument, int shard) {
         return out.text("instrument", instrument.symbol())
                 .integer("shard", shard)
                 .wide("position", event.position)

@@ -9,7 +9,6 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
-import halyard.orders.TimeInForce;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.ArrayList;
@@ -39,16 +38,18 @@ public final class Requests {
         Action action = withoutTerms(kind, name, fields);
         if (kind == ActionKind.NEW) {
             action.side = fields.choice(Field.SIDE, Side.class);
-            if (fields.optional(Field.TIME_IN_FORCE) != null) {
-                action.timeInForce = fields.choice(Field.TIME_IN_FORCE, TimeInForce.class);
-            }
+        }
+        if (action.hasPrice()) {
+            Terms.read(fields, action, name.instrument);
         }
         // A market order must be asked for by name: a price that is missing or 0 is more likely a mistake.
-        if (action.hasPrice() && !(kind == ActionKind.NEW && MARKET.equalsIgnoreCase(fields.text(Field.PRICE)))) {
-            action.price = steps(fields, Field.PRICE, name.instrument.tick(), Action.MAX_PRICE);
+        if (action.hasPrice()
+                && !((kind == ActionKind.NEW || action.terms().hasStop())
+                        && MARKET.equalsIgnoreCase(fields.text(Field.PRICE)))) {
+            action.price = steps(fields, Field.PRICE, name.instrument.tick(), 1, Action.MAX_PRICE);
         }
         if (action.hasQuantity()) {
-            action.quantity = steps(fields, Field.QUANTITY, name.instrument.lot(), Action.MAX_QUANTITY);
+            action.quantity = steps(fields, Field.QUANTITY, name.instrument.lot(), 1, Action.MAX_QUANTITY);
         }
         // A client that doesn't say may well be sending an ID again, and is then owed its first outcome.
         return new Attempt(action, name.instrument, fields.flag(Field.RESUBMISSION, true));
@@ -62,7 +63,7 @@ public final class Requests {
         if (action.hasRef()) {
             out.id("ref_id", action.refId);
         } else {
-            out.name("side", action.side).name("time_in_force", action.timeInForce);
+            out.name("side", action.side).name("time_in_force", Terms.lifeOf(action));
         }
         if (action.hasPrice()) {
             boolean market = action.price == Action.MARKET_PRICE;
@@ -71,7 +72,7 @@ public final class Requests {
         if (action.hasQuantity()) {
             out.decimal("quantity", instrument.lot(), action.quantity);
         }
-        return out.flag("resubmission", resubmission);
+        return Terms.write(out, action.terms(), instrument).flag("resubmission", resubmission);
     }
 
     /** An action with only its kind, account, instrument and IDs. */
@@ -119,12 +120,33 @@ public final class Requests {
         return new OrderName(readAccount(fields), instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
     }
 
-    private static int readAccount(Fields fields) {
+    public static int readAccount(Fields fields) {
         return (int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
     }
 
     public static Scope scope(Fields fields, GatewayCore core) {
         return new Scope((int) fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE, 0), instrumentOrAll(fields, core));
+    }
+
+    /** One entry of a mass quote. A side that is left out is removed. */
+    public static Action quote(Fields entry, Instrument instrument) {
+        var quote = new Action();
+        quote.instrument = instrument.id();
+        long bid = quoted(entry, Field.BID_QUANTITY, Field.BID_PRICE, instrument);
+        long offer = quoted(entry, Field.OFFER_QUANTITY, Field.OFFER_PRICE, instrument);
+        quote.setQuote(
+                bid == 0 ? 0 : steps(entry, Field.BID_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
+                bid,
+                offer == 0 ? 0 : steps(entry, Field.OFFER_PRICE, instrument.tick(), 1, Action.MAX_PRICE),
+                offer);
+        entry.requireAllRead();
+        return quote;
+    }
+
+    private static long quoted(Fields entry, Field quantity, Field price, Instrument instrument) {
+        return entry.optional(price) == null && entry.optional(quantity) == null
+                ? 0
+                : steps(entry, quantity, instrument.lot(), 0, Action.MAX_QUANTITY);
     }
 
     /** The scope must be named, so that a field left out can't widen it to the whole firm. */
@@ -166,22 +188,22 @@ public final class Requests {
         return symbol == null ? 0 : instrument(symbol, core).id();
     }
 
-    private static ClientId readId(Fields fields, Field field, ClientId id) {
+    public static ClientId readId(Fields fields, Field field, ClientId id) {
         if (!id.setText(fields.text(field))) {
             throw new BadRequest(field + " must be 1 to 36 printable ASCII characters");
         }
         return id;
     }
 
-    private static long steps(Fields fields, Field field, Step step, long max) {
+    static long steps(Fields fields, Field field, Step step, long min, long max) {
         long count;
         try {
             count = step.count(fields.decimal(field));
         } catch (IllegalArgumentException e) {
             throw new BadRequest(field + ": " + e.getMessage());
         }
-        if (count < 1 || count > max) {
-            throw new BadRequest(field + " must be from " + step + " to " + step.format(max));
+        if (count < min || count > max) {
+            throw new BadRequest(field + " must be from " + step.format(min) + " to " + step.format(max));
         }
         return count;
     }

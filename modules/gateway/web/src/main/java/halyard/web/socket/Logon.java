@@ -21,6 +21,7 @@ record Logon(
         int session,
         List<Cursor> cursors,
         boolean defersStart,
+        boolean wantsRestatements,
         boolean sameVenue,
         long graceMs,
         LogonOrder.Program program) {
@@ -34,6 +35,7 @@ record Logon(
                 (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
                 Requests.cursors(fields),
                 fields.flag(Field.DEFERS_START, false),
+                fields.flag(Field.RESTATEMENTS, false),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
                 new LogonOrder.Program(

@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
@@ -41,8 +42,10 @@ import halyard.web.json.Notices;
 import halyard.web.json.Reply;
 import halyard.web.json.Reports;
 import halyard.web.json.Requests;
+import halyard.web.json.Risk;
 import halyard.web.json.Statuses;
 import halyard.web.net.Peer;
+import halyard.web.orders.MassQuotes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A WebSocket that has logged on. It turns messages into calls on its session, and the core's answers into messages. */
 final class SocketSession implements Client {
-    private static final long NO_REQUEST = -1;
+    private static final long NO_REQUEST = SocketReports.NO_REQUEST;
 
     private record StatusQuery(long request, Requests.OrderName name) {}
 
@@ -62,6 +65,8 @@ final class SocketSession implements Client {
     private final List<Cursor> logonCursors;
     private final Session session;
     private final Login login;
+    private final SocketReports reports;
+    private final MassQuotes quotes;
     private final boolean saysItsStart;
     private final boolean defersStart;
 
@@ -73,6 +78,7 @@ final class SocketSession implements Client {
     private boolean askedForStatus;
 
     private boolean wantsStatus;
+    private boolean isPolling;
     private @Nullable GenerationOffer offer;
 
     SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
@@ -81,6 +87,8 @@ final class SocketSession implements Client {
         this.core = core;
         this.login = login;
         saysItsStart = logon.program().startedMicros() != 0;
+        reports = new SocketReports(connection, server.shardCount, logon.wantsRestatements(), this::listed);
+        quotes = new MassQuotes(core);
         defersStart = logon.defersStart();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
@@ -98,6 +106,11 @@ final class SocketSession implements Client {
         if (logon.graceMs() != 0) {
             session.cancelOnDisconnect(logon.graceMs());
         }
+    }
+
+    /** Its client keeps the connection up by itself, about once a second. */
+    boolean isPolling() {
+        return isPolling;
     }
 
     boolean isHeld() {
@@ -150,6 +163,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onTick() {
+        quotes.answerOverdue(connection.peer.clockNs());
 
         if (!connection.isHeld()) {
             connection.send(FeedMessages.heartbeat(
@@ -165,24 +179,22 @@ final class SocketSession implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         sendAck(NO_REQUEST, event, repeat, null);
+        quotes.onAck(event, repeat);
     }
 
     @Override
     public void onAnswer(long request, EventReader event) {
-        server.chains.onAck(core, event, true);
-        sendAck(request, event, false, null);
+        takeAnswer(request, event, false, true);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.chains.onAck(core, event, false);
-        sendAck(request, event, true, null);
+        takeAnswer(request, event, true, false);
     }
 
     @Override
     public void onOriginalAck(long request, EventReader event) {
-        server.chains.onAck(core, event, true);
-        sendAck(request, event, true, "original");
+        takeAnswer(request, event, true, true);
     }
 
     @Override
@@ -200,27 +212,35 @@ final class SocketSession implements Client {
         return defersStart;
     }
 
-    private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
-        Instrument instrument = listed(event.action.instrument);
-        if (instrument != null) {
-            JsonOut ack = Reports.ack(event, instrument, shardOf(instrument), repeat)
-                    .wide("report_number", repeat ? 0 : event.reportNumber)
-                    .integer("attempt_tag", event.action.attemptTag);
-            if (request != NO_REQUEST) {
-                ack.wide("request", request);
-            }
-            connection.send(flag == null ? ack : ack.flag(flag, true));
-            session.timer.onOutput();
+    private void takeAnswer(long request, EventReader event, boolean repeat, boolean isOriginal) {
+        boolean isOfMassQuote = MassQuotes.owns(request);
+        if (!isOfMassQuote) {
+            server.chains.onAck(core, event, isOriginal);
         }
+        sendAck(isOfMassQuote ? NO_REQUEST : request, event, repeat, repeat && isOriginal ? "original" : null);
+        if (isOfMassQuote) {
+            quotes.onAnswer(request, event, repeat, !isOriginal);
+        }
+    }
+
+    private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
+        reports.ack(request, event, repeat, flag);
+        session.timer.onOutput();
     }
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        Instrument instrument = listed(event.action.instrument);
-        if (instrument != null) {
-            connection.send(Reports.fill(event, own, instrument, shardOf(instrument), repeat)
-                    .wide("report_number", repeat ? 0 : own.reportNumber));
-        }
+        reports.fill(event, own, repeat);
+    }
+
+    @Override
+    public void onCut(EventReader event) {
+        reports.cut(event);
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        reports.bust(event, own);
     }
 
     @Override
@@ -235,16 +255,19 @@ final class SocketSession implements Client {
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        quotes.onReject(request, cause, retryAfterMs);
         answer(request, Reports.reject(cause, retryAfterMs, trySite));
     }
 
     @Override
     public void onInvalid(long request, String reason) {
+        quotes.onInvalid(request, reason);
         answer(request, Reports.invalid(reason));
     }
 
     @Override
     public void onUnknown(long request) {
+        quotes.onUnknown(request);
         answer(request, Reports.unknown());
     }
 
@@ -345,6 +368,8 @@ final class SocketSession implements Client {
     }
 
     private void dispatch(String type, long request, Fields fields, Deadline deadline) {
+        isPolling = type.equals("poll") && !session.hasFeed();
+        session.timer.onInput(isPolling);
         switch (type) {
             case "new" -> submit(ActionKind.NEW, request, fields, deadline);
             case "cancel" -> submit(ActionKind.CANCEL, request, fields, deadline);
@@ -355,6 +380,10 @@ final class SocketSession implements Client {
                 fields.requireAllRead();
                 session.massCancel(request, cancel, deadline);
             }
+            case "mass_quote" ->
+                quotes.start(session, fields, withOwnExpiry(deadline, ownExpiryNs(fields)), new Answer(request));
+            case "change_risk" -> callRisk(Risk.change(fields, core), request, deadline);
+            case "risk" -> callRisk(Risk.question(fields, core), request, deadline);
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
                 fields.requireAllRead();
@@ -393,7 +422,7 @@ final class SocketSession implements Client {
                     throw new BadRequest(problem);
                 }
             }
-            case "ping" -> {} // It has done its work by arriving.
+            case "ping", "poll" -> {} // It has done its work by arriving.
             case "logon" -> throw new BadRequest("this connection has logged on already");
             default -> throw new BadRequest("there is no message of type " + BadRequest.quote(type));
         }
@@ -401,22 +430,30 @@ final class SocketSession implements Client {
 
     private void submit(ActionKind kind, long request, Fields fields, Deadline deadline) {
         server.chains.take(kind, fields, core, login, null, new Answer(request), (attempt, note) -> {
-            long ownExpiryNs = fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, 0);
+            long ownExpiryNs = ownExpiryNs(fields);
             attempt.action().attemptTag =
                     (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
             fields.requireAllRead();
             session.submit(
-                    request,
-                    attempt.action(),
-                    attempt.resubmission(),
-                    ownExpiryNs == 0 ? deadline : deadline.expireAt(ownExpiryNs),
-                    note);
+                    request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), note);
             // An order that is read before its own deadline shows that the queue is short enough for its client.
             boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
             if (isLate && connection.peer.isOverrun()) {
                 connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
             }
         });
+    }
+
+    private static long ownExpiryNs(Fields fields) {
+        return fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, 0);
+    }
+
+    private static Deadline withOwnExpiry(Deadline deadline, long ownExpiryNs) {
+        return ownExpiryNs == 0 ? deadline : deadline.expireAt(ownExpiryNs);
+    }
+
+    private void callRisk(Risk.Call call, long request, Deadline deadline) {
+        call.start(new RiskRequests(core, session), request, deadline, message -> answer(request, message));
     }
 
     private void subscribe(long request, Fields fields) {
@@ -432,6 +469,9 @@ final class SocketSession implements Client {
     }
 
     private void answer(long number, JsonOut message) {
+        if (MassQuotes.owns(number)) {
+            return;
+        }
 
         StatusQuery query = number < NO_REQUEST ? statusQueries.remove(number) : null;
         long request = query == null ? number : query.request;

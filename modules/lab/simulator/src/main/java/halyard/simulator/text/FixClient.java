@@ -28,6 +28,7 @@ final class FixClient extends TextClient {
     private Life life;
     private int session;
     private boolean followsNumberedReport;
+    private String lastExecId = "";
     /** It asks until a Logon is answered. */
     private boolean wantsReplay;
 
@@ -86,7 +87,13 @@ final class FixClient extends TextClient {
                 () -> name + " had this again without PossResend: " + report);
         venue.tally.add(Milestone.FIX_REPORT_AGAIN, isNew ? 0 : 1);
         life.reports.add(report);
-        followsNumberedReport = report.has(Tag.REPORT_NUMBER) || (followsNumberedReport && execId.endsWith("-C"));
+        // A report without a number is the stream's, and no repeat, if it lies beside one of its action that has one.
+        if (report.has(Tag.REPORT_NUMBER) && execId.contains("-T") && lastExecId.equals(execId.replace("-T", "-D"))) {
+            life.shards.get(shard).add(lastExecId);
+        }
+        lastExecId = execId;
+        followsNumberedReport =
+                report.has(Tag.REPORT_NUMBER) || (followsNumberedReport && execId.matches(".*-(C|D\\d+)"));
         if (followsNumberedReport) {
             life.shards.get(shard).add(execId);
         }

@@ -59,6 +59,10 @@ final class FixReportAudit {
             expect(heard, Tag.LAST_LIQUIDITY_IND, fill.isMaker() ? 1 : 2);
         } else if (truth instanceof TrueReport.CancelledRest rest) {
             checkOrder(heard, '4', rest.order());
+        } else if (truth instanceof TrueReport.Cut cut) {
+            checkOrder(heard, cut.order().open() == 0 ? '4' : 'D', cut.order());
+        } else if (truth instanceof TrueReport.Decrement decrement) {
+            checkOrder(heard, 'D', decrement.order());
         }
         venue.tally.add(Milestone.FIX_REPORT, 1);
     }
@@ -92,7 +96,7 @@ final class FixReportAudit {
         } else if (!cause.action().hasRef()) {
             checkOrder(heard, codeOf(order.status()), order);
         } else {
-            checkOrder(heard, order.status() == Status.CANCELLED ? '4' : '5', order);
+            checkOrder(heard, cause.isTrigger() ? 'D' : order.open() == 0 ? codeOf(order.status()) : '5', order);
         }
         if (cause.action().hasRef() && !cause.action().isByVenue()) {
             expect(heard, Tag.ORIG_CL_ORD_ID, ack.previousId());
@@ -118,7 +122,7 @@ final class FixReportAudit {
         return (heard.flag(Tag.POSS_RESEND) || ack.order() == null)
                 && history.stepsOf(history.endOfChain(ack.cause().firstId())).stream()
                         .dropWhile(step -> ack.order() != null && !step.equals(ack.order()))
-                        .anyMatch(step -> heard.text(Tag.ORD_STATUS).charAt(0) == codeOf(step.status())
+                        .anyMatch(step -> hasStatus(heard, String.valueOf(codeOf(step.status())))
                                 && heard.text(Tag.ORDER_ID).equals(publicIdOf(step)));
     }
 
@@ -159,13 +163,22 @@ final class FixReportAudit {
             case PARTLY_FILLED -> '1';
             case FILLED -> '2';
             case CANCELLED -> '4';
+            case EXPIRED -> 'C';
             case REJECTED -> '8';
         };
     }
 
+    /** Only its own report must tell an expiry from a cancel. */
+    private static boolean hasStatus(FixMessage heard, String status) {
+        return heard.text(Tag.ORD_STATUS).equals(status)
+                || (status.equals("C") && heard.text(Tag.ORD_STATUS).equals("4") && !heard.has(Tag.CANCEL_CAUSE));
+    }
+
     /** An empty value means that the tag must be absent. */
     private void expect(FixMessage heard, int tag, Object value) {
-        if (!heard.text(tag).equals(value.toString())) {
+        if (!(tag == Tag.ORD_STATUS
+                ? hasStatus(heard, value.toString())
+                : heard.text(tag).equals(value.toString()))) {
             contradict(heard, tag + "=" + value);
         }
     }

@@ -4,12 +4,20 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.simulator.text.Request.Flaw;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
 
 /** Writes a request as docs/fix.md describes it. */
 final class FixRequests {
-    private static final int STOP_PX = 99;
+    private static final int MIN_QTY = 110;
+
+    private static final DateTimeFormatter TIMESTAMP =
+            DateTimeFormatter.ofPattern("uuuuMMdd-HH:mm:ss.SSS").withZone(ZoneOffset.UTC);
 
     private FixRequests() {}
 
@@ -46,22 +54,36 @@ final class FixRequests {
             message.put(action.kind == ActionKind.REDUCE ? Tag.REDUCE_QTY : Tag.ORDER_QTY, request.quantityText());
         }
         if (action.hasPrice()) {
-            message.put(Tag.ORD_TYPE, action.price == Action.MARKET_PRICE ? 1 : 2)
+            int plain = action.price == Action.MARKET_PRICE ? 1 : 2;
+            message.put(Tag.ORD_TYPE, action.terms().hasStop() ? plain + 2 : plain)
                     .put(Tag.PRICE, action.price);
         }
-        return request.flaw == Flaw.UNKNOWN_FIELD ? message.put(STOP_PX, 1) : message;
+        if (action.terms().hasStop()) {
+            message.put(Tag.STOP_PX, action.terms().stopPrice);
+        }
+        return request.flaw == Flaw.UNKNOWN_FIELD ? message.put(MIN_QTY, 1) : message;
     }
 
     private static void putTerms(FixMessage message, Action order) {
+        OrderTerms terms = order.terms();
         message.put(Tag.SIDE, codeOf(order.side))
                 .put(
                         Tag.TIME_IN_FORCE,
                         switch (order.timeInForce) {
                             case DAY, DAY_POST -> 0;
-                            case GTC, POST -> 1;
+                            case GTC, POST -> terms.expiresMicros == OrderTerms.NEVER ? 1 : 6;
                             case IOC -> 3;
                             case FOK -> 4;
                         });
+        if (terms.expiresMicros != OrderTerms.NEVER) {
+            message.put(Tag.EXPIRE_TIME, TIMESTAMP.format(Instant.ofEpochMilli(terms.expiresMicros / 1000)));
+        }
+        if (terms.peak != OrderTerms.NO_PEAK) {
+            message.put(Tag.MAX_FLOOR, terms.peak);
+        }
+        if (terms.selfTrade != SelfTradeMode.CANCEL_INCOMING) {
+            message.put(Tag.SELF_TRADE_MODE, terms.selfTrade.ordinal() + 1);
+        }
         if (order.timeInForce.isPostOnly()) {
             message.put(Tag.EXEC_INST, 6);
         }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import halyard.orders.Action;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
 import halyard.simulator.SimulationFailure;
 import halyard.simulator.text.Request.Answer;
 import halyard.simulator.text.Request.Flaw;
@@ -44,6 +46,7 @@ final class Json {
         } else {
             fields.put("side", wordFor(action.side)).put("time_in_force", wordFor(action.timeInForce));
         }
+        putTerms(fields, action.terms());
         if (action.hasQuantity()) {
             fields.put("quantity", request.quantityText());
         }
@@ -51,6 +54,21 @@ final class Json {
             fields.put("price", action.price == Action.MARKET_PRICE ? "market" : Long.toString(action.price));
         }
         return request.flaw == Flaw.UNKNOWN_FIELD ? fields.put("colour", "red") : fields;
+    }
+
+    private static void putTerms(ObjectNode fields, OrderTerms terms) {
+        if (terms.hasStop()) {
+            fields.put("stop_price", terms.stopPrice);
+        }
+        if (terms.peak != OrderTerms.NO_PEAK) {
+            fields.put("peak", terms.peak);
+        }
+        if (terms.expiresMicros != OrderTerms.NEVER) {
+            fields.put("time_in_force", "gtd").put("expires_micros", terms.expiresMicros);
+        }
+        if (terms.selfTrade != SelfTradeMode.CANCEL_INCOMING) {
+            fields.put("self_trade", wordFor(terms.selfTrade));
+        }
     }
 
     static Answer answerIn(JsonNode message) {

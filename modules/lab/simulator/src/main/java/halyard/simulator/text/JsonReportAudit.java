@@ -22,6 +22,11 @@ final class JsonReportAudit {
                 TextVenue.instrumentOf(report.path("instrument").asText()),
                 report.path("epoch").asInt(),
                 report.path("sequence").asLong());
+        if (report.path(report.has("reason") ? "reason" : "cancel_cause")
+                .asText()
+                .equals("self_trade")) {
+            return ofAction + "-X" + report.path("order_id").asText();
+        }
         return report.has("fill_index")
                 ? ofAction
                         + TrueReport.Fill.suffixOf(
@@ -42,6 +47,10 @@ final class JsonReportAudit {
             expect(heard, "order_id", origin.sequence());
             expect(heard, "account", origin.action().account);
             checkTrade(heard, fill);
+        } else if (truth instanceof TrueReport.Cut cut) {
+            expect(heard, cut.order().open() == 0 ? "ref_id" : "client_id", cut.firstId());
+            expect(heard, "open_quantity", cut.order().open());
+            expect(heard, "filled_quantity", cut.order().filled());
         } else if (truth != null) {
             checkAck(heard, truth.cause());
         }
@@ -49,12 +58,17 @@ final class JsonReportAudit {
     }
 
     private void checkAck(JsonNode heard, Sequenced entry) {
-        expect(heard, "client_id", entry.id());
-        expect(heard, "ref_id", entry.action().refId);
+        if (entry.isTrigger()) {
+            expect(heard, "reason", "trigger");
+            expect(heard, "client_id", entry.firstId());
+        } else {
+            expect(heard, "client_id", entry.id());
+            expect(heard, "ref_id", entry.action().refId);
+            expect(heard, "kind", Json.wordFor(entry.action().kind));
+            expect(heard, "cancel_cause", Json.wordFor(entry.cancelCause()));
+        }
         expect(heard, "account", entry.action().account);
-        expect(heard, "kind", Json.wordFor(entry.action().kind));
         expect(heard, "outcome", Json.wordFor(entry.outcome()));
-        expect(heard, "cancel_cause", Json.wordFor(entry.cancelCause()));
         expect(heard, "order_id", entry.orderId());
         expect(heard, "open_quantity", entry.openQuantity());
         expect(heard, "filled_quantity", entry.filledQuantity());

@@ -80,6 +80,14 @@ final class LibraryReader implements AuditedClient, ClientListener {
     }
 
     @Override
+    public void onCut(Ack cut) {
+        hear(
+                cut.instrument,
+                cut.position,
+                TrueReport.nameOf(cut.instrument, cut.epoch, cut.sequence) + "-X" + cut.orderId);
+    }
+
+    @Override
     public void onFill(FillReport fill) {
         String ofAction = TrueReport.nameOf(fill.instrument, fill.epoch, fill.sequence);
         hear(fill.instrument, fill.position, ofAction + TrueReport.Fill.suffixOf(fill.maker, fill.fillIndex));

@@ -2,8 +2,11 @@ package halyard.simulator.text;
 
 import static halyard.simulator.text.TextVenue.MS;
 
+import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.simulator.text.Request.Flaw;
@@ -30,6 +33,8 @@ final class RandomRequests {
     private final int flawPercent;
     private final int reusePercent;
     private final int runPercent;
+    private final int termsPercent;
+    private final FakeLoop clock;
     private int ids;
     private boolean stopped;
 
@@ -37,11 +42,13 @@ final class RandomRequests {
         this.venue = venue;
         this.traders = traders;
         random = venue.random;
+        clock = venue.world.newLoop("traders-clock", 0);
         instruments = venue.shardCount + random.nextInt(2);
         meanGapNs = random.nextLong(8, 50) * MS;
         flawPercent = venue.pick(List.of(0, 5, 30));
         reusePercent = venue.pick(List.of(0, 5, 30));
         runPercent = venue.pick(List.of(0, 3, 15));
+        termsPercent = venue.pick(List.of(0, 0, 20, 60));
     }
 
     void start() {
@@ -143,6 +150,7 @@ final class RandomRequests {
 
     private Action amendmentOf(Action named) {
         Action action = newOrder();
+        action.clearTerms();
         action.kind = venue.pick(AMENDMENTS);
         action.account = named.account;
         action.instrument = named.instrument;
@@ -184,7 +192,25 @@ final class RandomRequests {
         boolean isMarket = !action.timeInForce.mayRest() && venue.oneIn(3);
         action.price =
                 isMarket ? Action.MARKET_PRICE : 100L + random.nextInt(-3, 4) + (action.side == Side.BUY ? -2 : 2);
+        if (action.timeInForce == TimeInForce.GTC && random.nextInt(100) < termsPercent) {
+            addTerms(action);
+        }
         return action;
+    }
+
+    private void addTerms(Action order) {
+        var terms = new OrderTerms();
+        terms.selfTrade = venue.pick(List.of(SelfTradeMode.values()));
+        if (venue.oneIn(3)) {
+            terms.stopPrice = random.nextInt(98, 103);
+            order.price = venue.oneIn(2) ? Action.MARKET_PRICE : order.price;
+        } else if (venue.oneIn(2)) {
+            terms.peak = random.nextInt(5, 20);
+        }
+        if (venue.oneIn(4)) {
+            terms.expiresMicros = (clock.wallMicros() / 1000 + random.nextInt(2000)) * 1000;
+        }
+        order.setTerms(terms);
     }
 
     /** Mostly one that is still free. */

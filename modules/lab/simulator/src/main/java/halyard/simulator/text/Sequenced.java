@@ -1,6 +1,7 @@
 package halyard.simulator.text;
 
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
@@ -30,6 +31,10 @@ record Sequenced(
 
     int session() {
         return SessionKey.number(action.session);
+    }
+
+    boolean isTrigger() {
+        return action.isByVenue() && action.kind == ActionKind.REPLACE;
     }
 
     boolean isRefusedAmendment() {

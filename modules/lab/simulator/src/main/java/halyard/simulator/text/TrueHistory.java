@@ -4,7 +4,9 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
+import halyard.orders.SelfTradeMode;
 import halyard.simulator.SimulationFailure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +42,8 @@ public final class TrueHistory {
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
     private @Nullable Sequenced latest;
     private int fillIndex;
+    /** What the incoming order has lost to self-trade prevention since its last report. */
+    private long decrement;
 
     /** Give it each shard's events in their order. */
     public void add(int shard, EventReader event) {
@@ -47,6 +51,13 @@ public final class TrueHistory {
             onAction(shard, event);
         } else if (event.kind == EventKind.FILL) {
             onFill(event.fill.makerId.toString(), event.fill.price, event.fill.quantity);
+        } else if (event.kind == EventKind.CUT) {
+            onCut(event.cut.order.clientId.toString(), event.cut.quantity);
+        } else {
+            return;
+        }
+        if (event.endsStep) {
+            endStep(Objects.requireNonNull(latest));
         }
     }
 
@@ -74,7 +85,8 @@ public final class TrueHistory {
         return numberedStreams.computeIfAbsent(
                 new Stream(session, shard),
                 first -> reportsOf(session, shard).stream()
-                        .filter(report -> !(report instanceof TrueReport.CancelledRest))
+                        .filter(report ->
+                                !(report instanceof TrueReport.CancelledRest || report instanceof TrueReport.Decrement))
                         .toList());
     }
 
@@ -142,19 +154,26 @@ public final class TrueHistory {
             acceptedIds.remove(entry.firstId());
         }
         String previousId = acceptedIds.getOrDefault(entry.firstId(), entry.firstId());
-        if (before != null && action.hasRef() && !entry.isRefusedAmendment() && entry.outcome() != Outcome.CANCELLED) {
+        if (before != null
+                && action.hasRef()
+                && !action.isByVenue()
+                && !entry.isRefusedAmendment()
+                && entry.outcome() != Outcome.CANCELLED) {
             acceptedIds.put(entry.firstId(), entry.id());
         }
         owe(new TrueReport.Ack(entry, after, previousId), entry.session(), entry.session());
         if (after != null) {
-            cancelAnyRest(entry, keep(after));
+            keep(after);
         }
     }
 
     private static TrueOrder amend(TrueOrder order, Sequenced entry) {
         Action action = entry.action();
-        if (entry.isRefusedAmendment()) {
+        if (entry.isRefusedAmendment() || entry.isTrigger()) {
             return order;
+        }
+        if (entry.cancelCause() == CancelCause.EXPIRY) {
+            return order.expired();
         }
         if (entry.outcome() == Outcome.CANCELLED) {
             return order.cancelled(action.isByVenue() ? order.latestId() : entry.id());
@@ -166,6 +185,7 @@ public final class TrueHistory {
 
     private void onFill(String makerId, long price, long quantity) {
         Sequenced entry = Objects.requireNonNull(latest);
+        tellDecrement(entry);
         TrueOrder taker = keep(order(entry.firstId()).traded(price, quantity));
         TrueOrder maker = keep(order(makerId).traded(price, quantity));
         int makerSession = maker.origin().session();
@@ -175,12 +195,36 @@ public final class TrueHistory {
                 taker.origin().session());
         owe(new TrueReport.Fill(entry, maker, true, fillIndex, price, quantity), makerSession, makerSession);
         fillIndex++;
-        cancelAnyRest(entry, taker);
     }
 
-    private void cancelAnyRest(Sequenced entry, TrueOrder order) {
-        boolean isOver = fillIndex == entry.fillCount();
-        if (isOver && order.open() > 0 && entry.outcome() != Outcome.RESTED && !entry.isRefusedAmendment()) {
+    private void onCut(String firstId, long quantity) {
+        Sequenced entry = Objects.requireNonNull(latest);
+        TrueOrder order = keep(order(firstId).cutBy(quantity));
+        owe(
+                new TrueReport.Cut(entry, order),
+                order.origin().session(),
+                order.origin().session());
+        decrement +=
+                order(entry.firstId()).origin().action().terms().selfTrade == SelfTradeMode.DECREMENT ? quantity : 0;
+    }
+
+    private void tellDecrement(Sequenced entry) {
+        if (decrement > 0) {
+            TrueOrder order = keep(order(entry.firstId()).cutBy(decrement));
+            owe(
+                    new TrueReport.Decrement(entry, order, fillIndex),
+                    entry.session(),
+                    entry.fillCount() > 0 ? order.origin().session() : entry.session());
+        }
+        decrement = 0;
+    }
+
+    private void endStep(Sequenced entry) {
+        TrueOrder order = orderAt(entry.firstId(), entry.position());
+        if (entry.outcome() == Outcome.RESTED || entry.outcome() == Outcome.PARKED) {
+            tellDecrement(entry);
+        } else if (order != null && order.open() > 0 && !entry.isRefusedAmendment()) {
+            decrement = 0;
             TrueOrder ended = keep(order.cancelled(order.latestId()));
             int owner = entry.fillCount() > 0 ? order.origin().session() : entry.session();
             owe(new TrueReport.CancelledRest(entry, ended), entry.session(), owner);

@@ -14,6 +14,7 @@ record TrueOrder(Sequenced origin, String latestId, Status status, long price, l
         PARTLY_FILLED,
         FILLED,
         CANCELLED,
+        EXPIRED,
         REJECTED
     }
 
@@ -36,6 +37,15 @@ record TrueOrder(Sequenced origin, String latestId, Status status, long price, l
 
     TrueOrder cancelled(String id) {
         return new TrueOrder(origin, id, Status.CANCELLED, price, quantity, filled, value);
+    }
+
+    TrueOrder expired() {
+        return new TrueOrder(origin, latestId, Status.EXPIRED, price, quantity, filled, value);
+    }
+
+    /** After self-trade prevention has taken so much. */
+    TrueOrder cutBy(long lots) {
+        return lots == open() ? cancelled(latestId) : amended(latestId, price, quantity - lots);
     }
 
     TrueOrder traded(long tradePrice, long lots) {

@@ -48,7 +48,28 @@ sealed interface TrueReport {
         }
     }
 
-    /** Only FIX has it, and it has no report number. */
+    /** What self-trade prevention has done to a resting order. */
+    record Cut(Sequenced cause, TrueOrder order) implements TrueReport {
+        @Override
+        public String firstId() {
+            return order.origin().id();
+        }
+
+        @Override
+        public String suffix() {
+            return "-X" + order.origin().sequence();
+        }
+    }
+
+    /** What it has taken from the incoming one, before the fill with this index. Only FIX has it, and it has no report number. */
+    record Decrement(Sequenced cause, TrueOrder order, int index) implements TrueReport {
+        @Override
+        public String suffix() {
+            return "-D" + index;
+        }
+    }
+
+    /** Likewise. */
     record CancelledRest(Sequenced cause, TrueOrder order) implements TrueReport {
         @Override
         public String suffix() {

@@ -45,8 +45,11 @@ final class WebSocketClient extends TextClient {
     Connection dial(boolean mayStartAfresh) {
         boolean forgets = mayStartAfresh && venue.oneIn(3);
         Start start = forgets && venue.oneIn(3) ? Start.FIRST_REPORT : Start.NOW;
-        ObjectNode logon =
-                Json.object().put("type", "logon").put("key", venue.key).put("session", session);
+        ObjectNode logon = Json.object()
+                .put("type", "logon")
+                .put("key", venue.key)
+                .put("session", session)
+                .put("restatements", true);
         if (session % 2 == 1) {
             logon.put("generation", ++generation);
         }

@@ -1,0 +1,97 @@
+package halyard.fix.orders;
+
+import halyard.events.EventReader;
+import halyard.fix.reports.Outcomes;
+import halyard.fix.wire.Draft;
+import halyard.fix.wire.Tag;
+import halyard.orders.Action;
+import halyard.orders.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/** One instrument's part of a MassQuote or QuoteCancel, and what has become of it. */
+final class QuoteEntry {
+    // Values of QuoteEntryRejectReason. Its 1 to 3 are as in OrdRejReason, and stock dictionaries have none for
+    // "other".
+
+    static final int DUPLICATE = 6;
+    static final int WRONG_SPREAD = 7;
+    static final int WRONG_PRICE = 8;
+
+    final String setId;
+    final String id;
+    final String symbol;
+    final Action action = new Action();
+
+    private boolean isAnswered;
+    private int reason;
+    private String text = "";
+    private @Nullable String retryCause;
+    private int retryAfterMs;
+    private @Nullable Outcome bid;
+    private @Nullable Outcome offer;
+    private int epoch;
+    private long sequence;
+
+    QuoteEntry(String setId, String id, String symbol) {
+        this.setId = setId;
+        this.id = id;
+        this.symbol = symbol;
+    }
+
+    boolean isAnswered() {
+        return isAnswered;
+    }
+
+    boolean isAccepted() {
+        return bid != null && !isRefusal(bid);
+    }
+
+    void onBid(EventReader event) {
+        bid = event.result.outcome;
+        epoch = event.epoch;
+        sequence = event.result.sequence;
+    }
+
+    /** What refuses the bid refuses the offer too. */
+    void onOffer(Outcome outcome) {
+        offer = outcome;
+        isAnswered = true;
+        if (isRefusal(outcome)) {
+            reason = Outcomes.rejectReason(outcome);
+        }
+    }
+
+    void onInvalid(int why, String problem) {
+        isAnswered = true;
+        reason = why;
+        text = problem;
+    }
+
+    void onSetback(String cause, int afterMs) {
+        isAnswered = true;
+        reason = Refusals.OTHER;
+        retryCause = cause;
+        retryAfterMs = afterMs;
+    }
+
+    void write(Draft out) {
+        out.put(Tag.QUOTE_ENTRY_ID, id).put(Tag.SYMBOL, symbol);
+        if (reason != 0 && reason != Refusals.OTHER) {
+            out.put(Tag.QUOTE_ENTRY_REJECT_REASON, reason);
+        }
+        if (bid != null && offer != null) {
+            out.put(Tag.EPOCH, epoch)
+                    .put(Tag.SEQUENCE, sequence)
+                    .put(Tag.BID_OUTCOME, bid.name())
+                    .put(Tag.OFFER_OUTCOME, offer.name());
+        } else if (retryCause != null) {
+            out.put(Tag.RETRY_CAUSE, retryCause).put(Tag.RETRY_AFTER_MS, retryAfterMs);
+        } else {
+            out.put(Tag.ENTRY_TEXT, text);
+        }
+    }
+
+    private static boolean isRefusal(Outcome outcome) {
+        return outcome.isRefusal() || outcome == Outcome.CANCELLED_ON_ARRIVAL;
+    }
+}

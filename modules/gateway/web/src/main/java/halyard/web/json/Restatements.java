@@ -1,0 +1,104 @@
+package halyard.web.json;
+
+import halyard.events.EventReader;
+import halyard.gateway.core.OwnFill;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
+import halyard.orders.OpenOrder;
+import halyard.orders.Outcome;
+import halyard.orders.Result;
+import halyard.orders.TradeId;
+import halyard.venue.Instrument;
+
+/**
+ * Writes the venue's own changes to an order, other than cancels. A client that has not asked for them still needs a message for each report
+ * number, and takes an ack without an ID for a cancel. So it gets the ack of an amendment by someone else.
+ */
+public final class Restatements {
+    public enum Reason {
+        TRIGGER,
+        SELF_TRADE
+    }
+
+    private Restatements() {}
+
+    public static JsonOut trigger(EventReader event, Instrument instrument, int shard, boolean isWanted) {
+        if (!isWanted) {
+            return Reports.ack(event, standInId(event.reportNumber), instrument, shard, false)
+                    .integer("attempt_tag", Action.NO_ATTEMPT);
+        }
+        Result result = event.result;
+        return Reports.stamp(JsonOut.of("restated"), event, instrument, shard)
+                .name("reason", Reason.TRIGGER)
+                .integer("account", event.action.account)
+                .id("client_id", event.action.refId)
+                .wide("order_id", result.orderId)
+                .name("outcome", result.outcome)
+                .decimal("open_quantity", instrument.lot(), result.openQuantity)
+                .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
+                .integer("fill_count", result.fillCount)
+                .flag("repeat", false);
+    }
+
+    /** One that leaves nothing open is a cancel like the venue's others. */
+    public static JsonOut cut(EventReader event, Instrument instrument, int shard, boolean isWanted) {
+        OpenOrder order = event.cut.order;
+        boolean stays = order.openQuantity > 0;
+        JsonOut out = stays && isWanted
+                ? JsonOut.of("restated").name("reason", Reason.SELF_TRADE).id("client_id", order.clientId)
+                : JsonOut.of("ack")
+                        .id("client_id", stays ? standInId(event.reportNumber) : new ClientId())
+                        .id("ref_id", order.clientId)
+                        .name("kind", stays ? ActionKind.REDUCE : ActionKind.CANCEL)
+                        .name("cancel_cause", stays ? CancelCause.NONE : event.cutCause());
+        return Reports.stamp(out, event, instrument, shard)
+                .integer("account", order.account)
+                .wide("order_id", order.orderId)
+                .name("outcome", stays ? Outcome.RESTED : Outcome.CANCELLED)
+                .decimal("open_quantity", instrument.lot(), order.openQuantity)
+                .decimal("filled_quantity", instrument.lot(), order.filledQuantity)
+                .integer("fill_count", 0)
+                .flag("repeat", false);
+    }
+
+    /** Adds a bust's fields to an object that has its type. */
+    public static JsonOut bust(JsonOut out, EventReader event, OwnFill own, Instrument instrument, int shard) {
+        MarketControl.Bust trade = event.bust();
+        return Reports.stamp(out, event, instrument, shard)
+                .integer("account", own.account)
+                .id("client_id", own.orderName)
+                .wide("order_id", own.orderId)
+                .text("trade_id", new TradeId(trade.instrument(), trade.sequence(), trade.index()).toString())
+                .wide("trade_sequence", trade.sequence())
+                .integer("fill_index", trade.index())
+                .name("side", own.side)
+                .decimal("price", instrument.tick(), trade.price())
+                .decimal("quantity", instrument.lot(), trade.quantity())
+                .flag("maker", own.maker)
+                .flag("repeat", false);
+    }
+
+    /** A refused cancel of no order, which changes nothing. */
+    public static JsonOut inPlaceOfBust(EventReader event, OwnFill own, Instrument instrument, int shard) {
+        ClientId id = standInId(own.reportNumber);
+        return Reports.stamp(JsonOut.of("ack"), event, instrument, shard)
+                .integer("account", own.account)
+                .id("client_id", id)
+                .id("ref_id", id)
+                .name("kind", ActionKind.CANCEL)
+                .name("outcome", Outcome.REFUSED_NO_OPEN_ORDER)
+                .name("cancel_cause", CancelCause.NONE)
+                .wide("order_id", 0)
+                .decimal("open_quantity", instrument.lot(), 0)
+                .decimal("filled_quantity", instrument.lot(), 0)
+                .integer("fill_count", 0)
+                .flag("repeat", false);
+    }
+
+    private static ClientId standInId(long reportNumber) {
+        return ClientId.of("venue:" + reportNumber);
+    }
+}
