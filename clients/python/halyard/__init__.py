@@ -1,18 +1,29 @@
 """A client for the Halyard matching venue. See docs/python.md."""
 
+from .amounts import Quote
 from .client import Client
 from .errors import Cut, HalyardError, HistoryChanged, Invalid, Refused, Rejected, Unanswered
 from .ids import new_id
 from .messages import (
+    AccountRisk,
     Ack,
     BookOrder,
+    Bust,
     Depth,
     Event,
     Fill,
     Instrument,
     Level,
+    Notice,
     OpenOrder,
     OrderStatus,
+    Phase,
+    Protection,
+    QuoteAnswer,
+    QuotedSide,
+    Restated,
+    Restriction,
+    SelfTrade,
     Side,
     Snapshot,
     StatusChange,
@@ -24,8 +35,10 @@ from .messages import (
 )
 
 __all__ = [
+    "AccountRisk",
     "Ack",
     "BookOrder",
+    "Bust",
     "Client",
     "Cut",
     "Depth",
@@ -36,10 +49,19 @@ __all__ = [
     "Instrument",
     "Invalid",
     "Level",
+    "Notice",
     "OpenOrder",
     "OrderStatus",
+    "Phase",
+    "Protection",
+    "Quote",
+    "QuoteAnswer",
+    "QuotedSide",
     "Refused",
     "Rejected",
+    "Restated",
+    "Restriction",
+    "SelfTrade",
     "Side",
     "Snapshot",
     "StatusChange",

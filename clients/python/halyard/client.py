@@ -7,20 +7,25 @@ import os
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from decimal import Decimal
 from pathlib import Path
 from typing import Literal, TypeVar
 
+from .amounts import Amount, Quote, text, texts
 from .errors import Invalid, Refused, Rejected, Unanswered
 from .ids import new_id
 from .messages import (
     Ack,
+    Bust,
     Depth,
     Fill,
     Instrument,
     Json,
+    Notice,
     OpenOrder,
     OrderStatus,
+    QuoteAnswer,
+    Restated,
+    SelfTrade,
     Side,
     Snapshot,
     StatusChange,
@@ -30,13 +35,11 @@ from .messages import (
     Update,
     decode,
 )
+from .risk import Risk
 from .session import Session
 from .streams import Feed
-from .submission import Submission, mass_cancel
+from .submission import Submission, mass_cancel, mass_quote
 from .websocket import Endpoint
-
-# Not float, which can't hold most prices.
-Amount = Decimal | int | str
 
 _T = TypeVar("_T")
 # A shard that is down must not hold up the rest.
@@ -54,6 +57,7 @@ class Client:
         *,
         ca_file: str | os.PathLike[str] | None = None,
         on_report: Callable[[Ack | Fill], object] = lambda report: None,
+        on_restatement: Callable[[Restated | Bust], object] | None = None,
         resume_from: str | None = None,
         cancel_on_disconnect_ms: int | None = None,
         patience_s: float = 1.9,
@@ -66,9 +70,13 @@ class Client:
             raise ValueError("give a list of the gateways' URLs, nearest first")
         logon = {"type": "logon", "key": key, "session": session, "cancel_on_disconnect_ms": cancel_on_disconnect_ms}
         logon["started_micros"] = time.time_ns() // 1000
+        logon["restatements"] = True
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
         self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report), share_session)
+        if on_restatement:
+            self._session.reports.on_restatement = _guarded(on_restatement)
+        self.risk = Risk(self._send)
         self._patience_s = patience_s
         self._query_patience_s = query_patience_s
         self._retry_rejected = retry_rejected
@@ -106,8 +114,13 @@ class Client:
         time_in_force: TimeInForce = "gtc",
         *,
         client_id: str | None = None,
+        stop_price: Amount | None = None,
+        peak: Amount | None = None,
+        expires_micros: int | None = None,
+        self_trade: SelfTrade | None = None,
     ) -> Ack:
-        terms = {"side": side, "quantity": _text(quantity), "price": _text(price), "time_in_force": time_in_force}
+        terms = {"side": side, "quantity": text(quantity), "price": text(price), "time_in_force": time_in_force}
+        terms |= texts(stop_price=stop_price, peak=peak, expires_micros=expires_micros, self_trade=self_trade)
         return await self._act("new", account, instrument, client_id, terms)
 
     async def cancel(self, account: int, instrument: str, ref_id: str, *, client_id: str | None = None) -> Ack:
@@ -116,14 +129,32 @@ class Client:
     async def reduce(
         self, account: int, instrument: str, ref_id: str, by: Amount, *, client_id: str | None = None
     ) -> Ack:
-        return await self._act("reduce", account, instrument, client_id, {"ref_id": ref_id, "quantity": _text(by)})
+        return await self._act("reduce", account, instrument, client_id, {"ref_id": ref_id, "quantity": text(by)})
 
     async def replace(
-        self, account: int, instrument: str, ref_id: str, total: Amount, price: Amount, *, client_id: str | None = None
+        self,
+        account: int,
+        instrument: str,
+        ref_id: str,
+        total: Amount,
+        price: Amount,
+        *,
+        client_id: str | None = None,
+        stop_price: Amount | None = None,
     ) -> Ack:
         """The total counts what has filled."""
-        terms = {"ref_id": ref_id, "quantity": _text(total), "price": _text(price)}
+        terms = {"ref_id": ref_id, "quantity": text(total), "price": text(price)} | texts(stop_price=stop_price)
         return await self._act("replace", account, instrument, client_id, terms)
+
+    async def mass_quote(
+        self, account: int, quotes: Sequence[Quote], *, client_id: str | None = None
+    ) -> list[QuoteAnswer]:
+        """Sets up to 100 instruments' quotes. Each succeeds or fails by itself, and none is sent again."""
+        if not self._session.logon["session"]:
+            raise Invalid("only a client with a session can send actions")
+        request: Json = {"type": "mass_quote", "account": account, "quotes": [quote.to_json() for quote in quotes]}
+        parts = await self._send(request | {"client_id": _id_or_fresh(client_id)})
+        return [decode(QuoteAnswer, answer) for answer in parts[0]["quotes"]]
 
     async def mass_cancel(
         self,
@@ -184,11 +215,13 @@ class Client:
         instruments: Sequence[str],
         listener: Callable[[Snapshot | Update], object],
         on_status: Callable[[StatusChange], object] | None = None,
+        on_notice: Callable[[Notice], object] | None = None,
     ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
         for symbol in instruments:
             await self._look_up(symbol, "")
-        self._session.follow(Feed(instruments, _guarded(listener), _guarded(on_status) if on_status else None))
+        on_status, on_notice = _guarded(on_status) if on_status else None, _guarded(on_notice) if on_notice else None
+        self._session.follow(Feed(instruments, _guarded(listener), on_status, on_notice))
 
     def cursors(self) -> str:
         """How far the reports have been delivered, for a later client's resume_from."""
@@ -232,24 +265,24 @@ class Client:
             return ack
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
-        client_id = str(fields["client_id"]) if kind == "mass_cancel" else None
-        patience_s = self._patience_s if client_id else self._query_patience_s
+        return await self._send({"type": kind, **fields})
+
+    async def _send(self, request: Json) -> list[Json]:
+        kind = request["type"]
+        is_action = kind in ("mass_cancel", "mass_quote")
+        client_id = str(request["client_id"]) if is_action or kind == "change_risk" else None
+        patience_s = self._patience_s if is_action else self._query_patience_s
         try:
             async with asyncio.timeout(patience_s):
-                request: Json = {"type": kind, **fields}
-                return await (mass_cancel(self._session, request) if client_id else self._session.ask(request))
+                if kind == "mass_quote":
+                    return await mass_quote(self._session, request, patience_s)
+                return await (mass_cancel(self._session, request) if is_action else self._session.ask(request))
         except TimeoutError:
             raise Unanswered(f"no answer in {patience_s} s ({self._session.last_problem})", client_id) from None
 
 
 def _id_or_fresh(client_id: str | None) -> str:
     return new_id() if client_id is None else str(client_id)
-
-
-def _text(amount: Amount) -> str:
-    if isinstance(amount, bool) or not isinstance(amount, Decimal | int | str):
-        raise TypeError(f"give a price or quantity as a Decimal, int or str, not as {amount!r}")
-    return format(amount, "f") if isinstance(amount, Decimal) else str(amount)
 
 
 def _guarded(listener: Callable[[_T], object]) -> Callable[[_T], None]:

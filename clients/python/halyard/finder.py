@@ -16,6 +16,7 @@ log = logging.getLogger("halyard")
 LOGON_LIMIT_S = 2.0
 # A session stays where it lands, so a gateway that is preferred for a reason gets longer.
 _HEAD_START_S, _PREFERRED_HEAD_START_S = 0.1, 0.5
+_MOST_PAUSES = 3
 _LINGER_S = 20
 # How long the network may still deliver the bytes of a closed connection.
 _RETRANSMISSION_S = 100
@@ -41,6 +42,7 @@ class Finder:
         self._failed_since_refusal: set[Endpoint] = set()
         self._strays: set[asyncio.Task[None]] = set()
         self._strays_read_by = -math.inf
+        self._failed_dials = 0
 
     async def connect(self) -> tuple[Endpoint, WebSocket]:
         """Dials in order without waiting for the slow ones. Only the winner gets a logon."""
@@ -66,6 +68,7 @@ class Finder:
                 task.add_done_callback(_close_loser)
 
     def on_accepted(self) -> None:
+        self._failed_dials = 0
         self._key_refusal = None
         self._failed_since_refusal.clear()
 
@@ -103,7 +106,10 @@ class Finder:
         self._strays_read_by = max(self._strays_read_by, time.monotonic() + later_s)
 
     async def _dial_again(self, gateway: Endpoint) -> WebSocket:
-        await asyncio.sleep(random.uniform(0.05, 0.15))
+        """Each round in which all have failed lengthens the pause, so a gateway that comes back meets no storm."""
+        rounds = self._failed_dials // len(self._gateways)
+        self._failed_dials += 1
+        await asyncio.sleep(min(1 + rounds, _MOST_PAUSES) * random.uniform(0.05, 0.15))
         return await dial(gateway, self._tls)
 
     def _note(self, gateway: Endpoint, problem: OSError) -> None:

@@ -4,13 +4,14 @@ import functools
 import types
 import typing
 from collections.abc import Callable, Hashable
-from dataclasses import dataclass
+from dataclasses import dataclass, is_dataclass
 from decimal import Decimal
 from typing import Any, Literal, TypeVar
 
 Json = dict[str, Any]
 Side = Literal["buy", "sell"]
-TimeInForce = Literal["gtc", "ioc", "fok", "post", "day", "day_post"]
+TimeInForce = Literal["gtc", "ioc", "fok", "post", "day", "day_post", "gtd", "auction"]
+SelfTrade = Literal["cancel_incoming", "cancel_resting", "cancel_both", "decrement"]
 TradingState = Literal["open", "cancel_only", "halted"]
 Phase = Literal["continuous", "opening", "reopening", "closing", "volatility", "held"]
 
@@ -98,6 +99,104 @@ class Ack:
     attempt_tag: int | None = None
     shard: int = 0
     position: int = 0
+    stop_price: Decimal | None = None
+    peak: Decimal | None = None
+    expires_micros: int | None = None
+    self_trade: SelfTrade | None = None
+    auction_only: bool | None = None
+    quote: bool | None = None
+
+
+@dataclass(frozen=True)
+class Restated:
+    """A trade has triggered a stop, whose fills follow, or self-trade prevention has taken a part of an order."""
+
+    reason: Literal["trigger", "self_trade"]
+    instrument: str
+    account: int
+    client_id: str
+    order_id: int
+    epoch: int
+    sequence: int
+    time_micros: int
+    outcome: str
+    open_quantity: Decimal
+    filled_quantity: Decimal
+    shard: int
+    position: int
+
+
+@dataclass(frozen=True)
+class Bust:
+    """An operator has undone the fill with this trade_sequence and fill_index. What its order has open stays."""
+
+    instrument: str
+    account: int
+    client_id: str
+    order_id: int
+    epoch: int
+    sequence: int
+    time_micros: int
+    trade_sequence: int
+    fill_index: int
+    side: Side
+    price: Decimal
+    quantity: Decimal
+    maker: bool
+    shard: int
+    position: int
+
+
+@dataclass(frozen=True)
+class QuotedSide:
+    outcome: str
+    order_id: int
+    open_quantity: Decimal
+    filled_quantity: Decimal
+
+
+@dataclass(frozen=True)
+class QuoteAnswer:
+    """One entry of a mass quote. Only one that is quoted is final, and has sides."""
+
+    type: Literal["quoted", "reject", "invalid", "unknown"]
+    instrument: str
+    epoch: int | None
+    sequence: int | None
+    repeat: bool | None
+    bid: QuotedSide | None
+    offer: QuotedSide | None
+    cause: str | None
+    retry_after_ms: int | None
+    reason: str | None
+
+
+@dataclass(frozen=True)
+class Restriction:
+    """None means no limit."""
+
+    max_long: Decimal | None
+    max_short: Decimal | None
+    blocked: bool
+
+
+@dataclass(frozen=True)
+class Protection:
+    window_ms: int
+    max_volume: Decimal | None
+    max_net: Decimal | None
+    freeze_ms: int
+
+
+@dataclass(frozen=True)
+class AccountRisk:
+    position: int
+    long_use: Decimal
+    short_use: Decimal
+    by_firm: Restriction
+    by_operator: Restriction
+    protection: Protection | None
+    frozen: bool
 
 
 @dataclass(frozen=True)
@@ -109,6 +208,12 @@ class OrderStatus:
     price: Decimal | None
     open_quantity: Decimal
     filled_quantity: Decimal
+    stop_price: Decimal | None = None
+    peak: Decimal | None = None
+    expires_micros: int | None = None
+    self_trade: SelfTrade | None = None
+    auction_only: bool | None = None
+    quote: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -122,6 +227,12 @@ class OpenOrder:
     price: Decimal
     open_quantity: Decimal
     filled_quantity: Decimal
+    stop_price: Decimal | None = None
+    peak: Decimal | None = None
+    expires_micros: int | None = None
+    self_trade: SelfTrade | None = None
+    auction_only: bool | None = None
+    quote: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -189,6 +300,25 @@ class Update:
     events: tuple[Event, ...]
 
 
+@dataclass(frozen=True)
+class Notice:
+    """News that changes no book. Its kind says which fields it has."""
+
+    instrument: str
+    kind: Literal["indicative", "opening_price", "reopening_price", "closing_price", "bust", "delisted"]
+    epoch: int
+    sequence: int
+    time_micros: int
+    price: Decimal | None
+    quantity: Decimal | None
+    demand: Decimal | None
+    supply: Decimal | None
+    bid: Decimal | None
+    ask: Decimal | None
+    trade_sequence: int | None
+    fill_index: int | None
+
+
 def decode(kind: type[_T], message: Json) -> _T:
     """Builds one of the classes above, and ignores the fields that it doesn't have."""
     fields = _fields_of(typing.cast(Hashable, kind))
@@ -210,4 +340,6 @@ def _converter(hint: Any) -> Callable[[Any], Any]:
         return lambda items: tuple(decode(item_kind, item) for item in items)
     if origin in (typing.Union, types.UnionType):
         return _converter(typing.get_args(hint)[0])
+    if isinstance(hint, type) and is_dataclass(hint):
+        return functools.partial(decode, hint)
     return typing.cast(Callable[[Any], Any], hint)

@@ -92,7 +92,8 @@ class Overtaking:
 
     @contextmanager
     def place_for(self, request: Json) -> Iterator[Place]:
-        named, own, chain = (None, None, None) if request["type"] == "mass_cancel" else self._join_chain(request)
+        is_of_many = request["type"] in ("mass_cancel", "mass_quote")
+        named, own, chain = (None, None, None) if is_of_many else self._join_chain(request)
         place = Place(next(self._serials), request["client_id"], *self._relations(request, chain), named, own, chain)
         self._open[place.serial] = place
         try:
@@ -174,6 +175,9 @@ class Overtaking:
         if kind == "cancel" or (request.get("scope") == "session" and str(request["session"]) != str(self._session)):
             return [], [], None
         account = None if request["account"] is None else str(request["account"])
+        if kind == "mass_quote":  # It is never sent again, so it fears nothing.
+            symbols = [None, *(quote["instrument"].upper() for quote in request["quotes"])]
+            return [("new", *scope) for scope in itertools.product((account, None), symbols)], [], None
         symbol = request["instrument"] and request["instrument"].upper()
         if chain is None:
             return [("sweep", account, symbol)], [("new", account, symbol)], ("new", account, symbol)

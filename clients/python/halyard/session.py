@@ -12,6 +12,7 @@ from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 
+from . import pings
 from .errors import Cut, HistoryChanged, Invalid, Refused
 from .finder import Finder, Moving, log
 from .generations import Generations
@@ -21,7 +22,6 @@ from .scout import Scout
 from .streams import DRIFT_PARTS, Feed, Reports
 from .websocket import Endpoint, WebSocket, require_sendable
 
-_PING_INTERVAL_S = 0.25
 _HELD_REPORTS_AT_A_TIME = 256
 _RESUBSCRIBE_S = 1.0
 # Longer than a takeover, which no other gateway would get through sooner.
@@ -97,6 +97,7 @@ class Session:
         self._held: deque[Json] | None = deque()
         self._handed_over = False
         self._silence_s = silence_s
+        self._pings = pings.Pings(silence_s, logon.get("cancel_on_disconnect_ms"))
         self._socket: WebSocket | None = None
         self._changed = asyncio.Event()
         self._failure: Refused | None = None
@@ -131,6 +132,8 @@ class Session:
                 try:
                     await self._visit(gateway, socket)
                 except OSError as problem:
+                    if isinstance(problem, TimeoutError):
+                        self._pings.on_silent_gateway()
                     self._finder.on_left(gateway, problem, self._scout.live_gateways())
                 if time.monotonic() - self._dialled_at < _LONGEST_PAUSE_S:
                     await asyncio.sleep(random.uniform(0.02, 0.06))
@@ -153,11 +156,11 @@ class Session:
             await self._changed.wait()
         raise self._failure
 
-    def socket_for(self, shard: int) -> WebSocket | None:
+    def socket_for(self, shard: int | None) -> WebSocket | None:
         """Without a cursor, a broken connection could lose an action's reports for good."""
         if self._failure:
             raise self._failure
-        return self._socket if shard in self.reports.cursors else None
+        return self._socket if shard is None or shard in self.reports.cursors else None
 
     def deadline_fields(self, deadline_ns: int) -> Json:
         """What an order needs so that it is not sequenced after a time of time.monotonic_ns."""
@@ -196,6 +199,7 @@ class Session:
             self._attempts[number] = attempt
             try:
                 socket.send(json.dumps({**request, "request": number}))
+                self._on_busy(socket)
                 outcome = await attempt.outcome
                 return attempt.ack or outcome
             finally:
@@ -245,18 +249,25 @@ class Session:
 
     async def _ping(self) -> None:
         while True:
-            await asyncio.sleep(_PING_INTERVAL_S)
+            await asyncio.sleep(pings.INTERVAL_S)
             self._punctual_since = time.monotonic() - self._punctual_for_s()
             self._pinged_at = time.monotonic()
-            if self._socket:
-                self._socket.send('{"type":"ping"}')
+            if self._feed or self._attempts or self._by_name:
+                self._pings.on_busy()
+            if self._socket and (message := self._pings.on_turn()):
+                self._socket.send(message)
+                self._socket.allow_silence(self._pings.silence_s())
             if time.monotonic() >= self._resubscribe_at:
                 self._subscribe()
+
+    def _on_busy(self, socket: WebSocket) -> None:
+        self._pings.on_busy()
+        socket.allow_silence(self._pings.silence_s())
 
     def _punctual_for_s(self) -> float:
         """How long every ping has been on time. A silence from before that may be this program's own."""
         now = time.monotonic()
-        return 0 if now - self._pinged_at > _PING_INTERVAL_S + self._silence_s / 2 else now - self._punctual_since
+        return 0 if now - self._pinged_at > pings.INTERVAL_S + self._silence_s / 2 else now - self._punctual_since
 
     def _read_clock(self, clock_ns: int) -> None:
         """A reading that waited behind other messages is too small, so the greatest counts."""
@@ -283,7 +294,7 @@ class Session:
             socket.send(json.dumps(start))
         self._finder.on_accepted()
         self._scout.on_accepted(gateway, message)
-        socket.silence_s = self._silence_s
+        self._on_busy(socket)
         self._socket = socket
         self._answer_offer()
         self.logon_count += 1
@@ -299,13 +310,13 @@ class Session:
     def _on_message(self, message: Json) -> None:
         feed = self._feed if self._feed_started else None
         match message["type"]:
-            case "ack" | "fill":
+            case "ack" | "fill" | "restated" | "bust":
                 self._generations.on_report(message)
                 self._take_report(message)
             case "heartbeat":
                 self._take_report(message)
                 self._on_heartbeat(message["shards"], feed)
-                if min(message["silence_ms"] / 1000, self._punctual_for_s()) > _PING_INTERVAL_S + self._silence_s:
+                if min(message["silence_ms"] / 1000, self._punctual_for_s()) > pings.INTERVAL_S + self._silence_s:
                     raise ConnectionError("it doesn't hear this client")
             case "snapshot" if feed:
                 feed.on_snapshot(message)
@@ -313,6 +324,8 @@ class Session:
                 feed.on_snapshot_statuses(message)
             case "status_change" if feed:
                 feed.on_status_change(message)
+            case "notice" if feed:
+                feed.on_notice(message)
             case "update" if feed:
                 feed.on_update(message)
             case "close" if "cuts" in message:
@@ -368,6 +381,8 @@ class Session:
             for shard in shards:
                 feed.on_heartbeat(shard)
         self._announce()
+        if not all(shard["reachable"] for shard in shards):
+            self._pings.on_busy()
         if better := self._scout.judge(shards):
             raise Moving(f"{better} reaches more shards")
         if any(shard["reachable"] for shard in shards):

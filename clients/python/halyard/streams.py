@@ -1,11 +1,12 @@
 """The private reports and the public feed, carried from one connection to the next with no gap or repeat."""
 
 import copy
+import logging
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, replace
 
-from .messages import Ack, BookOrder, Fill, Json, Snapshot, StatusChange, Update, decode
+from .messages import Ack, BookOrder, Bust, Fill, Json, Notice, Restated, Snapshot, StatusChange, Update, decode
 
 # Two clocks drift apart by less than one part in this many.
 DRIFT_PARTS = 1000
@@ -55,6 +56,7 @@ class Reports:
         on_report hears what no call has asked for.
         """
         self.cursors = Cursors()
+        self.on_restatement: Callable[[Restated | Bust], object] = _warn_of_a_bust
         self._shard_count: int | None = None
         # Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if we made it.
         self._first_logon = ""
@@ -134,7 +136,7 @@ class Reports:
     def _deliver_if_whole(self, held: list[Json]) -> None:
         """The ack goes first, or cursors that are saved at one of its fills would skip it."""
         ack, *fills = held
-        own = [fill for fill in fills if not fill["maker"]]
+        own = [fill for fill in fills if fill["type"] == "fill" and not fill["maker"]]
         if len(own) == ack["fill_count"]:
             del self._kept[ack["shard"]]
             self._take(ack)
@@ -150,21 +152,39 @@ class Reports:
         elif (known := self.cursors.get(message["shard"])) and message["era"] <= known.era:
             known.seen = max(known.seen, int(message["position"]))
         slot = (message["shard"], message["repeat"])
-        if message["type"] == "ack":
-            original = message.get("original")
-            self._unfinished[slot] = {**message, "fills": [], "repeat": message["repeat"] and not original}
-        else:
-            if not message["maker"] and slot in self._unfinished:
-                self._unfinished[slot]["fills"].append(message)
-            if not message["repeat"]:
-                self._on_report(decode(Fill, message))
-        ack = self._unfinished.get(slot)
-        if ack and len(ack["fills"]) == ack["fill_count"]:
-            del self._unfinished[slot]
-            if ack["client_id"] is not None:
-                self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
-            if ack["client_id"] is None:
-                self._on_report(decode(Ack, ack))
+        match message["type"]:
+            case "ack":
+                ack: Json = {**message, "fills": [], "repeat": message["repeat"] and not message.get("original")}
+                if ack["fill_count"]:
+                    self._unfinished[slot] = ack
+                else:  # It may lie among another's fills.
+                    self._finish(ack)
+            case "fill":
+                self._on_fill(message, slot)
+            case "restated":
+                self.on_restatement(decode(Restated, message))
+            case "bust":
+                self.on_restatement(decode(Bust, message))
+
+    def _on_fill(self, fill: Json, slot: tuple[int, bool]) -> None:
+        if not fill["repeat"]:
+            self._on_report(decode(Fill, fill))
+        if not fill["maker"] and (ack := self._unfinished.get(slot)):
+            ack["fills"].append(fill)
+            if len(ack["fills"]) == ack["fill_count"]:
+                self._finish(self._unfinished.pop(slot))
+
+    def _finish(self, ack: Json) -> None:
+        is_of_mass_quote = "quote" in ack and "request" not in ack  # That has an answer of its own.
+        if ack["client_id"] is not None and not is_of_mass_quote:
+            self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
+        if ack["client_id"] is None:
+            self._on_report(decode(Ack, ack))
+
+
+def _warn_of_a_bust(report: Restated | Bust) -> None:
+    if isinstance(report, Bust):
+        logging.getLogger("halyard").warning("no on_restatement hears of %s", report)
 
 
 class Feed:
@@ -173,10 +193,14 @@ class Feed:
         instruments: Sequence[str],
         listener: Callable[[Snapshot | Update], object],
         on_status: Callable[[StatusChange], object] | None = None,
+        on_notice: Callable[[Notice], object] | None = None,
     ) -> None:
         self._instruments = list(instruments)
         self._listener = listener
         self._on_status = on_status
+        self._on_notice = on_notice
+        # Those of each shard's latest position, which a resumed feed gives again.
+        self._notices: dict[int, tuple[str, set[Notice]]] = {}
         self._cursors = Cursors()
         self._sequences: dict[str, int] = {}
         self._orders: dict[int, list[BookOrder]] = {}
@@ -194,6 +218,7 @@ class Feed:
         had_cursors = bool(self._cursors)
         self._cursors.clear()
         self._sequences.clear()
+        self._notices.clear()
         return had_cursors
 
     def on_heartbeat(self, shard: Json) -> None:
@@ -218,6 +243,15 @@ class Feed:
         self._cursors.advance(change, int(change["position"]))
         if self._on_status:
             self._on_status(decode(StatusChange, change))
+
+    def on_notice(self, message: Json) -> None:
+        self._cursors.advance(message, int(message["position"]) - 1)
+        position, heard = self._notices.get(message["shard"], ("", set()))
+        heard = heard if position == message["position"] else set()
+        self._notices[message["shard"]] = message["position"], heard
+        if self._on_notice and (notice := decode(Notice, message)) not in heard:
+            heard.add(notice)
+            self._on_notice(notice)
 
     def on_update(self, part: Json) -> None:
         self._events.setdefault(part["shard"], []).extend(part["events"])

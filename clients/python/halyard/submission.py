@@ -31,8 +31,7 @@ class Submission:
         self._name: ActionName = (int(request["account"]), request["instrument"].upper(), request["client_id"])
         self._is_cancel = request["type"] == "cancel"
         self._retry_rejected = retry_rejected
-        life_ns = int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
-        self._deadline_ns = None if self._is_cancel else time.monotonic_ns() + life_ns
+        self._deadline_ns = None if self._is_cancel else _deadline_ns(patience_s)
         # A later attempt might get no answer in time, and turn a clean reject into a doubt.
         self._last_retry_s = time.monotonic() + patience_s - min(_LAST_LEG_S, patience_s / 4) / 4
         self._last_reject = Setback("unreachable")
@@ -111,6 +110,25 @@ class Submission:
                     if ack := await self._session.await_ack(self._name, None):
                         return ack
         raise self.failure()
+
+
+def _deadline_ns(patience_s: float) -> int:
+    return time.monotonic_ns() + int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
+
+
+async def mass_quote(session: Session, request: Json, patience_s: float) -> list[Json]:
+    """Sends it once. A quote that came late could undo the next, and is out of date anyway."""
+    with session.overtaking.place_for(request) as place:
+        socket = session.socket_for(None)
+        if not socket or session.overtaking.would_pass_a_resend(place):
+            raise Rejected("unreachable", place.client_id)
+        if socket.unsent_bytes() > _MAX_UNSENT_BYTES:
+            raise Rejected("overload", place.client_id)
+        session.overtaking.on_sent(place)
+        outcome = await session.attempt(socket, request | session.deadline_fields(_deadline_ns(patience_s)))
+    if isinstance(outcome, list):
+        return outcome
+    raise Unanswered(f"it may have been sequenced ({session.last_problem})", place.client_id)
 
 
 async def mass_cancel(session: Session, request: Json) -> list[Json]:

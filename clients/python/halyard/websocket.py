@@ -47,6 +47,7 @@ class WebSocket:
         self.silence_s: float | None = None
         self._reader = reader
         self._writer = writer
+        self._waiting: asyncio.Timeout | None = None
         self._protocol = WSConnection(ConnectionType.CLIENT)
         self._events: deque[Event] = deque()
 
@@ -64,6 +65,12 @@ class WebSocket:
     def send(self, text: str) -> None:
         require_sendable(text)
         self._write(TextMessage(text))
+
+    def allow_silence(self, silence_s: float) -> None:
+        """A new limit counts from now, for a read that is under way too."""
+        if silence_s != self.silence_s and self._waiting and not self._waiting.expired():
+            self._waiting.reschedule(asyncio.get_running_loop().time() + silence_s)
+        self.silence_s = silence_s
 
     def unsent_bytes(self) -> int:
         return self._writer.transport.get_write_buffer_size()
@@ -107,8 +114,11 @@ class WebSocket:
 
     async def _read(self) -> bytes:
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(self.silence_s):
-                return await self._reader.read(_READ_BYTES)
+            async with asyncio.timeout(self.silence_s) as self._waiting:
+                try:
+                    return await self._reader.read(_READ_BYTES)
+                finally:
+                    self._waiting = None
         async with asyncio.timeout(_SECOND_LOOK_S):
             return await self._reader.read(_READ_BYTES)
 

@@ -24,7 +24,7 @@ class Peer:
     def __init__(self, writer: asyncio.StreamWriter) -> None:
         self.writer = writer
         self.protocol = WSConnection(ConnectionType.SERVER)
-        self.is_probe = self.accepted = self.muted = False
+        self.is_probe = self.accepted = self.muted = self.polls = False
 
     def encode(self, message: Json) -> bytes:
         return self.protocol.send(TextMessage(json.dumps(message)))
@@ -102,7 +102,7 @@ class ScriptedGateway:
         while True:
             await asyncio.sleep(0.1)
             for peer in self._peers:
-                if peer.accepted and not self.frozen:
+                if peer.accepted and not self.frozen and not peer.polls:
                     self._heartbeat(peer)
 
     async def _serve(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -120,7 +120,10 @@ class ScriptedGateway:
                         self._on_request(peer, json.loads(event.data))
 
     def _on_request(self, peer: Peer, request: Json) -> None:
-        if request["type"] == "logon":
+        peer.polls = request["type"] == "poll"
+        if peer.polls:
+            self._heartbeat(peer)
+        elif request["type"] == "logon":
             peer.is_probe = not request["session"]
             self.cursors = request.get("cursors", [])
             self.defers_start = request.get("defers_start", False)

@@ -9,7 +9,22 @@ from decimal import Decimal
 from typing import Any
 from unittest import mock
 
-from halyard import Ack, Client, Fill, Invalid, Refused, Snapshot, StatusChange, TradingStatus, Unanswered, Update
+from halyard import (
+    Ack,
+    Bust,
+    Client,
+    Fill,
+    Invalid,
+    Notice,
+    Quote,
+    Refused,
+    Restated,
+    Snapshot,
+    StatusChange,
+    TradingStatus,
+    Unanswered,
+    Update,
+)
 from halyard.websocket import WebSocket
 
 from .cluster import ROOT, Cluster
@@ -38,6 +53,27 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
     def client(self, firm: int, session: int, **options: Any) -> Client:
         options = {"ca_file": self.cluster.ca_file, "patience_s": 30, "retry_rejected": True, **options}
         return Client(self.cluster.gateways, self.cluster.key(firm), session, **options)
+
+    async def test_a_quote_a_stop_a_limit_and_a_bust(self) -> None:
+        news: list[Restated | Bust] = []
+        feed: list[Snapshot | Update | Notice] = []
+        async with self.client(1, 40, on_restatement=news.append) as own, self.client(2, 40) as maker:
+            await own.subscribe(["I0040"], feed.append, on_notice=feed.append)
+            self.assertTrue(await own.risk.limit(40, "I0040", max_long=5, max_short=None))
+            quote = Quote(instrument="I0040", offer_price=10, offer_quantity=5)
+            (quoted,) = await maker.mass_quote(RIVAL_ACCOUNT, [quote])
+            self.assertEqual(quoted.offer and quoted.offer.open_quantity, 5)
+            stop = await own.new(40, "I0040", "buy", 4, "market", stop_price=10)
+            self.assertEqual((stop.outcome, stop.stop_price), ("parked", 10))
+            self.assertEqual((await own.new(40, "I0040", "buy", 2, 10)).outcome, "refused_risk")
+            await own.new(40, "I0040", "buy", 1, 10)
+            await until(lambda: bool(news and feed))
+            await asyncio.to_thread(self.cluster.run, "desk bust", "I0040", str(news[0].sequence), "1")
+            await until(lambda: len(news) == 2 and isinstance(feed[-1], Notice))
+
+            self.assertEqual([type(report) for report in news], [Restated, Bust])
+            risk = await own.risk.of(40, "I0040")
+            self.assertEqual((risk.long_use, risk.by_firm.max_long, risk.by_firm.max_short), (1, 5, None))
 
     async def test_actions_and_queries(self) -> None:
         reports: list[Ack | Fill] = []

@@ -45,6 +45,9 @@ class ScriptedSocket:
             message = {"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": 0}
         return json.dumps(message).encode()
 
+    def allow_silence(self, silence_s: float) -> None:
+        pass
+
     def unsent_bytes(self) -> int:
         return self.unsent
 

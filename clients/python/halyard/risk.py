@@ -1,0 +1,67 @@
+"""A firm's own risk limits, blocks and market-maker protection."""
+
+from collections.abc import Awaitable, Callable
+
+from .amounts import Amount, limits
+from .ids import new_id
+from .messages import AccountRisk, Json, decode
+
+
+class Risk:
+    """Each change returns False if its client_id had made it before. Await one before changing the same thing again."""
+
+    def __init__(self, ask: Callable[[Json], Awaitable[list[Json]]]) -> None:
+        self._ask = ask
+
+    async def of(self, account: int, instrument: str) -> AccountRisk:
+        return decode(AccountRisk, (await self._ask({"type": "risk", "account": account, "instrument": instrument}))[0])
+
+    async def limit(
+        self,
+        account: int | None,
+        instrument: str | None,
+        *,
+        max_long: Amount | None,
+        max_short: Amount | None,
+        client_id: str | None = None,
+    ) -> bool:
+        """With no account it is the firm's default. With no instrument it is for each one, and counts lots."""
+        terms = limits(max_long=max_long, max_short=max_short)
+        return await self._change("limit", account, instrument, client_id, terms)
+
+    async def remove_limit(self, account: int | None, instrument: str | None, *, client_id: str | None = None) -> bool:
+        return await self._change("remove_limit", account, instrument, client_id, {})
+
+    async def block(self, account: int, *, client_id: str | None = None) -> bool:
+        return await self._change("block", account, None, client_id, {})
+
+    async def unblock(self, account: int, *, client_id: str | None = None) -> bool:
+        return await self._change("unblock", account, None, client_id, {})
+
+    async def protect(
+        self,
+        account: int,
+        instrument: str,
+        *,
+        window_ms: int,
+        max_volume: Amount | None,
+        max_net: Amount | None,
+        freeze_ms: int,
+        client_id: str | None = None,
+    ) -> bool:
+        """A freeze_ms of 0 lasts until unfreeze."""
+        terms = limits(max_volume=max_volume, max_net=max_net) | {"window_ms": window_ms, "freeze_ms": freeze_ms}
+        return await self._change("protect", account, instrument, client_id, terms)
+
+    async def unfreeze(self, account: int, instrument: str, *, client_id: str | None = None) -> bool:
+        return await self._change("unfreeze", account, instrument, client_id, {})
+
+    async def pull_quotes(self, account: int, *, client_id: str | None = None) -> bool:
+        return await self._change("pull_quotes", account, None, client_id, {})
+
+    async def _change(
+        self, change: str, account: int | None, instrument: str | None, client_id: str | None, terms: Json
+    ) -> bool:
+        request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
+        request["client_id"] = new_id() if client_id is None else client_id
+        return not (await self._ask(request))[0]["repeat"]
