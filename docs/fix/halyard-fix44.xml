@@ -83,6 +83,11 @@
       <field name="TimeInForce" required="N"/>
       <field name="ExecInst" required="N"/>
       <field name="TransactTime" required="N"/>
+      <field name="StopPx" required="N"/>
+      <field name="MaxFloor" required="N"/>
+      <field name="ExpireTime" required="N"/>
+      <field name="ExpireDate" required="N"/>
+      <field name="SelfTradeMode" required="N"/>
     </message>
     <message name="OrderCancelRequest" msgtype="F" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -104,10 +109,15 @@
       <field name="Side" required="N"/>
       <field name="OrderQty" required="Y"/>
       <field name="OrdType" required="Y"/>
-      <field name="Price" required="Y"/>
+      <field name="Price" required="N"/>
       <field name="TimeInForce" required="N"/>
       <field name="ExecInst" required="N"/>
       <field name="TransactTime" required="N"/>
+      <field name="StopPx" required="N"/>
+      <field name="MaxFloor" required="N"/>
+      <field name="ExpireTime" required="N"/>
+      <field name="ExpireDate" required="N"/>
+      <field name="SelfTradeMode" required="N"/>
     </message>
     <message name="OrderStatusRequest" msgtype="H" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -161,6 +171,14 @@
       <field name="FirstClOrdID" required="N"/>
       <field name="RequestSeqNum" required="N"/>
       <field name="Text" required="N"/>
+      <field name="StopPx" required="N"/>
+      <field name="WorkingIndicator" required="N"/>
+      <field name="MaxFloor" required="N"/>
+      <field name="TimeInForce" required="N"/>
+      <field name="ExpireTime" required="N"/>
+      <field name="SelfTradeMode" required="N"/>
+      <field name="ExecRestatementReason" required="N"/>
+      <field name="ExecRefID" required="N"/>
     </message>
     <message name="OrderCancelReject" msgtype="9" msgcat="app">
       <field name="OrderID" required="Y"/>
@@ -235,6 +253,7 @@
       <field name="SecurityStatusReqID" required="Y"/>
       <field name="Symbol" required="Y"/>
       <field name="SecurityTradingStatus" required="Y"/>
+      <field name="TradingSessionSubID" required="N"/>
       <field name="TradingState" required="N"/>
       <field name="HighPx" required="N"/>
       <field name="LowPx" required="N"/>
@@ -243,6 +262,90 @@
       <field name="TransactTime" required="N"/>
       <field name="Position" required="N"/>
       <field name="Text" required="N"/>
+    </message>
+    <message name="MassQuote" msgtype="i" msgcat="app">
+      <field name="QuoteID" required="Y"/>
+      <field name="Account" required="Y"/>
+      <group name="NoQuoteSets" required="Y">
+        <field name="QuoteSetID" required="Y"/>
+        <field name="TotNoQuoteEntries" required="N"/>
+        <group name="NoQuoteEntries" required="Y">
+          <field name="QuoteEntryID" required="Y"/>
+          <field name="Symbol" required="Y"/>
+          <field name="BidPx" required="N"/>
+          <field name="OfferPx" required="N"/>
+          <field name="BidSize" required="N"/>
+          <field name="OfferSize" required="N"/>
+        </group>
+      </group>
+    </message>
+    <message name="QuoteCancel" msgtype="Z" msgcat="app">
+      <field name="QuoteID" required="Y"/>
+      <field name="QuoteCancelType" required="Y"/>
+      <field name="Account" required="Y"/>
+      <group name="NoQuoteEntries" required="N">
+        <field name="Symbol" required="Y"/>
+      </group>
+    </message>
+    <message name="MassQuoteAcknowledgement" msgtype="b" msgcat="app">
+      <field name="QuoteID" required="Y"/>
+      <field name="QuoteStatus" required="Y"/>
+      <field name="Account" required="Y"/>
+      <field name="OrderSymbol" required="N"/>
+      <group name="NoQuoteSets" required="N">
+        <field name="QuoteSetID" required="Y"/>
+        <group name="NoQuoteEntries" required="Y">
+          <field name="QuoteEntryID" required="Y"/>
+          <field name="Symbol" required="Y"/>
+          <field name="QuoteEntryRejectReason" required="N"/>
+          <field name="Epoch" required="N"/>
+          <field name="Sequence" required="N"/>
+          <field name="BidOutcome" required="N"/>
+          <field name="OfferOutcome" required="N"/>
+          <field name="RetryCause" required="N"/>
+          <field name="RetryAfterMs" required="N"/>
+          <field name="EntryText" required="N"/>
+        </group>
+      </group>
+    </message>
+    <message name="RiskChange" msgtype="U1" msgcat="app">
+      <field name="ClOrdID" required="Y"/>
+      <field name="RiskAction" required="Y"/>
+      <field name="Account" required="N"/>
+      <field name="Symbol" required="N"/>
+      <field name="MaxLongQty" required="N"/>
+      <field name="MaxShortQty" required="N"/>
+      <field name="MaxQuoteVolume" required="N"/>
+      <field name="MaxQuoteNet" required="N"/>
+      <field name="WindowMs" required="N"/>
+      <field name="FreezeMs" required="N"/>
+    </message>
+    <message name="RiskChangeAck" msgtype="U2" msgcat="app">
+      <field name="ClOrdID" required="Y"/>
+    </message>
+    <message name="RiskRequest" msgtype="U3" msgcat="app">
+      <field name="ClOrdID" required="Y"/>
+      <field name="Account" required="Y"/>
+      <field name="Symbol" required="Y"/>
+    </message>
+    <message name="RiskReport" msgtype="U4" msgcat="app">
+      <field name="ClOrdID" required="Y"/>
+      <field name="Account" required="Y"/>
+      <field name="Symbol" required="Y"/>
+      <field name="Position" required="Y"/>
+      <field name="LongUse" required="Y"/>
+      <field name="ShortUse" required="Y"/>
+      <field name="OperatorMaxLongQty" required="N"/>
+      <field name="OperatorMaxShortQty" required="N"/>
+      <field name="Blocked" required="N"/>
+      <field name="BlockedByOperator" required="N"/>
+      <field name="Frozen" required="N"/>
+      <field name="MaxLongQty" required="N"/>
+      <field name="MaxShortQty" required="N"/>
+      <field name="MaxQuoteVolume" required="N"/>
+      <field name="MaxQuoteNet" required="N"/>
+      <field name="WindowMs" required="N"/>
+      <field name="FreezeMs" required="N"/>
     </message>
   </messages>
   <components/>
@@ -260,6 +363,7 @@
     <field number="18" name="ExecInst" type="MULTIPLEVALUESTRING">
       <value enum="6" description="POST_ONLY"/>
     </field>
+    <field number="19" name="ExecRefID" type="STRING"/>
     <field number="22" name="SecurityIDSource" type="STRING"/>
     <field number="31" name="LastPx" type="PRICE"/>
     <field number="32" name="LastQty" type="QTY"/>
@@ -280,8 +384,15 @@
       <value enum="F" description="ORDER_CANCEL_REQUEST"/>
       <value enum="G" description="ORDER_CANCEL_REPLACE_REQUEST"/>
       <value enum="H" description="ORDER_STATUS_REQUEST"/>
+      <value enum="U1" description="RISK_CHANGE"/>
+      <value enum="U2" description="RISK_CHANGE_ACK"/>
+      <value enum="U3" description="RISK_REQUEST"/>
+      <value enum="U4" description="RISK_REPORT"/>
+      <value enum="Z" description="QUOTE_CANCEL"/>
+      <value enum="b" description="MASS_QUOTE_ACKNOWLEDGEMENT"/>
       <value enum="e" description="SECURITY_STATUS_REQUEST"/>
       <value enum="f" description="SECURITY_STATUS"/>
+      <value enum="i" description="MASS_QUOTE"/>
       <value enum="j" description="BUSINESS_MESSAGE_REJECT"/>
       <value enum="q" description="ORDER_MASS_CANCEL_REQUEST"/>
       <value enum="r" description="ORDER_MASS_CANCEL_REPORT"/>
@@ -297,10 +408,14 @@
       <value enum="2" description="FILLED"/>
       <value enum="4" description="CANCELED"/>
       <value enum="8" description="REJECTED"/>
+      <value enum="B" description="CALCULATED"/>
+      <value enum="C" description="EXPIRED"/>
     </field>
     <field number="40" name="OrdType" type="CHAR">
       <value enum="1" description="MARKET"/>
       <value enum="2" description="LIMIT"/>
+      <value enum="3" description="STOP"/>
+      <value enum="4" description="STOP_LIMIT"/>
     </field>
     <field number="41" name="OrigClOrdID" type="STRING"/>
     <field number="43" name="PossDupFlag" type="BOOLEAN"/>
@@ -319,17 +434,22 @@
     <field number="59" name="TimeInForce" type="CHAR">
       <value enum="0" description="DAY"/>
       <value enum="1" description="GOOD_TILL_CANCEL"/>
+      <value enum="2" description="AT_THE_OPENING"/>
       <value enum="3" description="IMMEDIATE_OR_CANCEL"/>
       <value enum="4" description="FILL_OR_KILL"/>
+      <value enum="6" description="GOOD_TILL_DATE"/>
+      <value enum="7" description="AT_THE_CLOSE"/>
     </field>
     <field number="60" name="TransactTime" type="UTCTIMESTAMP"/>
     <field number="97" name="PossResend" type="BOOLEAN"/>
     <field number="98" name="EncryptMethod" type="INT">
       <value enum="0" description="NONE"/>
     </field>
+    <field number="99" name="StopPx" type="PRICE"/>
     <field number="102" name="CxlRejReason" type="INT">
       <value enum="0" description="TOO_LATE_TO_CANCEL"/>
       <value enum="1" description="UNKNOWN_ORDER"/>
+      <value enum="2" description="EXCHANGE_OPTION"/>
       <value enum="99" description="OTHER"/>
     </field>
     <field number="103" name="OrdRejReason" type="INT">
@@ -343,13 +463,20 @@
       <value enum="99" description="OTHER"/>
     </field>
     <field number="108" name="HeartBtInt" type="INT"/>
+    <field number="111" name="MaxFloor" type="QTY"/>
     <field number="112" name="TestReqID" type="STRING"/>
     <field number="115" name="OnBehalfOfCompID" type="STRING"/>
     <field number="116" name="OnBehalfOfSubID" type="STRING"/>
+    <field number="117" name="QuoteID" type="STRING"/>
     <field number="122" name="OrigSendingTime" type="UTCTIMESTAMP"/>
     <field number="123" name="GapFillFlag" type="BOOLEAN"/>
+    <field number="126" name="ExpireTime" type="UTCTIMESTAMP"/>
     <field number="128" name="DeliverToCompID" type="STRING"/>
     <field number="129" name="DeliverToSubID" type="STRING"/>
+    <field number="132" name="BidPx" type="PRICE"/>
+    <field number="133" name="OfferPx" type="PRICE"/>
+    <field number="134" name="BidSize" type="QTY"/>
+    <field number="135" name="OfferSize" type="QTY"/>
     <field number="141" name="ResetSeqNumFlag" type="BOOLEAN"/>
     <field number="144" name="OnBehalfOfLocationID" type="STRING"/>
     <field number="145" name="DeliverToLocationID" type="STRING"/>
@@ -360,11 +487,30 @@
       <value enum="4" description="CANCELED"/>
       <value enum="5" description="REPLACED"/>
       <value enum="8" description="REJECTED"/>
+      <value enum="C" description="EXPIRED"/>
+      <value enum="D" description="RESTATED"/>
       <value enum="F" description="TRADE"/>
+      <value enum="H" description="TRADE_CANCEL"/>
       <value enum="I" description="ORDER_STATUS"/>
     </field>
     <field number="151" name="LeavesQty" type="QTY"/>
     <field number="263" name="SubscriptionRequestType" type="CHAR"/>
+    <field number="295" name="NoQuoteEntries" type="NUMINGROUP"/>
+    <field number="296" name="NoQuoteSets" type="NUMINGROUP"/>
+    <field number="297" name="QuoteStatus" type="INT">
+      <value enum="0" description="ACCEPTED"/>
+      <value enum="1" description="CANCELED_FOR_SYMBOL"/>
+      <value enum="4" description="CANCELED_ALL"/>
+      <value enum="5" description="REJECTED"/>
+      <value enum="6" description="REMOVED_FROM_MARKET"/>
+    </field>
+    <field number="298" name="QuoteCancelType" type="INT">
+      <value enum="1" description="CANCEL_FOR_SYMBOL"/>
+      <value enum="4" description="CANCEL_ALL_QUOTES"/>
+    </field>
+    <field number="299" name="QuoteEntryID" type="STRING"/>
+    <field number="302" name="QuoteSetID" type="STRING"/>
+    <field number="304" name="TotNoQuoteEntries" type="INT"/>
     <field number="320" name="SecurityReqID" type="STRING"/>
     <field number="322" name="SecurityResponseID" type="STRING"/>
     <field number="324" name="SecurityStatusReqID" type="STRING"/>
@@ -372,6 +518,14 @@
     <field number="326" name="SecurityTradingStatus" type="INT"/>
     <field number="332" name="HighPx" type="PRICE"/>
     <field number="333" name="LowPx" type="PRICE"/>
+    <field number="368" name="QuoteEntryRejectReason" type="INT">
+      <value enum="1" description="UNKNOWN_SYMBOL"/>
+      <value enum="2" description="EXCHANGE_CLOSED"/>
+      <value enum="3" description="QUOTE_EXCEEDS_LIMIT"/>
+      <value enum="6" description="DUPLICATE_QUOTE"/>
+      <value enum="7" description="INVALID_BID_ASK_SPREAD"/>
+      <value enum="8" description="INVALID_PRICE"/>
+    </field>
     <field number="371" name="RefTagID" type="INT"/>
     <field number="372" name="RefMsgType" type="STRING"/>
     <field number="373" name="SessionRejectReason" type="INT">
@@ -388,6 +542,10 @@
       <value enum="14" description="TAG_SPECIFIED_OUT_OF_REQUIRED_ORDER"/>
       <value enum="16" description="INCORRECT_NUMINGROUP_COUNT_FOR_REPEATING_GROUP"/>
     </field>
+    <field number="378" name="ExecRestatementReason" type="INT">
+      <value enum="5" description="PARTIAL_DECLINE_OF_ORDERQTY"/>
+      <value enum="8" description="MARKET_OPTION"/>
+    </field>
     <field number="379" name="BusinessRejectRefID" type="STRING"/>
     <field number="380" name="BusinessRejectReason" type="INT">
       <value enum="0" description="OTHER"/>
@@ -395,6 +553,7 @@
       <value enum="4" description="APPLICATION_NOT_AVAILABLE"/>
     </field>
     <field number="393" name="TotNoRelatedSym" type="INT"/>
+    <field number="432" name="ExpireDate" type="LOCALMKTDATE"/>
     <field number="434" name="CxlRejResponseTo" type="CHAR">
       <value enum="1" description="ORDER_CANCEL_REQUEST"/>
       <value enum="2" description="ORDER_CANCEL_REPLACE_REQUEST"/>
@@ -418,6 +577,8 @@
     <field number="559" name="SecurityListRequestType" type="INT"/>
     <field number="560" name="SecurityRequestResult" type="INT"/>
     <field number="561" name="RoundLot" type="QTY"/>
+    <field number="625" name="TradingSessionSubID" type="STRING"/>
+    <field number="636" name="WorkingIndicator" type="BOOLEAN"/>
     <field number="789" name="NextExpectedMsgSeqNum" type="SEQNUM"/>
     <field number="790" name="OrdStatusReqID" type="STRING"/>
     <field number="851" name="LastLiquidityInd" type="INT">
@@ -455,5 +616,35 @@
     <field number="20040" name="TickSize" type="PRICE"/>
     <field number="20041" name="TradingState" type="STRING"/>
     <field number="20042" name="MaxOrderQty" type="QTY"/>
+    <field number="20050" name="SelfTradeMode" type="CHAR">
+      <value enum="1" description="CANCEL_INCOMING"/>
+      <value enum="2" description="CANCEL_RESTING"/>
+      <value enum="3" description="CANCEL_BOTH"/>
+      <value enum="4" description="DECREMENT"/>
+    </field>
+    <field number="20051" name="BidOutcome" type="STRING"/>
+    <field number="20052" name="OfferOutcome" type="STRING"/>
+    <field number="20053" name="EntryText" type="STRING"/>
+    <field number="20060" name="RiskAction" type="CHAR">
+      <value enum="1" description="LIMIT"/>
+      <value enum="2" description="REMOVE_LIMIT"/>
+      <value enum="3" description="BLOCK"/>
+      <value enum="4" description="UNBLOCK"/>
+      <value enum="5" description="PROTECT"/>
+      <value enum="6" description="UNFREEZE"/>
+    </field>
+    <field number="20061" name="MaxLongQty" type="QTY"/>
+    <field number="20062" name="MaxShortQty" type="QTY"/>
+    <field number="20063" name="MaxQuoteVolume" type="QTY"/>
+    <field number="20064" name="MaxQuoteNet" type="QTY"/>
+    <field number="20065" name="WindowMs" type="INT"/>
+    <field number="20066" name="FreezeMs" type="INT"/>
+    <field number="20067" name="LongUse" type="QTY"/>
+    <field number="20068" name="ShortUse" type="QTY"/>
+    <field number="20069" name="OperatorMaxLongQty" type="QTY"/>
+    <field number="20070" name="OperatorMaxShortQty" type="QTY"/>
+    <field number="20071" name="Blocked" type="BOOLEAN"/>
+    <field number="20072" name="BlockedByOperator" type="BOOLEAN"/>
+    <field number="20073" name="Frozen" type="BOOLEAN"/>
   </fields>
 </fix>

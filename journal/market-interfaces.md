@@ -1,0 +1,34 @@
+# The market over FIX, HTTP and WebSocket, and its controls
+
+The engine had [every rule](market-engine.md), and only an operator could journal a control. The options below were weighed on paper, and only the chosen ones were built.
+
+## A firm's change
+
+A change is sent again after a doubt, perhaps elsewhere. Its first copy may lie in a paused gateway, and come after the firm's next change: an old `unblock` would then lift a new block.
+
+| option | verdict |
+| --- | --- |
+| Send it as the operator's commands do, which are only safe to repeat at once. | That is the fault above. |
+| Fence it by the session's generation. | HTTP and session 0 have none, and a risk desk is likely to use those. |
+| Refuse a copy that reached its gateway before the last change. | It misses a copy that was held up before the gateway. |
+| Put its ID into the history's index, as a mass cancel's is. | Exact for ever, but it needs a stand-in action through admission, lookups and repeats. |
+| **Each shard remembers a firm's last 4,096 requests.** | Chosen. They lie in a checkpoint's list of limits, so an empty one adds no byte. |
+
+The whole request is the key, and not its ID alone. Otherwise an ID that a script uses twice would silently drop a block.
+A request's event is that of its plain control, so the checker and the reference book needed nothing.
+
+When protection trips, every gateway core sends the other shards the same request, named by the trip's position. So the first wins, and no core has to be chosen or to survive.
+
+## Reports
+
+| question | chosen | why, and what lost |
+| --- | --- | --- |
+| A mass quote's answer | One message for all entries, with each one's epoch and sequence number. | FIX lists only entries in error, but nothing is accepted here without those numbers. A report for each side would be 200 messages. |
+| Does a FIX session track quotes? | Only sides that have traded. | Every other event describes its side in full. |
+| A bust's quantities over FIX | The session's own view if it has followed the order, and else a query. | The books keep no ended order, so the event can't have them. A quote's side can't be asked for, and may be reported as unknown. |
+| ExecRefID | The bust carries its trade's epoch. | A gateway would have had to read the history for it. |
+| Triggers on a WebSocket | A message of their own, on request. | Released programs take an ack without an ID for a cancel, and may count report numbers. They get the ack of someone else's replace. |
+| Busts in a page of fills | An array of their own. | A released reader would book one as a second fill. |
+| Python's mass quote | Sent once. | A late copy would undo the next quote. |
+
+One guess was wrong: QuoteEntryRejectReason 99 is not in QuickFIX/J's stock dictionary, which dropped the whole ack. The tag is now left out when no code fits.
