@@ -59,15 +59,14 @@ class MarketTrial:
         if number % 2:
             await halyard("auction call", self._symbol, "--kind=reopening", "--seconds=3600")
             book.in_call = True
-        async with asyncio.TaskGroup() as tasks:
-            kill = None
-            if number == _ROUNDS // 2:
-                kill = tasks.create_task(halyard("fault", "kill", wire.SITES[self._shard % 2]))
-            sent = 0
-            while sent < _ACTIONS or (kill and not kill.done()):
-                await self._hear(self._act(f"m{number}-{sent}"))
-                await asyncio.sleep(0.02 if kill else 0)
-                sent += 1
+        home, sent = wire.SITES[self._shard % 2], 0
+        kill = asyncio.create_task(halyard("fault", "kill", home)) if number == _ROUNDS // 2 else None
+        while sent < _ACTIONS or (kill and not kill.done()):
+            await self._hear(self._act(f"m{number}-{sent}"))
+            await asyncio.sleep(0.02 if kill else 0)
+            sent += 1
+        if kill:
+            await kill
         if book.in_call:
             await halyard("auction uncross", self._symbol)
             book.uncross()

@@ -183,6 +183,7 @@ class MarketBook:
         while self._triggered:
             order = self._triggered.pop(0)
             order.stop = 0
+            self._next()
             self._enter("TRIGGER", order)
 
     def _auction_price(self) -> int:

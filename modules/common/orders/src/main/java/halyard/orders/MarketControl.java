@@ -209,7 +209,7 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** Gives a {@link Notice.StateChange} a position without any step, as the feed's readers need. */
+    /** Gives a {@link Notice.StateChange} a position of its own, since the feed has one change of status at most for each. */
     record AnnounceState(int instrument) implements ByPrimary {
         public AnnounceState {
             requireInstrument(instrument);

@@ -11,7 +11,7 @@ public sealed interface Notice extends Control {
     record PhaseChange(int instrument, long sequence, TradingPhase phase, CallKind kind, TradingState state)
             implements Notice {}
 
-    /** The state and phase in force: told with a state that is set during a call, and shortly after any change that had no position to itself. */
+    /** The state and phase in force: told with a delisting or a state that is set during a call, and shortly after a wider band has ended a hold. */
     record StateChange(int instrument, long sequence, TradingState state, MarketPhase phase) implements Notice {}
 
     /** What an uncross would give now. If that is nothing, the price is 0 and it has the best limits, with 0 for a side that has none. */

@@ -129,6 +129,7 @@ final class Desk {
             market.isDelisted = true;
             phases.restrict(market, TradingState.HALTED, false);
             steps.listener.onNotice(new Notice.Delisting(market.instrument, Book.sequence(book)));
+            tellState(market);
         }
     }
 

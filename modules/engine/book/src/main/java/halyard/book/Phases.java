@@ -76,7 +76,7 @@ final class Phases {
         if (asked == null || state.isStricterThan(asked)) {
             rules.apply(new Setting.AskedState(subject, state));
         }
-        market.owesStateChange |= rules.apply(new Setting.Trading(market.instrument, state));
+        rules.apply(new Setting.Trading(market.instrument, state));
     }
 
     private void announce(Market market, long book) {

@@ -13,7 +13,6 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
-import halyard.orders.MarketPhase;
 import halyard.orders.MassCancel;
 import halyard.orders.Notice;
 import halyard.orders.OrderTerms;
@@ -24,6 +23,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import halyard.referencebook.Cause;
 import halyard.referencebook.Input;
@@ -120,12 +120,11 @@ class ReplicatedMarketTest {
 
         var controls = new ArrayList<Control>();
         var times = new HashMap<Class<?>, Long>();
-        var positions = new HashMap<Class<?>, Long>();
+
         readHistory(event -> {
             if (event.kind == EventKind.CONTROL && event.control != null) {
                 controls.add(event.control);
                 times.put(event.control.getClass(), event.timeMicros);
-                positions.put(event.control.getClass(), event.position);
             }
         });
         var draw = (MarketControl.DrawEnd) only(controls, MarketControl.DrawEnd.class);
@@ -136,9 +135,9 @@ class ReplicatedMarketTest {
                         - 4 * SECOND_MICROS
                         - draw.extraMicros())
                 .isBetween(0L, 20_000L);
-        assertThat(only(controls, Notice.StateChange.class))
-                .isEqualTo(new Notice.StateChange(1, 3, TradingState.CANCEL_ONLY, MarketPhase.CONTINUOUS));
-        assertThat(positions.get(Notice.StateChange.class)).isGreaterThan(positions.get(Notice.OfficialPrice.class));
+        assertThat(controls)
+                .contains(new Notice.PhaseChange(
+                        1, 3, TradingPhase.CONTINUOUS, CallKind.CLOSING, TradingState.CANCEL_ONLY));
         assertThat(link.rules())
                 .contains(
                         new Setting.Trading(1, TradingState.CANCEL_ONLY),

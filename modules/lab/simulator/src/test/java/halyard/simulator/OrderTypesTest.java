@@ -13,22 +13,20 @@ import halyard.orders.CallKind;
 import halyard.orders.Control;
 import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
+import halyard.orders.Notice;
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.Setting;
-import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients are told of calls, and of orders with terms. */
-final class OrderTypesTest extends PlainScenario {
-    private static final long MINUTE_MICROS = 60_000_000;
+final class OrderTypesTest extends MarketScenario {
 
     @Test
     void anInstrumentInACallIsNeverSaidToTradeContinuously() {
@@ -53,6 +51,19 @@ final class OrderTypesTest extends PlainScenario {
         assertThat(released.states)
                 .map(Enum::name)
                 .containsExactly("HALTED", "HALTED", "CANCEL_ONLY", "OPEN", "CANCEL_ONLY");
+    }
+
+    @Test
+    void aDelistingsHaltIsToldAtItsOwnPosition() {
+        command(new MarketControl.Delist(1));
+        var positions = new ArrayList<Long>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.control instanceof Notice.Delisting || event.control instanceof Notice.StateChange) {
+                positions.add(event.position);
+            }
+        });
+
+        assertThat(positions).hasSize(2).containsOnly(positions.get(0));
     }
 
     @Test
@@ -187,48 +198,5 @@ final class OrderTypesTest extends PlainScenario {
 
     private ReportLog session(int number) {
         return new ReportLog(venue, Site.NORTH, number, Cursors.NONE);
-    }
-
-    private void command(Control... controls) {
-        Operator.changeRules(
-                venue,
-                venue.replica(Site.NORTH, 0),
-                List.of(controls),
-                objection -> assertThat(objection).isEmpty());
-        run(100);
-    }
-
-    private long nowMicros() {
-        return venue.replica(Site.NORTH, 0).loop().wallMicros();
-    }
-
-    private static Action quote(String id, int instrument, long bid) {
-        Action quote = buy(1, id, 0, 0);
-        quote.instrument = instrument;
-        quote.setQuote(bid, 500, bid + 10, 600);
-        return quote;
-    }
-
-    private static Action sell(int account, String id, long quantity, long price) {
-        Action order = buy(account, id, quantity, price);
-        order.side = Side.SELL;
-        return order;
-    }
-
-    private static Action buy(int account, String id, long quantity, long price) {
-        var order = new Action();
-        order.account = account;
-        order.instrument = 1;
-        order.clientId.setText(id);
-        order.quantity = quantity;
-        order.price = price;
-        return order;
-    }
-
-    private static Action with(Action order, Consumer<OrderTerms> change) {
-        var terms = new OrderTerms();
-        change.accept(terms);
-        order.setTerms(terms);
-        return order;
     }
 }

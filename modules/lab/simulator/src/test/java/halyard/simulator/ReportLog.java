@@ -20,10 +20,12 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.orders.StepKind;
+import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -39,11 +41,15 @@ final class ReportLog implements ClientListener, FeedListener {
     private long lastTag;
 
     ReportLog(SimulatedVenue venue, Site site, int session, Cursors from) {
+        this(venue, site, session, from, UnaryOperator.identity());
+    }
+
+    ReportLog(SimulatedVenue venue, Site site, int session, Cursors from, UnaryOperator<Loop> wrapper) {
         this.venue = venue;
         loop = venue.world.newLoop("log-" + session + "-" + site, site.ordinal());
         var gateway = new GatewayAddress(site, venue.gateway(site).node.address());
         core = new ClientCore(
-                loop,
+                wrapper.apply(loop),
                 ClientSettings.of(List.of(gateway), site, SimulatedVenue.KEY, session)
                         .withCursors(from),
                 this);

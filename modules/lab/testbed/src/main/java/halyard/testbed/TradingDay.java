@@ -68,7 +68,7 @@ final class TradingDay implements Scenario.Script {
                 .filter(each -> each.id() != crossed.id() && each.id() != stopped.id())
                 .toList();
         spiked = traded.get(0);
-        crossedOrders = Math.min(500_000, size.rate() * 5L / 4);
+        crossedOrders = Math.min(500_000, (long) size.rate() * size.seconds());
         stops = crossedOrders / 5;
         openMicros = size.seconds() * SECOND_MICROS;
         spikeMicros = 2 * openMicros + 2 * CALL_MICROS;

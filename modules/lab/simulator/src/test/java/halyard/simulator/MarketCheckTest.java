@@ -1,0 +1,114 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.check.CheckSettings;
+import halyard.check.Checker;
+import halyard.check.RecordWriter;
+import halyard.check.Violation;
+import halyard.client.Cursors;
+import halyard.orders.Action;
+import halyard.orders.CallKind;
+import halyard.orders.MarketControl;
+import halyard.orders.Site;
+import halyard.orders.TradingState;
+import halyard.runtime.Address;
+import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
+import java.util.List;
+import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A number in one request is changed after it has been recorded, so that the venue seems to break that term's rule. */
+final class MarketCheckTest extends MarketScenario {
+    private final RecordWriter record = RecordWriter.inMemory();
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, ",
+        "1003, 1009, comes before the triggers",
+        "1008, 1004, is not the next stop",
+        "1111, 1112, or its feed update is wrong",
+        "2222, 2223, or its feed update is wrong"
+    })
+    void checkFindsWhatTheVenueDidOtherwise(long sent, long taken, @Nullable String fault) {
+        var session = new ReportLog(
+                venue,
+                Site.NORTH,
+                1,
+                Cursors.NONE,
+                loop -> record.recorderFor(new Changer(loop, sent, taken)).clientLoop());
+        command(new MarketControl.StartCall(1, CallKind.OPENING, MINUTE_MICROS, TradingState.OPEN, false));
+        Action quote = buy(5, "quote", 0, 0);
+        quote.setQuote(900, 1, 1100, 2222);
+        session.send(
+                quote,
+                with(sell(1, "iceberg", 9000, 1004), terms -> terms.peak = 1111),
+                with(buy(2, "market", 3000, Action.MARKET_PRICE), terms -> terms.auctionOnly = true),
+                with(buy(3, "near", 1, 1006), terms -> terms.stopPrice = 1003),
+                with(buy(3, "far", 1, 1020), terms -> terms.stopPrice = 1008));
+        command(new MarketControl.Uncross(1));
+        session.send(buy(4, "last", 1, 1));
+        run(300);
+        record.close();
+
+        List<Violation> violations =
+                Checker.check(record, CheckSettings.SIMULATION).violations();
+        if (fault == null) {
+            assertThat(violations).isEmpty();
+        } else {
+            assertThat(violations).singleElement().asString().contains(fault);
+        }
+    }
+
+    private record Changer(Loop loop, long sent, long taken) implements ForwardingLoop {
+
+        @Override
+        public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+            Link real = loop.connect(address, maxFrameLength, handler);
+            var frame = new UnsafeBuffer(new byte[4096]);
+            return new Link() {
+                @Override
+                public MutableDirectBuffer claim(int maxLength) {
+                    return frame;
+                }
+
+                @Override
+                public void commit(int length) {
+                    for (int at = 0; at + Long.BYTES <= length; at++) {
+                        if (frame.getLong(at) == sent) {
+                            frame.putLong(at, taken);
+                        }
+                    }
+                    real.claim(length).putBytes(0, frame, 0, length);
+                    real.commit(length);
+                }
+
+                @Override
+                public boolean isOpen() {
+                    return real.isOpen();
+                }
+
+                @Override
+                public void flush() {
+                    real.flush();
+                }
+
+                @Override
+                public int backlog() {
+                    return real.backlog();
+                }
+
+                @Override
+                public void close() {
+                    real.close();
+                }
+            };
+        }
+    }
+}
