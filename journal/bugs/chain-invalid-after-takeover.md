@@ -11,6 +11,8 @@ A replica kept that in memory, and forgot it when it stopped serving. So the nex
 **Fix.** That timeline is gone, and names are dated by stamps, as [the starts of streams](../catch-up.md) are. One final batch seen before a moment dates its whole epoch.
 The gateway proves a stamp for the moment from what it has seen, and the primary from the timeline on its disk. The later one counts. A primary still has exact positions for its last three seconds.
 
+That was not enough. In a later seed, a site had been cut off for a whole epoch, so neither its gateway nor its replica had seen any of it. Replicas now send their timelines ahead of each promise.
+
 **Cost.** A dated name is 9 bytes longer. A stamp errs towards early, by up to 4 ms and the time that a batch takes to reach its observer. A name given within that time of its use, just before a takeover, can still be refused.
 
-**Test.** `ChainAcrossTakeoverTest` restarts every engine, and reboots every engine's machine. `ChainAudit` excuses no takeover.
+**Test.** `ChainAcrossTakeoverTest` restarts every engine, and reboots every engine's machine. `ChainInUnseenEpochTest` has the cut-off site. `ChainAudit` excuses no takeover.

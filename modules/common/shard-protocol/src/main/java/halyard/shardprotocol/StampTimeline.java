@@ -1,7 +1,9 @@
 package halyard.shardprotocol;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Proves how much of a shard's history had been sequenced by a past moment. Within an epoch, stamps advance no slower
@@ -47,6 +49,15 @@ public final class StampTimeline {
             }
         }
         return Stamp.NONE;
+    }
+
+    /** Takes in what another observer saw, dated by this one's clock. */
+    public void merge(List<Sighting> others) {
+        List<Sighting> all = Stream.concat(sightings.stream(), others.stream())
+                .sorted(Comparator.comparingLong(Sighting::clockNs))
+                .toList();
+        sightings.clear();
+        all.forEach(each -> note(each.stamp.epoch(), each.stamp.micros(), each.clockNs));
     }
 
     /** Oldest first. */

@@ -114,7 +114,8 @@ public final class ShardReplica implements Duty {
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
 
-        pastStamps = new PastStamps(loop, disk, identity.shardMark(), journal, state.journalEpoch);
+        pastStamps =
+                new PastStamps(loop, disk, identity.shardMark(), journal, state.journalEpoch, replication.timeline());
         var crossing = new Crossing(2 * settings.chunkBytes());
         matcher = new MatcherView(crossing, settings.maxWaiting());
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);

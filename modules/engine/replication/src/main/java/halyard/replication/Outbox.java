@@ -20,6 +20,7 @@ final class Outbox {
     private final Ballot ballot;
     private final Campaign campaign;
     private final Leadership leadership;
+    private final SightingExchange sightings;
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
     private long nextSparedSendNs;
@@ -31,7 +32,8 @@ final class Outbox {
             Intake intake,
             Ballot ballot,
             Campaign campaign,
-            Leadership leadership) {
+            Leadership leadership,
+            SightingExchange sightings) {
         this.self = self;
         this.peers = peers;
         this.timeouts = timeouts;
@@ -39,6 +41,7 @@ final class Outbox {
         this.ballot = ballot;
         this.campaign = campaign;
         this.leadership = leadership;
+        this.sightings = sightings;
         for (Peer peer : peers) {
             statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
             shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts);
@@ -46,6 +49,7 @@ final class Outbox {
     }
 
     void onLinkChanged(Peer peer) {
+        sightings.onLinkChanged(peer);
         statuses[peer.site.ordinal()].sendSoon();
         shippers[peer.site.ordinal()].stop();
     }
@@ -63,6 +67,7 @@ final class Outbox {
                 deadline = Math.min(deadline, nextSparedSendNs);
                 continue;
             }
+            sightings.sendIfDue(peer, link, nowNs);
             StatusSender status = statuses[peer.site.ordinal()];
 
             StatusEncoder fields = status.begin(nowNs, shownRole())

@@ -14,6 +14,7 @@ import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.StampTimeline;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ public final class Replication {
     private final Campaign campaign;
     private final Backing backing;
     private final Leadership leadership;
+    private final SightingExchange sightings;
     private final Outbox outbox;
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;
@@ -71,11 +73,12 @@ public final class Replication {
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
         backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
-        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
+        sightings = new SightingExchange(self);
+        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, sightings);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
-        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, this::stop);
+        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, sightings, this::stop);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
@@ -127,6 +130,11 @@ public final class Replication {
     /** Such a replica would keep orders waiting, so it leads only while no peer can. */
     public void setUnfit(boolean unfit) {
         self.unfit = unfit;
+    }
+
+    /** The replica adds its own sightings of final batches, and the peers' come by themselves. */
+    public StampTimeline timeline() {
+        return sightings.timeline;
     }
 
     public Levels levels() {

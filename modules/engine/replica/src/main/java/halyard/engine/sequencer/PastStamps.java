@@ -34,7 +34,7 @@ public final class PastStamps {
     }
 
     private final Loop loop;
-    private final StampTimeline timeline = new StampTimeline();
+    private final StampTimeline timeline;
     private final TimelineFile file;
     private final Long2ObjectHashMap<GatewayClock> clocks = new Long2ObjectHashMap<>();
     // When this process started, and where its journal ended then.
@@ -45,7 +45,8 @@ public final class PastStamps {
     private int finalEpoch;
 
     /** Blocks. {@code matchedEpoch} is that of the last batch in the checkpoint. */
-    public PastStamps(Loop loop, Disk disk, long shardMark, Journal journal, int matchedEpoch) {
+    public PastStamps(Loop loop, Disk disk, long shardMark, Journal journal, int matchedEpoch, StampTimeline timeline) {
+        this.timeline = timeline;
         this.loop = loop;
         startedNs = loop.nanoTime();
         endAtStart = journal.end();
