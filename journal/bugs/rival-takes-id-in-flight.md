@@ -10,6 +10,7 @@ The amendment reached the other order.
 1. A use of B counted as earlier if its stamp was before the gateway's time of day when the amendment came. In seed 105 that clock was 7 s ahead, and the reuse came 0.3 s later.
 2. A replace that was over 8 deep in a pipeline, whose first reference its port had not heard of, followed B whenever that was sequenced.
 3. A list whose first and last names lead to one order counts as a chain that was sent again. In seed 153 a request between the two named its own ID, B, so both names were B.
+4. A port makes a reuse of B wait for the requests that name B, but did so only if it had read a request with that ID. In seed 73 it had not, and a cancel with the ID B passed the replace that named it.
 
 **Fix.**
 
@@ -17,6 +18,7 @@ The amendment reached the other order.
    Earlier moments are [dated by stamps](chain-invalid-after-takeover.md).
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
 3. The two names must differ.
+4. An unheard ID gets a stand-in, which later amendments with that ID wait for.
 
 **Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
 A status query has only what its gateway has seen to go by.
@@ -25,5 +27,5 @@ A deep pipeline whose root has left the sequencer's ring asks the matcher about 
 **Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.
 Next came the least that the primary's clock can have shown, which needs no assumption. It is early by a one-way trip, so 4 of 100 seeds refused a sound chain of a client that had just moved to West.
 
-**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
+**Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
 `OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` has a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -363,6 +363,21 @@ class LongChainTest {
     }
 
     @Test
+    void aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt() {
+        RequestNote waiting = client.read(replace("waiting", "unheard"));
+        Action taking = cancel("other");
+        taking.clientId.set(order("unheard").clientId);
+        client.send(taking);
+        venue.run(50);
+        assertThat(client.answers).isEmpty();
+
+        client.send(replace("waiting", "unheard"), waiting);
+
+        assertThat(endedOrders()).containsExactly("other");
+        assertThat(client.answers).containsExactly("waiting acked", "unheard acked");
+    }
+
+    @Test
     void aReplaceDeepInAPipelineFollowsNoLaterReuse() {
         sequence(replace("p0", "r0"));
         IntStream.rangeClosed(1, 12).forEach(i -> client.read(replace("p" + i, "p" + (i - 1))));

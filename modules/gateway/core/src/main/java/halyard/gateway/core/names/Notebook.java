@@ -140,12 +140,26 @@ public final class Notebook {
     }
 
     private RequestNote write(GatewayCore core, PortNotes.Table table, RequestNote note) {
-        note.begin(noteOf(core, note.own));
+        RequestNote replaced = noteOf(core, note.own);
+        note.begin(replaced == null && note.isAmendment() ? port.unheard.get(note.own) : replaced);
+        if (note.namesUnheardId() && !note.named().equals(note.own.id())) {
+            note.hold(standInFor(core, note.own.withId(note.named())));
+        }
         if (!ofClient.isEmpty()) {
             note.own.withVaguerScopes().forEach(ofClient::retire);
         }
         table.put(note);
         return note;
+    }
+
+    private RequestNote standInFor(GatewayCore core, SpelledId id) {
+        RequestNote standIn = port.unheard.remove(id);
+        if (standIn == null) {
+            standIn = new RequestNote(id, 0, 0, 0, NameList.UNDATED, nowNs(core));
+            standIn.fail();
+        }
+        port.unheard.put(id, standIn);
+        return standIn;
     }
 
     private RequestNote bound(GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {

@@ -19,15 +19,15 @@ public final class PortNotes {
     /** Of notes whose IDs have been used again, and which later notes may still be bound to. */
     private static final int MAX_REPLACED = 32_768;
 
+    private static final int MAX_UNHEARD = 32_768;
+
     /** What an ack said of an ID. An operator's resume may give it up, so it holds only in its era. */
     record Fact(ClientId firstId, int era, long serial) {}
 
-    final Map<SpelledId, Fact> facts = new LinkedHashMap<>() {
-        @Override
-        protected boolean removeEldestEntry(Map.Entry<SpelledId, Fact> eldest) {
-            return size() > MAX_FACTS;
-        }
-    };
+    final Map<SpelledId, Fact> facts = keepingTheLatest(MAX_FACTS);
+
+    /** Stand-ins for IDs that requests have named, and that no request here has had. */
+    final Map<SpelledId, RequestNote> unheard = keepingTheLatest(MAX_UNHEARD);
 
     private final Int2ObjectHashMap<Table> byFirm = new Int2ObjectHashMap<>();
     private final ArrayDeque<RequestNote> replaced = new ArrayDeque<>();
@@ -53,6 +53,15 @@ public final class PortNotes {
 
     long nextSerial() {
         return ++lastSerial;
+    }
+
+    private static <V> Map<SpelledId, V> keepingTheLatest(int count) {
+        return new LinkedHashMap<>() {
+            @Override
+            protected boolean removeEldestEntry(Map.Entry<SpelledId, V> eldest) {
+                return size() > count;
+            }
+        };
     }
 
     /** The latest note of each ID that has had no ack, oldest first. */

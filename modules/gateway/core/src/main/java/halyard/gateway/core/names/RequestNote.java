@@ -66,7 +66,9 @@ public final class RequestNote {
     /** How many requests that are bound to it would suffer if its ID were sequenced for another order. */
     private int holders;
 
-    private boolean holdsVia;
+    /** The note that counts this request among its {@link #holders}. */
+    private @Nullable RequestNote held;
+
     private long busyUntilNs;
 
     /** The {@link NameChecks} have looked {@link #named} up since this request came. */
@@ -191,9 +193,7 @@ public final class RequestNote {
             basis = via.basis;
         }
         if (via != null && !via.own.id().equals(own.id())) {
-            holdsVia = true;
-            via.holders++;
-            via.busyUntilNs = busyUntilNs;
+            hold(via);
         }
         if (replaced != null && !replaced.isAcked(cameNs)) {
             // One root is no proof if the ways there differ: an ID on one of them may have been in use all along.
@@ -240,9 +240,19 @@ public final class RequestNote {
         return leadsOn(via, nowNs) ? via : null;
     }
 
+    boolean namesUnheardId() {
+        return via == null && isAmendment() && !namesFirstId;
+    }
+
+    /** Keeps the note's ID from going to another order until this request is over. */
+    void hold(RequestNote note) {
+        held = note;
+        note.holders++;
+        note.busyUntilNs = busyUntilNs;
+    }
+
     boolean needsCheck(long nowNs) {
-        boolean namesUnheardId = via == null && isAmendment() && !namesFirstId;
-        return !isChecked && hasFailed(nowNs) && (namesUnheardId || leadsOn(via, nowNs));
+        return !isChecked && hasFailed(nowNs) && (namesUnheardId() || leadsOn(via, nowNs));
     }
 
     void onCheckBegun(long nowNs) {
@@ -260,10 +270,10 @@ public final class RequestNote {
     /** The ID that it names may be used again as far as this request goes. */
     void release() {
         checkedByNs = Long.MIN_VALUE;
-        if (holdsVia && via != null) {
-            via.holders--;
+        if (held != null) {
+            held.holders--;
         }
-        holdsVia = false;
+        held = null;
     }
 
     private void unlink() {
