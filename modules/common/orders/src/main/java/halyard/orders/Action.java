@@ -1,5 +1,8 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+import static halyard.orders.ByteWriter.putWord;
+
 import org.jspecify.annotations.Nullable;
 
 /** One order action. Mutable and reused; fields that its kind doesn't use mean nothing. */
@@ -192,27 +195,30 @@ public final class Action {
     }
 
     public void write(ByteWriter out) {
+        byte[] base = out.base();
+        long at = out.open();
         if (attemptTag != NO_ATTEMPT || hasTerms) {
             int firstByte = PREFIX | (hasTerms ? TERMS_BIT : 0) | (attemptTag & ~PREFIX_MASK & 0xFF);
-            out.writeWord(firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
+            at = putWord(base, at, firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
         }
         int time = timeInForce.ordinal();
         int flags = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         flags |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
-        out.writeByte(kind.ordinal() | flags | (reservation ? RESERVATION_BIT : 0));
-        out.writeVarLong(session);
-        out.writeVarLong(account);
-        out.writeVarLong(instrument);
-        clientId.write(out);
+        at = putWord(base, at, kind.ordinal() | flags | (reservation ? RESERVATION_BIT : 0), 1);
+        at = putVarLong(base, at, session);
+        at = putVarLong(base, at, account);
+        at = putVarLong(base, at, instrument);
+        at = clientId.put(base, at);
         if (hasRef()) {
-            refId.write(out);
+            at = refId.put(base, at);
         }
         if (hasPrice()) {
-            out.writeVarLong(price);
+            at = putVarLong(base, at, price);
         }
         if (hasQuantity()) {
-            out.writeVarLong(quantity);
+            at = putVarLong(base, at, quantity);
         }
+        out.close(at);
         if (hasTerms) {
             terms.write(out);
         }

@@ -68,6 +68,20 @@ public final class ByteReader {
 
     /** Reads a number that is not negative, seven bits to a byte. */
     public long readVarLong() {
+        int at = offset;
+        if (at <= lastWord) {
+            int bytes = UnsafeApi.getInt(array, address + at);
+            int lastBytes = ~bytes & SevenBits.TOP_BITS_OF_INT;
+            int last = at + (Integer.numberOfTrailingZeros(lastBytes) >>> 3);
+            if (lastBytes != 0 && last < limit) {
+                offset = last + 1;
+                return SevenBits.gatherInt(bytes & (lastBytes ^ (lastBytes - 1)));
+            }
+        }
+        return readAnyVarLong();
+    }
+
+    private long readAnyVarLong() {
         long word = peekWord(0);
         long lastBytes = ~word & Ascii.TOP_BITS;
         if (lastBytes == 0) {
@@ -125,6 +139,19 @@ public final class ByteReader {
         int wanted = offset + distance;
         int from = Math.min(wanted, lastWord);
         return UnsafeApi.getLong(array, address + from) >>> ((wanted - from) * Byte.SIZE);
+    }
+
+    /** Whether the buffer has so many bytes from an offset on, though perhaps past the limit. */
+    boolean hasBytesAt(int from, int count) {
+        return from >= 0 && from <= lastWord + Long.BYTES - count;
+    }
+
+    byte @Nullable [] base() {
+        return array;
+    }
+
+    long placeOf(int from) {
+        return address + from;
     }
 
     void skip(int count) {

@@ -1,9 +1,11 @@
 package halyard.orders;
 
 import java.nio.charset.StandardCharsets;
+import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.UnsafeApi;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,11 @@ public final class ClientId {
     private static final int LENGTH_MASK = 0x3F;
     /** A UUID and most other IDs fit in three words, which are handled without a branch. */
     private static final int USUAL_BYTES = 3 * Long.BYTES;
+
+    /** What an ID of each length has of its third word. */
+    private static final long[] MASKS = IntStream.rangeClosed(0, MAX_ENCODED_LENGTH)
+            .mapToLong(length -> maskOf(length - 2 * Long.BYTES))
+            .toArray();
 
     // Fields and not an array, which would be one more cache miss. Bytes past the packed length are zero.
     private long word0;
@@ -91,8 +98,11 @@ public final class ClientId {
     /** A hash of the text before a counter's number. */
     public long stemHash(long seed) {
         long hash = seed;
-        for (int i = IdText.stemLength(this); i > 0; i--) {
-            hash = (hash ^ ((word(i >>> 3) >>> (i << 3)) & 0xFF)) * 0x9E3779B97F4A7C15L;
+        for (int last = IdText.stemLength(this); last > 0; ) {
+            int first = Math.max(1, last & -Long.BYTES);
+            for (long bytes = word(last >>> 3) << (~last << 3); last >= first; last--, bytes <<= Byte.SIZE) {
+                hash = (hash ^ bytes >>> (Long.SIZE - Byte.SIZE)) * 0x9E3779B97F4A7C15L;
+            }
         }
         return mix(hash);
     }
@@ -171,14 +181,17 @@ public final class ClientId {
     }
 
     public void write(ByteWriter out) {
-        int length = packedLength();
-        out.writeWord(word0, inWord(length));
-        out.writeWord(word1, inWord(length - Long.BYTES));
-        out.writeWord(word2, inWord(length - 2 * Long.BYTES));
-        if (length > USUAL_BYTES) {
-            out.writeWord(word3, inWord(length - 3 * Long.BYTES));
-            out.writeWord(word4, inWord(length - 4 * Long.BYTES));
-        }
+        out.close(put(out.base(), out.open()));
+    }
+
+    /** See {@link ByteWriter#putWord}. */
+    long put(byte @Nullable [] base, long at) {
+        UnsafeApi.putLong(base, at, word0);
+        UnsafeApi.putLong(base, at + Long.BYTES, word1);
+        UnsafeApi.putLong(base, at + 2 * Long.BYTES, word2);
+        UnsafeApi.putLong(base, at + 3 * Long.BYTES, word3);
+        UnsafeApi.putLong(base, at + 4 * Long.BYTES, word4);
+        return at + packedLength();
     }
 
     public void read(ByteReader in) {
@@ -186,12 +199,26 @@ public final class ClientId {
         if (length == 1 || length > 1 + MAX_TEXT_LENGTH) {
             throw new MalformedDataException("a client ID has an impossible length");
         }
+        if (length <= USUAL_BYTES && in.hasBytesAt(in.offset(), USUAL_BYTES)) {
+            byte[] base = in.base();
+            long at = in.placeOf(in.offset());
+            word0 = UnsafeApi.getLong(base, at) & MASKS[length + 2 * Long.BYTES];
+            word1 = UnsafeApi.getLong(base, at + Long.BYTES) & MASKS[length + Long.BYTES];
+            word2 = UnsafeApi.getLong(base, at + 2 * Long.BYTES) & MASKS[length];
+            word3 = 0;
+            word4 = 0;
+        } else {
+            readAny(in, length);
+        }
+        in.skip(length);
+    }
+
+    private void readAny(ByteReader in, int length) {
         word0 = peek(in, 0, length);
         word1 = peek(in, Long.BYTES, length);
         word2 = peek(in, 2 * Long.BYTES, length);
         word3 = length > USUAL_BYTES ? peek(in, 3 * Long.BYTES, length) : 0;
         word4 = length > USUAL_BYTES ? peek(in, 4 * Long.BYTES, length) : 0;
-        in.skip(length);
     }
 
     static void skip(ByteReader in) {
@@ -241,12 +268,13 @@ public final class ClientId {
     }
 
     private static long peek(ByteReader in, int distance, int length) {
-        int halfBits = inWord(length - distance) * (Byte.SIZE / 2); // One shift can't be by all 64.
-        return in.peekWord(distance) & ~(-1L << halfBits << halfBits);
+        return in.peekWord(distance) & maskOf(length - distance);
     }
 
-    private static int inWord(int bytesLeft) {
-        return Math.max(0, Math.min(Long.BYTES, bytesLeft));
+    private static long maskOf(int bytesLeft) {
+        // One shift can't be by all 64.
+        int halfBits = Math.max(0, Math.min(Long.BYTES, bytesLeft)) * (Byte.SIZE / 2);
+        return ~(-1L << halfBits << halfBits);
     }
 
     private static long mixIfReached(long hash, long word, int bytesLeft) {

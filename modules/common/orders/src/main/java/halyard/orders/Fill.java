@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+
 /** One trade against a resting order, the maker. Mutable and reused. */
 public final class Fill {
     public static final int MAX_ENCODED_LENGTH = 96 + Trail.MAX_ENCODED_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
@@ -34,6 +36,19 @@ public final class Fill {
         return makerDetails.exists ? makerDetails.price : price;
     }
 
+    public void set(Fill other) {
+        price = other.price;
+        quantity = other.quantity;
+        makerOrderId = other.makerOrderId;
+        makerAccount = other.makerAccount;
+        makerSession = other.makerSession;
+        makerId.set(other.makerId);
+        makerOpenQuantity = other.makerOpenQuantity;
+        makerFilledQuantity = other.makerFilledQuantity;
+        makerTrail.set(other.makerTrail);
+        makerDetails.set(other.makerDetails);
+    }
+
     public void write(ByteWriter out) {
         if (makerTrail.exists) {
             out.writeByte(HAS_TRAIL);
@@ -43,13 +58,14 @@ public final class Fill {
             out.writeByte(HAS_DETAILS);
             makerDetails.write(out);
         }
-        out.writeVarLong(quantity);
-        out.writeVarLong(makerOrderId);
-        out.writeVarLong(makerAccount);
-        out.writeVarLong(makerSession);
-        makerId.write(out);
-        out.writeVarLong(makerOpenQuantity);
-        out.writeVarLong(makerFilledQuantity - quantity);
+        byte[] base = out.base();
+        long at = putVarLong(base, out.open(), quantity);
+        at = putVarLong(base, at, makerOrderId);
+        at = putVarLong(base, at, makerAccount);
+        at = putVarLong(base, at, makerSession);
+        at = makerId.put(base, at);
+        at = putVarLong(base, at, makerOpenQuantity);
+        out.close(putVarLong(base, at, makerFilledQuantity - quantity));
         if (makerTrail.exists) {
             makerTrail.write(out);
         }

@@ -99,14 +99,14 @@ final class IdText {
                 | (id.bytesAt(1 + stemLength + Long.BYTES) & 0x7F) << SevenBits.IN_A_WORD;
     }
 
+    /** Only a counter's bytes have their top bit set. */
     static int stemLength(ClientId id) {
-        int length = id.packedLength() - 1;
-        for (int dropped = Long.BYTES; dropped == Long.BYTES && length > 0; length -= dropped) {
-            int count = Math.min(Long.BYTES, length);
-            long last = id.bytesAt(1 + length - count) << (Long.SIZE - count * Byte.SIZE);
-            dropped = Long.numberOfLeadingZeros(~last & Ascii.TOP_BITS) >>> 3;
-        }
-        return length;
+        long counterBytes = (id.word(0) & Ascii.TOP_BITS & ~0xFF)
+                | (id.word(1) & Ascii.TOP_BITS) >>> 1
+                | (id.word(2) & Ascii.TOP_BITS) >>> 2
+                | (id.word(3) & Ascii.TOP_BITS) >>> 3
+                | (id.word(4) & Ascii.TOP_BITS) >>> 4;
+        return id.packedLength() - 1 - Long.bitCount(counterBytes);
     }
 
     static boolean isUuid(ClientId id) {

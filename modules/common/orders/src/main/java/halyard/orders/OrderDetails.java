@@ -24,6 +24,19 @@ public final class OrderDetails {
     /** What the public book had of it just before the event. */
     public long shownBefore;
 
+    public void set(OrderDetails other) {
+        if (!other.exists) {
+            clear();
+            return;
+        }
+        exists = true;
+        terms.set(other.terms);
+        price = other.price;
+        priority = other.priority;
+        reserve = other.reserve;
+        shownBefore = other.shownBefore;
+    }
+
     public void clear() {
         if (exists) {
             exists = false;

@@ -1,5 +1,8 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+import static halyard.orders.ByteWriter.putWord;
+
 /** What matching made of one action. Mutable and reused. */
 public final class Result {
     public static final int MAX_TRAIL_LENGTH = 1 + Trail.MAX_ENCODED_LENGTH + TradedValue.MAX_ENCODED_LENGTH;
@@ -89,23 +92,24 @@ public final class Result {
         if (extended) {
             writeExtension(out);
         }
-        if (trail.exists) {
-            out.writeByte(HAS_TRAIL);
-        }
+        byte[] base = out.base();
+        long at = putWord(base, out.open(), HAS_TRAIL, trail.exists ? 1 : 0);
         int described = change == BookChange.REMOVED ? DESCRIBED_REMOVED : DESCRIBED_RESIZED;
         int changeCode = orderPrice == 0 || extended ? change.ordinal() : described;
-        out.writeByte((extended ? 0 : outcome.ordinal()) | changeCode << 4 | side.ordinal() << 7);
-        out.writeVarLong(sequence);
-        out.writeVarLong(orderId == 0 ? 0 : sequence - orderId + 1);
-        out.writeVarLong(changeCode == DESCRIBED_REMOVED ? cancelledQuantity : openQuantity);
+        at = putWord(base, at, (extended ? 0 : outcome.ordinal()) | changeCode << 4 | side.ordinal() << 7, 1);
+        at = putVarLong(base, at, sequence);
+        at = putVarLong(base, at, orderId == 0 ? 0 : sequence - orderId + 1);
+        at = putVarLong(base, at, changeCode == DESCRIBED_REMOVED ? cancelledQuantity : openQuantity);
         if (changeCode >= DESCRIBED_REMOVED) {
-            out.writeVarLong(orderPrice);
+            at = putVarLong(base, at, orderPrice);
         }
-        out.writeVarLong(filledQuantity << 1 | (fillCount > 0 ? 1 : 0));
+        long filled = filledQuantity << 1 | (fillCount > 0 ? 1 : 0);
+        at = filled == 0 ? putWord(base, at, 0, 1) : putVarLong(base, at, filled);
         if (fillCount > 0) {
-            out.writeVarLong(fillCount);
-            out.writeVarLong(filledBefore);
+            at = putVarLong(base, at, fillCount);
+            at = putVarLong(base, at, filledBefore);
         }
+        out.close(at);
         if (trail.exists) {
             trail.write(out);
             if (fillCount > 0) {

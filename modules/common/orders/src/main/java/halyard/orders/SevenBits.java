@@ -4,7 +4,23 @@ package halyard.orders;
 final class SevenBits {
     static final int IN_A_WORD = 7 * Long.BYTES;
 
+    static final int IN_AN_INT = 7 * Integer.BYTES;
+    static final int TOP_BITS_OF_INT = 0x80808080;
+
     private SevenBits() {}
+
+    /** Most numbers fit an int, whose masks need no instructions of their own. */
+    static int gatherInt(int bytes) {
+        int bits = (bytes & 0x007F007F) | ((bytes & 0x7F007F00) >>> 1);
+        return (bits & 0xFFFF) | (bits >>> 16 << 14);
+    }
+
+    /** The number must fit {@link #IN_AN_INT} bits. Adding its upper bits to it moves them up by one. */
+    static int spreadInt(int number) {
+        int bits = number + (number & ~0x7F);
+        bits += bits & ~0x7FFF;
+        return bits + (bits & ~0x7FFFFF);
+    }
 
     /** Ignores each byte's top bit. */
     static long gather(long bytes) {

@@ -1,5 +1,7 @@
 package halyard.orders;
 
+import static halyard.orders.ByteWriter.putVarLong;
+
 import java.math.BigInteger;
 
 /** The sum of price times quantity over some fills, in ticks times lots, which may need 90 bits. Mutable and reused. */
@@ -71,8 +73,8 @@ public final class TradedValue {
     }
 
     public void write(ByteWriter out) {
-        out.writeVarLong(high);
-        out.writeVarLong(low);
+        byte[] base = out.base();
+        out.close(putVarLong(base, putVarLong(base, out.open(), high), low));
     }
 
     public void read(ByteReader in) {

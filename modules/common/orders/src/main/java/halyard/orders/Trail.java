@@ -30,6 +30,12 @@ public final class Trail {
         }
     }
 
+    public void set(Trail other) {
+        exists = other.exists;
+        latestId.set(other.latestId);
+        value.set(other.value);
+    }
+
     /** It must exist. */
     public void write(ByteWriter out) {
         value.write(out);

@@ -14,6 +14,18 @@ import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
 class ClientIdTest {
+    /** Stored marks depend on them. The sum is that of release 0.2.0. */
+    @Test
+    void stemsOfEveryLengthKeepTheirHashes() {
+        long sum = 0;
+        for (int length = 0; length <= 30; length++) {
+            sum += ClientId.of("abcdefghijklmnopqrstuvwxyz-ABC".substring(0, length) + "123456")
+                    .stemHash(7);
+        }
+
+        assertThat(sum).isEqualTo(3496521153587268878L);
+    }
+
     @Provide
     Arbitrary<String> ids() {
         var uuids = Arbitraries.randomValue(random -> new UUID(random.nextLong(), random.nextLong()).toString());
