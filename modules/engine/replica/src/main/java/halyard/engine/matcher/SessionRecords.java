@@ -4,6 +4,7 @@ import halyard.orders.EncodedLists;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
+import halyard.orders.SparseLongs;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -11,43 +12,42 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntHashSet;
 import org.agrona.collections.IntObjConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Each session's {@link SessionRecord}. A firm's session 0 also stands for the firm, as in a drop copy. */
 public final class SessionRecords {
-    private static final class Entry {
-        /** That of its firm's session 0. */
-        final Entry firm;
 
-        long reportNumber;
-        /** Only a bound, since a checkpoint before format 6 lacks it. So replicas may differ, and no hash covers it. */
-        long lastReportPosition;
+    private final IntHashSet known = new IntHashSet();
 
-        Entry(@Nullable Entry firm) {
-            this.firm = firm == null ? this : firm;
-        }
-    }
+    /**
+     * For each session, its last report's number and then that report's position. Positions are only bounds, since a checkpoint before
+     * format 6 lacks them. So replicas may differ, and no hash covers them.
+     */
+    private final SparseLongs lastReports = new SparseLongs();
 
-    private final Int2ObjectHashMap<Entry> entries = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<Map<SessionValue.Slot, SessionRecord.Stored>> values = new Int2ObjectHashMap<>();
-    private final Entry absent = new Entry(null);
     private long hash;
 
     public SessionRecord of(int session, long position) {
-        Entry entry = entries.getOrDefault(session, absent);
         // Those notes were the only actions that a session 0 ever had.
-        boolean hasNotes = entries.getOrDefault(firmOf(session), absent).reportNumber > 0;
+        boolean hasNotes = lastReports.get(numberKey(firmOf(session))) > 0;
         List<SessionRecord.Stored> stored =
                 List.copyOf(values.getOrDefault(session, Map.of()).values());
-        return new SessionRecord(position, entry.reportNumber, entry.lastReportPosition, hasNotes, stored);
+        return new SessionRecord(
+                position, lastReports.get(numberKey(session)), lastReports.get(positionKey(session)), hasNotes, stored);
     }
 
     public long nextReportNumber(int session, long position) {
-        Entry entry = entryOf(session);
-        entry.lastReportPosition = position;
-        entry.firm.lastReportPosition = position;
-        return ++entry.reportNumber;
+        int slot = lastReports.slotOf(numberKey(session));
+        long number = lastReports.getAt(slot) + 1;
+        lastReports.setAt(slot, number);
+        lastReports.setAt(slot + 1, position);
+        lastReports.set(positionKey(firmOf(session)), position);
+        if (number == 1) {
+            know(session);
+        }
+        return number;
     }
 
     /** Does nothing unless the value is its slot's next. */
@@ -76,36 +76,42 @@ public final class SessionRecords {
     }
 
     public void forEach(long position, IntObjConsumer<SessionRecord> reader) {
-        entries.forEachInt((session, entry) -> reader.accept(session, of(session, position)));
+        known.forEachInt(session -> reader.accept(session, of(session, position)));
     }
 
     /** Takes a record from a checkpoint. */
     public void restore(int session, SessionRecord record) {
-        Entry entry = entryOf(session);
-        entry.reportNumber = record.reportNumber();
-        entry.lastReportPosition = Math.max(entry.lastReportPosition, record.lastReportPosition());
-        entry.firm.lastReportPosition = Math.max(entry.firm.lastReportPosition, record.lastReportPosition());
+        know(session);
+        lastReports.set(numberKey(session), record.reportNumber());
+        raiseLastReport(session, record.lastReportPosition());
+        raiseLastReport(firmOf(session), record.lastReportPosition());
         record.values().forEach(this::restore);
     }
 
     private void restore(SessionRecord.Stored stored) {
         int session = stored.value().session();
-        entryOf(session);
+        know(session);
         SessionRecord.Stored last = values.computeIfAbsent(
                         session, (int unused) -> new EnumMap<>(SessionValue.Slot.class))
                 .put(stored.value().slot(), stored);
         hash += hashOf(stored) - (last == null ? 0 : hashOf(last));
     }
 
-    private Entry entryOf(int session) {
-        Entry entry = entries.get(session);
-        return entry != null ? entry : add(session);
+    private void know(int session) {
+        known.add(session);
+        known.add(firmOf(session));
     }
 
-    private Entry add(int session) {
-        var entry = new Entry(session == firmOf(session) ? null : entryOf(firmOf(session)));
-        entries.put(session, entry);
-        return entry;
+    private void raiseLastReport(int session, long position) {
+        lastReports.set(positionKey(session), Math.max(lastReports.get(positionKey(session)), position));
+    }
+
+    private static int numberKey(int session) {
+        return 2 * session;
+    }
+
+    private static int positionKey(int session) {
+        return 2 * session + 1;
     }
 
     private static int firmOf(int session) {
