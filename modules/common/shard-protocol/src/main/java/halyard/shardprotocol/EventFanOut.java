@@ -8,10 +8,10 @@ import halyard.orders.Fill;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
+import halyard.orders.SparseLongs;
 import java.util.function.IntConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,9 +32,8 @@ public final class EventFanOut {
 
     static final long ALL_SEATS = -1;
     private static final long NO_PIECE = -1;
-    private static final int NO_SESSION = -1;
 
-    private final Long2LongHashMap seatsByTopic = new Long2LongHashMap(0);
+    private final SparseLongs seatsByTopic = new SparseLongs();
     private final EventReader event = new EventReader();
     private final ExcerptWriter excerpt = new ExcerptWriter();
     private final UnsafeBuffer piece = new UnsafeBuffer(new byte[MAX_PIECE]);
@@ -49,8 +48,6 @@ public final class EventFanOut {
     private boolean hasMixedGroup;
     private boolean wasDealt;
     private int wideTopics;
-    private int lastSession = NO_SESSION;
-    private long lastSeats;
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
     private long taken;
@@ -77,12 +74,12 @@ public final class EventFanOut {
     }
 
     void want(long seat, int topic, boolean wanted) {
-        long seats = wanted ? seatsByTopic.get(topic) | seat : seatsByTopic.get(topic) & ~seat;
-        long before = seats == 0 ? seatsByTopic.remove(topic) : seatsByTopic.put(topic, seats);
+        long before = seatsByTopic.get(topic);
+        long seats = wanted ? before | seat : before & ~seat;
+        seatsByTopic.set(topic, seats);
         if (Topic.isWiderThanASession(topic)) {
             wideTopics += Long.bitCount(seats) - Long.bitCount(before);
         }
-        lastSession = NO_SESSION;
         pieceOffset = NO_PIECE;
     }
 
@@ -174,6 +171,10 @@ public final class EventFanOut {
                 if ((groups.seats(group) & seat) == 0) {
                     excerpt.skip(groups.size(group));
                 } else {
+                    // A gateway's actions come in runs, which take one copy.
+                    while (groups.end(group) < blockEnd && (groups.seats(group + 1) & seat) != 0) {
+                        group++;
+                    }
                     excerpt.keep(piece, start, groups.end(group));
                 }
             }
@@ -203,10 +204,17 @@ public final class EventFanOut {
         }
     }
 
-    /** A group that spans blocks goes to all, because a later fill is no use without its action. */
+    /** The start of a group that spans blocks goes to all, because a later fill is no use without its action. */
     private void sortBlock(int block) {
-        long seats = EventBlock.continuesGroup(piece, block) ? ALL_SEATS : 0;
+        int end = block + EventBlock.length(piece, block);
         event.wrapBlock(piece, block);
+        if (EventBlock.continuesGroup(piece, block)) {
+            sortRestOfGroup(end);
+            if (event.offset() == end) {
+                return;
+            }
+        }
+        long seats = 0;
         while (nextEvent()) {
             seats |= seatsOfEvent();
             if (event.endsGroup) {
@@ -217,6 +225,23 @@ public final class EventFanOut {
         if (!event.endsGroup) {
             groups.add(event.offset(), ALL_SEATS);
         }
+    }
+
+    /**
+     * An uncross or a cascade is dealt step by step. A block's first and last steps go to all, since they may span blocks themselves, and
+     * every reader must see the group end.
+     */
+    private void sortRestOfGroup(int blockEnd) {
+        long seats = ALL_SEATS;
+        while (event.next() && !event.endsGroup && event.offset() < blockEnd) {
+            seats = seats == ALL_SEATS ? seats : seats | seatsOfEvent();
+            if (event.endsAnswer) {
+                groups.addStep(event.offset(), seats);
+                seats = 0;
+            }
+        }
+        int endOfLastStep = event.offset();
+        groups.add(endOfLastStep, ALL_SEATS);
     }
 
     private boolean nextEvent() {
@@ -254,13 +279,8 @@ public final class EventFanOut {
                 | (wideTopics == 0 ? 0 : seatsByTopic.get(Topic.ofInstrument(action.instrument)));
     }
 
-    /** A session's actions come in runs. */
     private long seatsOfSession(int session) {
-        if (session != lastSession) {
-            lastSession = session;
-            lastSeats = seatsByTopic.get(session)
-                    | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
-        }
-        return lastSeats;
+        return seatsByTopic.get(session)
+                | (wideTopics == 0 ? 0 : seatsByTopic.get(SessionKey.of(SessionKey.firm(session), 0)));
     }
 }

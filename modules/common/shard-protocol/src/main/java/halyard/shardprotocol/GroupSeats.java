@@ -22,7 +22,7 @@ final class GroupSeats {
         return seats[group];
     }
 
-    /** 1, unless it is a run of groups that an excerpt has left out. */
+    /** How many positions a seat is told of if it doesn't get this one. */
     int size(int group) {
         return sizes[group];
     }
@@ -46,6 +46,12 @@ final class GroupSeats {
         sizes[count] = 1;
         seats[count++] = wanting;
         hasOneForAll |= wanting == EventFanOut.ALL_SEATS;
+    }
+
+    /** One step in the middle of a long group. */
+    void addStep(int end, long wanting) {
+        add(end, wanting);
+        sizes[count - 1] = 0;
     }
 
     void addOmitted(int end, int size) {

@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.book.BookMemory;
 import halyard.engine.TestShard;
 import halyard.events.EventBlock;
+import halyard.events.EventKind;
+import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ByteWriter;
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
+import halyard.orders.TradingState;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Topic;
@@ -70,6 +76,48 @@ class EventFanOutTest implements BatchMatcher.Sink {
         writer.control(new Control.SetSessionValues(List.of()));
         writer.flush();
         assertThat(reading.seatsConcerned()).isZero();
+    }
+
+    @Test
+    void aLargeUncrossGivesEachSeatAllItsOwnFillsAndFewOthers() {
+        int sessions = 20;
+        int trades = 5000;
+        state.raiseFeatureLevel(FeatureLevel.MARKETS);
+        for (int number = 1; number <= sessions + 1; number++) {
+            seatFor(SessionKey.of(1, number));
+        }
+        new MarketControl.StartCall(1, CallKind.OPENING, 0, TradingState.OPEN, true).write(entries);
+        for (int i = 0; i < 2 * trades; i++) {
+            add(SessionKey.of(1, 1 + i % sessions), 1, i % 2 == 0 ? Side.BUY : Side.SELL, 1, 100);
+        }
+        match();
+        undealtLength = 0;
+        new MarketControl.Uncross(1).write(entries);
+        match();
+
+        for (int number = 1; number <= sessions + 1; number++) {
+            int session = SessionKey.of(1, number);
+            long seat = seats.get(number - 1).reading.bit;
+            var event = new EventReader();
+            int fills = 0;
+            int own = 0;
+            for (int block = 0; block < undealtLength; block += EventBlock.length(undealt, block)) {
+                // A gateway deals its excerpt on to its workers.
+                reading.load(block, undealt, block, EventBlock.length(undealt, block));
+                byte[] ofGateway = excerpts(reading, seat | seats.get(0).reading.bit);
+                reading.load(block, new UnsafeBuffer(ofGateway), 0, ofGateway.length);
+                for (event.wrapBlock(new UnsafeBuffer(excerpts(reading, seat)), 0); event.next(); ) {
+                    if (event.kind == EventKind.FILL) {
+                        fills++;
+                        own += event.action.session == session || event.fill.makerSession == session ? 1 : 0;
+                    }
+                }
+            }
+            assertThat(own).isEqualTo(number <= sessions ? 2 * trades / sessions : 0);
+            assertThat(fills - own).isLessThan(trades / 20);
+            assertThat(event.position).isEqualTo(state.position);
+            assertThat(event.endsGroup).isTrue();
+        }
     }
 
     static LongStream seeds() {
