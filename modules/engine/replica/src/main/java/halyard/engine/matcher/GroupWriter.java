@@ -5,7 +5,6 @@ import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.Cut;
@@ -14,24 +13,16 @@ import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.StepKind;
-import org.agrona.ExpandableArrayBuffer;
 
 /** Writes the group of events of one journal entry, as the books tell of it, and numbers each session's reports. */
 final class GroupWriter implements StepListener {
     private static final int ACTIONS_A_POSITION_NOTE = 2;
-    private static final int FILL = 0;
-    private static final int CUT = 1;
 
     private final EventWriter events;
     private final BatchMatcher.Sink sink;
     private final ByteReader entries;
 
-    // A step goes before its fills and cuts, and is known only after them.
-    private final ExpandableArrayBuffer held = new ExpandableArrayBuffer();
-    private final ByteWriter heldOut = new ByteWriter().wrap(held, 0);
-    private final ByteReader heldIn = new ByteReader();
-    private final Fill fill = new Fill();
-    private final Cut cut = new Cut();
+    private final HeldParts held = new HeldParts();
     private SessionRecords sessions = new SessionRecords();
     private long position;
     private boolean hasEvent;
@@ -74,14 +65,12 @@ final class GroupWriter implements StepListener {
 
     @Override
     public void onFill(Fill made) {
-        heldOut.writeByte(FILL);
-        made.write(heldOut);
+        held.add(made);
     }
 
     @Override
     public void onCut(Cut made) {
-        heldOut.writeByte(CUT);
-        made.write(heldOut);
+        held.add(made);
     }
 
     @Override
@@ -101,7 +90,7 @@ final class GroupWriter implements StepListener {
         if (isEntry && position % ACTIONS_A_POSITION_NOTE == 0) {
             sink.notePosition(start, position);
         }
-        if (heldOut.offset() > 0) {
+        if (!held.isEmpty()) {
             writeHeld(action, result);
         }
     }
@@ -131,20 +120,18 @@ final class GroupWriter implements StepListener {
         if (result.cutCount > 0) {
             sink.noteMixedGroup();
         }
-        heldIn.wrap(held, 0, heldOut.offset());
         int owner = BatchMatcher.otherOwner(action, result);
-        while (heldIn.hasMore()) {
-            if (heldIn.readByte() == CUT) {
-                cut.read(heldIn);
+        while (!held.isEmpty()) {
+            Fill fill = held.takeFill();
+            if (fill == null) {
+                Cut cut = held.cut;
                 sink.note(cut, events.cut(cut, sessions.nextReportNumber(cut.order.session, position)));
                 continue;
             }
-            fill.read(heldIn);
             long takerReport = sessions.nextReportNumber(action.session, position);
             long ownerReport = owner == EventReader.NO_OWNER ? 0 : sessions.nextReportNumber(owner, position);
             long makerReport = sessions.nextReportNumber(fill.makerSession, position);
             sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
-        heldOut.wrap(held, 0);
     }
 }

@@ -1,0 +1,104 @@
+package halyard.engine.matcher;
+
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.Cut;
+import halyard.orders.Fill;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import org.agrona.ExpandableArrayBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A step's fills and cuts, until the step itself is known and has been written. The first few fills are kept as they are. A sweep's millions are
+ * encoded, in pages that are never copied again. All that were added must be taken before any more are.
+ */
+final class HeldParts {
+    private static final int KEPT_FILLS = 16;
+    private static final int PAGE_BYTES = 32 << 10;
+    private static final int FILL = 0;
+    private static final int CUT = 1;
+
+    /** What {@link #takeFill} last found in place of a fill. */
+    final Cut cut = new Cut();
+
+    private final Fill[] kept = new Fill[KEPT_FILLS];
+    private final ArrayDeque<byte[]> fullPages = new ArrayDeque<>();
+    private final ExpandableArrayBuffer lastPage = new ExpandableArrayBuffer();
+    private final ByteWriter out = new ByteWriter().wrap(lastPage, 0);
+    private final UnsafeBuffer fullPage = new UnsafeBuffer();
+    private final ByteReader in = new ByteReader();
+    private final Fill decoded = new Fill();
+    private int keptCount;
+    private int keptTaken;
+    private int count;
+
+    HeldParts() {
+        Arrays.setAll(kept, unused -> new Fill());
+    }
+
+    boolean isEmpty() {
+        return count == 0;
+    }
+
+    void add(Fill fill) {
+        if (count == keptCount && keptCount < KEPT_FILLS) {
+            kept[keptCount++].set(fill);
+        } else {
+            fill.write(begin(FILL));
+        }
+        count++;
+    }
+
+    void add(Cut made) {
+        made.write(begin(CUT));
+        count++;
+    }
+
+    /** Takes the oldest part. It is valid until the next call, and null if it is a {@link #cut}. */
+    @Nullable
+    Fill takeFill() {
+        count--;
+        if (keptCount == 0) {
+            return decode();
+        }
+        Fill fill = kept[keptTaken++];
+        if (keptTaken == keptCount) {
+            keptTaken = 0;
+            keptCount = 0;
+        }
+        return fill;
+    }
+
+    private ByteWriter begin(int kind) {
+        if (out.offset() >= PAGE_BYTES) {
+            fullPages.add(Arrays.copyOf(lastPage.byteArray(), out.offset()));
+            out.wrap(lastPage, 0);
+        }
+        out.writeByte(kind);
+        return out;
+    }
+
+    private @Nullable Fill decode() {
+        if (!in.hasMore()) {
+            turnPage();
+        }
+        if (in.readByte() == CUT) {
+            cut.read(in);
+            return null;
+        }
+        decoded.read(in);
+        return decoded;
+    }
+
+    private void turnPage() {
+        if (fullPages.isEmpty()) {
+            in.wrap(lastPage, 0, out.offset());
+            out.wrap(lastPage, 0);
+        } else {
+            fullPage.wrap(fullPages.remove());
+            in.wrap(fullPage, 0, fullPage.capacity());
+        }
+    }
+}
