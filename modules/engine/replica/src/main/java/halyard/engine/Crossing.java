@@ -10,7 +10,7 @@ import halyard.runtime.Mailbox;
  * {@link SequencerView} the matcher's.
  */
 public final class Crossing {
-    /** To the matcher: a journal offset, and then the final batch there. */
+    /** To the matcher: a journal offset, and then a run of final batches from there. */
     public static final int BATCH = 0;
     /** To the matcher: a {@link Question}. */
     public static final int QUESTION = 1;

@@ -45,12 +45,15 @@ public final class BatchMatcher {
     private final ControlMatcher controls;
     private final ByteReader entries = new ByteReader();
     private final Action[] group = new Action[Books.PREFETCH_GROUP];
-    /** Where each action of the group starts among the entries, and then where the last ends. */
-    private final int[] bounds = new int[Books.PREFETCH_GROUP + 1];
+    // Where each action of the group lies in the run.
+    private final int[] starts = new int[Books.PREFETCH_GROUP];
+    private final int[] ends = new int[Books.PREFETCH_GROUP];
 
     private final Result result = new Result();
     private final GroupWriter writer;
     private @Nullable MatchedState current;
+    private int groupSize;
+    private int matchedOfGroup;
 
     public BatchMatcher(Sink sink) {
         this.sink = sink;
@@ -60,6 +63,14 @@ public final class BatchMatcher {
     }
 
     public void match(MatchedState state, DirectBuffer buffer, int batch) {
+        matchInRun(state, buffer, batch, batch + Batch.length(buffer, batch));
+    }
+
+    /**
+     * Matches one of a run of batches, and reads ahead so that small ones share their cache misses. The rest of the run must be matched
+     * next, from the same buffer.
+     */
+    public void matchInRun(MatchedState state, DirectBuffer buffer, int batch, int runEnd) {
         current = state;
         int length = Batch.length(buffer, batch);
         events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
@@ -69,16 +80,19 @@ public final class BatchMatcher {
         }
         state.setClock(Batch.timeMicros(buffer, batch));
         writer.beginBatch(state.sessions);
-        int start = Batch.entriesStart(buffer, batch);
-        entries.wrap(buffer, batch + start, length - start);
-        while (entries.hasMore()) {
-            if (Control.isNext(entries)) {
+        int end = batch + length;
+        for (int at = batch + Batch.entriesStart(buffer, batch); at < end; ) {
+            if (matchedOfGroup < groupSize) {
+                at = matchGroup(state, end);
+            } else if (Control.isNext(entries.wrap(buffer, at, end - at))) {
                 state.position++;
                 writer.begin(state.position);
                 controls.apply(
                         Control.read(entries), state, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
+                at = entries.offset();
             } else {
-                matchGroup(state);
+                readGroup(buffer, end, runEnd);
+                state.books.prefetch(group, groupSize);
             }
         }
         events.flush();
@@ -89,19 +103,34 @@ public final class BatchMatcher {
         state.journalMicros = state.featureLevel() < FeatureLevel.CUTS ? 0 : Batch.timeMicros(buffer, batch);
     }
 
-    private void matchGroup(MatchedState state) {
+    /** Goes on into later batches, up to the first entry that is no action. */
+    private void readGroup(DirectBuffer buffer, int nextBatch, int runEnd) {
+        int batch = nextBatch;
         int count = 0;
-        bounds[0] = entries.offset();
         do {
-            group[count++].read(entries);
-            bounds[count] = entries.offset();
+            starts[count] = entries.offset();
+            group[count].read(entries);
+            ends[count++] = entries.offset();
+            if (!entries.hasMore() && batch < runEnd && !Batch.isStartRecord(buffer, batch)) {
+                entries.wrap(buffer, batch + Batch.HEADER_LENGTH, Batch.length(buffer, batch) - Batch.HEADER_LENGTH);
+                batch += Batch.length(buffer, batch);
+            }
         } while (count < group.length && entries.hasMore() && !Control.isNext(entries));
-        state.books.prefetch(group, count);
-        for (int i = 0; i < count; i++) {
-            writer.beginAction(state.position + 1 + i, bounds[i], bounds[i + 1]);
-            state.books.apply(group[i], result, writer);
+        groupSize = count;
+        matchedOfGroup = 0;
+    }
+
+    /** Matches the group's actions that are in this batch, and returns their end. */
+    private int matchGroup(MatchedState state, int batchEnd) {
+        int first = matchedOfGroup;
+        int next = first;
+        for (; next < groupSize && starts[next] < batchEnd; next++) {
+            writer.beginAction(state.position + 1 + next - first, starts[next], ends[next]);
+            state.books.apply(group[next], result, writer);
         }
-        state.position += count;
+        state.position += next - first;
+        matchedOfGroup = next;
+        return ends[next - 1];
     }
 
     /** The session that must hear an action's fills besides its sender, or none. */

@@ -5,6 +5,7 @@ import halyard.engine.Crossing;
 import halyard.engine.ReplicaSettings;
 import halyard.events.EventBlock;
 import halyard.history.History;
+import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Cut;
@@ -18,7 +19,7 @@ import org.agrona.DirectBuffer;
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */
 public final class ShardMatcher implements BatchMatcher.Sink {
     private static final int LONG_GROUP_BLOCKS = 4;
-    /** Where a batch starts in its message. */
+    /** Where the first batch starts in its message. */
     private static final int BATCH = Long.BYTES;
 
     private final Mailbox.Receiver feed;
@@ -112,13 +113,10 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     /** Whether the next batch is here, and may be matched now. */
     boolean hasWork() {
         while (feed.peek() != Mailbox.EMPTY) {
-            if (feed.message().getLong(0) == offset()) {
+            if (nextBatch() < feed.message().capacity()) {
                 return hasWholeHistory() && !history.isBackedUp() && !historyCheck.isBackedUp();
             }
-            if (feed.message().getLong(0) > offset()) {
-                throw new IllegalStateException("the matcher was not sent the batch at byte " + offset());
-            }
-            feed.remove(); // A jump has passed it.
+            feed.remove();
         }
         return false;
     }
@@ -126,13 +124,30 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     /** Matches whole batches until about so many bytes are done. */
     void work(int bytes) {
         for (long stopAt = offset() + bytes; offset() < stopAt && hasWork(); feed.remove()) {
-            long before = state.position;
-            batches.match(state, feed.message(), BATCH);
-            if (state.position / markEvery != before / markEvery) {
-                sequencer.mark(state.position, state.digest());
+            DirectBuffer run = feed.message();
+            for (int batch = nextBatch(); batch < run.capacity(); batch += Batch.length(run, batch)) {
+                long before = state.position;
+                batches.matchInRun(state, run, batch, run.capacity());
+                if (state.position / markEvery != before / markEvery) {
+                    sequencer.mark(state.position, state.digest());
+                }
             }
         }
         census.publish(state);
+    }
+
+    /** Where it lies in the first message. A jump may have passed some of that message's batches, or all. */
+    private int nextBatch() {
+        DirectBuffer run = feed.message();
+        long wanted = BATCH + offset() - run.getLong(0);
+        int batch = BATCH;
+        while (batch < wanted && batch < run.capacity()) {
+            batch += Batch.length(run, batch);
+        }
+        if (batch > wanted) {
+            throw new IllegalStateException("the matcher was not sent the batch at byte " + offset());
+        }
+        return batch;
     }
 
     @Override

@@ -6,10 +6,14 @@ import halyard.journal.Journal;
 import halyard.journal.JournalReader;
 import halyard.runtime.Mailbox;
 import org.agrona.MutableDirectBuffer;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** Hands final batches to the matcher, a bounded stretch ahead of what it has matched. */
 public final class MatcherFeed {
     private static final int BATCHES_AHEAD = 32;
+
+    /** Small batches share a message of up to this much, which the matcher takes whole. */
+    private static final int RUN_BYTES = 4 << 10;
 
     private final Journal journal;
     private final JournalReader reader;
@@ -18,6 +22,8 @@ public final class MatcherFeed {
     private final BatchTimes times;
     private final int mostAhead;
     private long sent;
+    private MutableDirectBuffer message = new UnsafeBuffer();
+    private int messageLength;
 
     public MatcherFeed(Journal journal, Crossing crossing, PastStamps pastStamps, BatchTimes times) {
         this.times = times;
@@ -43,14 +49,31 @@ public final class MatcherFeed {
                 break;
             }
             int length = Batch.length(reader.buffer(), batch);
-            MutableDirectBuffer message = batches.claim(Long.BYTES + length);
-            message.putLong(0, sent);
-            message.putBytes(Long.BYTES, reader.buffer(), batch, length);
-            batches.commit(Crossing.BATCH, Long.BYTES + length);
+            add(batch, length);
             pastStamps.onFinal(sent, Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
             sent += length;
             times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch));
         }
+        endMessage();
         batches.flush();
+    }
+
+    private void add(int batch, int length) {
+        if (messageLength == 0 || messageLength + length > message.capacity()) {
+            endMessage();
+            message = batches.claim(Long.BYTES
+                    + Math.max(length, (int) Math.min(RUN_BYTES, journal.knownFinal() - sent)));
+            message.putLong(0, sent);
+            messageLength = Long.BYTES;
+        }
+        message.putBytes(messageLength, reader.buffer(), batch, length);
+        messageLength += length;
+    }
+
+    private void endMessage() {
+        if (messageLength > 0) {
+            batches.commit(Crossing.BATCH, messageLength);
+            messageLength = 0;
+        }
     }
 }
