@@ -24,6 +24,8 @@ public final class KnownIds {
 
     private final SequencedIds latest;
     private final History history;
+    private final long[] ownHashes = new long[GROUP];
+    private final long[] refHashes = new long[GROUP];
     private final long[] screenHashes = new long[GROUP];
     private final int[] screenAccounts = new int[GROUP];
     private final int[] screened = new int[GROUP];
@@ -88,24 +90,21 @@ public final class KnownIds {
 
     /** Must precede all else that is asked of these attempts. Their cache misses overlap. */
     void prepare(Attempt[] group, int count) {
+        int cancels = 0;
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
             Action action = attempt.action;
             attempt.ownHash = latest.hash(action, action.clientId);
             attempt.refHash = action.kind == ActionKind.CANCEL ? latest.hash(action, action.refId) : attempt.ownHash;
             attempt.refInHistory = IdState.PENDING;
+            ownHashes[i] = attempt.ownHash;
+            refHashes[cancels] = attempt.refHash;
+            cancels += action.kind == ActionKind.CANCEL ? 1 : 0;
         }
-        long sum = 0;
-        for (int i = 0; i < count; i++) {
-            sum += latest.warmLine(group[i].ownHash) + latest.warmLine(group[i].refHash);
-        }
+        loaded += latest.warm(ownHashes, count, refHashes, cancels);
         while (!screenOwnIds(group, count)) {
             Thread.onSpinWait();
         }
-        for (int i = 0; i < count; i++) {
-            sum += latest.warmPlace(group[i].refHash);
-        }
-        loaded += sum;
     }
 
     IdState ofOwnId(Attempt attempt) {

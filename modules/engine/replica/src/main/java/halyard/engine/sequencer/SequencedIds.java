@@ -115,16 +115,21 @@ public final class SequencedIds {
         return id.quickHash(seed, scope.account, scope.instrument);
     }
 
-    /** Loads a hash's line into the cache. The result means nothing, but must be kept. */
-    long warmLine(long hash) {
-        return UnsafeApi.getLong(lineAt((int) hash));
-    }
-
-    /** Then loads the place that it most likely names. */
-    long warmPlace(long hash) {
-        long line = lineAt((int) hash);
-        int slot = Integer.numberOfTrailingZeros(slotsTagged(line, hash) | 1 << SLOTS);
-        return UnsafeApi.getLong(placeAt(numberIn(line, slot)));
+    /** Loads the lines of IDs that are likely to be new, and the lines and places of those that are not. The result means nothing, but must be kept. */
+    long warm(long[] newHashes, int newCount, long[] knownHashes, int knownCount) {
+        long sum = 0;
+        for (int i = 0; i < knownCount; i++) {
+            sum += UnsafeApi.getLong(lineAt((int) knownHashes[i]));
+        }
+        for (int i = 0; i < newCount; i++) {
+            sum += UnsafeApi.getLong(lineAt((int) newHashes[i]));
+        }
+        for (int i = 0; i < knownCount; i++) {
+            long line = lineAt((int) knownHashes[i]);
+            int slot = Integer.numberOfTrailingZeros(slotsTagged(line, knownHashes[i]) | 1 << SLOTS);
+            sum += UnsafeApi.getLong(placeAt(numberIn(line, slot)));
+        }
+        return sum;
     }
 
     IdState find(long hash, Action scope, ClientId id) {
