@@ -4,11 +4,11 @@ import halyard.orders.Side;
 
 /**
  * The record of one instrument, by its place in memory. One cache line holds its counters and the heads of both its
- * ladders, and each ladder has one more for its shortcuts. The last has its prices. A ladder is named by the place of its head.
+ * ladders, and each ladder has two more for its shortcuts. The sixth has its prices. A ladder is named by the place of its head.
  */
 final class Book {
     /** An odd number of cache lines, or the books would crowd into a few of the cache's sets. */
-    static final int WORDS = 40;
+    static final int WORDS = 56;
 
     private static final int LADDER_SHIFT = 5;
     private static final long SELL_BIT = 1 << LADDER_SHIFT;
@@ -18,8 +18,8 @@ final class Book {
     private static final int SEQUENCE = 3;
     private static final int ORDER_COUNT = 7;
 
-    private static final int LAST_PRICE = 24;
-    private static final int STATIC_REFERENCE = 25;
+    private static final int LAST_PRICE = 40;
+    private static final int STATIC_REFERENCE = 41;
 
     private Book() {}
 
@@ -37,7 +37,7 @@ final class Book {
     }
 
     static long shortcuts(long ladder) {
-        return ladder + LINE_BYTES + (ladder & SELL_BIT);
+        return ladder + LINE_BYTES + 3 * (ladder & SELL_BIT);
     }
 
     static long sequence(long book) {

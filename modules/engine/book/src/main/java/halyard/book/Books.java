@@ -37,7 +37,7 @@ public final class Books {
     public static final int PREFETCH_GROUP = 32;
 
     /** The direct memory that the books take at worst, for each plain order of the most that they ever held. */
-    public static final int MOST_BYTES_AN_ORDER = 328;
+    public static final int MOST_BYTES_AN_ORDER = 256;
 
     private final Parts parts;
     private final Prefetcher prefetcher;

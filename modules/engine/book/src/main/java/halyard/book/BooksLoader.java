@@ -54,15 +54,15 @@ public final class BooksLoader {
                 || !hasPossibleTerms(order)
                 || order.price > Action.MAX_PRICE
                 || order.openQuantity < 1
-                || order.openQuantity > Action.MAX_QUANTITY) {
+                || order.openQuantity > Action.MAX_QUANTITY
+                || order.filledQuantity > Action.MAX_QUANTITY) {
             throw new MalformedDataException("order " + order.clientId + " has impossible terms");
         }
         OrderTable table = resting.table();
         int created = table.create(
                 order.account, order.instrument, order.clientId, order.side, order.postOnly, order.forTheDay);
         long at = table.at(created);
-        int hash = resting.index().hash(order.account, order.instrument, order.clientId);
-        resting.admit(book, created, at, hash, order.session, order.orderId);
+        resting.admit(book, created, at, order.session, order.orderId);
         if (order.trail.exists) {
             resting.trails().write(at, order.trail.latestId, order.trail.value);
         }

@@ -2,17 +2,20 @@ package halyard.book;
 
 import halyard.orders.SessionKey;
 import java.util.BitSet;
+import org.agrona.collections.IntHashSet;
 
 /** Counts down the orders that may be a view's owners', so that its tour can end once it has met them all. */
 final class Candidates {
     private final OwnerCounts counts;
+    private final SessionLists lists;
     private final BitSet firms = new BitSet();
-    private final BitSet slots = new BitSet();
+    private final IntHashSet sessions = new IntHashSet();
     /** An order counts twice if both its firm and its session's slot are among them. */
     private long left;
 
-    Candidates(OwnerCounts counts) {
-        this.counts = counts;
+    Candidates(RestingOrders resting) {
+        counts = resting.owners();
+        lists = resting.sessions();
     }
 
     void addAccounts(int first, int last) {
@@ -25,14 +28,12 @@ final class Candidates {
     }
 
     void addSession(int session) {
-        int slot = OwnerCounts.slotOf(session);
-        left += slots.get(slot) ? 0 : counts.inSlot(slot);
-        slots.set(slot);
+        left += sessions.add(session) ? lists.count(session) : 0;
     }
 
     /** Hears once of each order that was resting when the owners were added. */
     void meet(int session) {
-        left -= (firms.get(SessionKey.firm(session)) ? 1 : 0) + (slots.get(OwnerCounts.slotOf(session)) ? 1 : 0);
+        left -= (firms.get(SessionKey.firm(session)) ? 1 : 0) + (sessions.contains(session) ? 1 : 0);
     }
 
     boolean anyLeft() {

@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +33,12 @@ final class DueEntries {
         long nowMicros = resting.markets().timeAt(stampMicros);
         var entries = new ArrayList<Control>();
         long orders = 0;
-        for (Market market : resting.markets().after(lastInstrument)) {
+        Markets markets = resting.markets();
+        for (int next = markets.watchedAfter(lastInstrument); next >= 0; next = markets.watchedAfter(next)) {
+            Market market = markets.of(next);
+            markets.setWatched(
+                    next,
+                    market.isInCall() || market.owesStateChange || market.expiries.firstMicros() != OrderTerms.NEVER);
             long book = resting.existingBook(market.instrument);
             boolean changesOrders = phases.isEndDue(market, nowMicros) || market.expiries.firstMicros() <= nowMicros;
             orders += changesOrders ? Book.orderCount(book) : 0;

@@ -14,6 +14,7 @@ final class Ladder {
     private static final int BEST_HALF = 3;
     private static final int LEVEL_COUNT_HALF = 4;
     private static final int TOTALS_HALF = 5;
+    private static final int SHORTCUTS = 32;
 
     private Ladder() {}
 
@@ -76,12 +77,16 @@ final class Ladder {
         Memory.setHalf(ladder, TOTALS_HALF, keep ? 1 : 0);
     }
 
-    /** A fork of this ladder whose children are levels, if any. It may be for other ranks with the same last but one digit. */
+    /** A fork of this ladder whose children are levels, if any. It may be for other ranks that are a multiple of 256 away. */
     static int shortcut(long ladder, long rank) {
-        return Memory.getHalf(Book.shortcuts(ladder), Node.lastDigit(rank >>> Node.DIGIT_BITS));
+        return Memory.getHalf(Book.shortcuts(ladder), shortcutIndex(rank));
     }
 
     static void setShortcut(long ladder, long rank, int fork) {
-        Memory.setHalf(Book.shortcuts(ladder), Node.lastDigit(rank >>> Node.DIGIT_BITS), fork);
+        Memory.setHalf(Book.shortcuts(ladder), shortcutIndex(rank), fork);
+    }
+
+    private static int shortcutIndex(long rank) {
+        return (int) (rank >>> Node.DIGIT_BITS) & (SHORTCUTS - 1);
     }
 }

@@ -3,12 +3,10 @@ package halyard.book;
 import static halyard.book.Node.DIGIT_BITS;
 import static halyard.book.Slab.NONE;
 
-import org.agrona.BitUtil;
-
 /**
  * The price levels of every {@link Ladder}, as a radix tree over their ranks.
  *
- * <p>A fork has up to 16 children and exists only where ranks differ, so a tree is at most 13 forks deep however prices
+ * <p>A fork has up to 8 children and exists only where ranks differ, so a tree is at most 17 forks deep however prices
  * are spread, and is never rebalanced. Shortcuts lead straight to the lowest forks of 256 neighbouring prices. Every
  * level knows its open quantity. In a ladder of many levels the forks know theirs too, which in a small one would cost
  * more than it saves.
@@ -25,6 +23,11 @@ final class Ladders {
     /** See {@link Slab#at}. */
     long at(int node) {
         return nodes.at(node);
+    }
+
+    /** See {@link Slab#origins}. */
+    long origins() {
+        return nodes.origins();
     }
 
     /** The next worse level, if any. */
@@ -133,9 +136,10 @@ final class Ladders {
 
     /** Puts a fork in the node's place, at the highest digit where the rank differs from it. */
     private int forkAbove(long ladder, int node, long rank) {
-        int fork = nodes.allocate(Node.FORK_WORDS);
+        int fork = nodes.allocateFromRun(Node.FORK_WORDS, Node.LEVEL_WORDS);
         long below = at(node);
-        int span = BitUtil.align(Long.SIZE - Long.numberOfLeadingZeros(rank ^ Node.rank(below)), DIGIT_BITS);
+        int highestBit = Long.SIZE - 1 - Long.numberOfLeadingZeros(rank ^ Node.rank(below));
+        int span = (highestBit / DIGIT_BITS + 1) * DIGIT_BITS;
         Node.initFork(at(fork), rank, span);
         Node.setQuantity(at(fork), Node.quantity(below));
         attach(ladder, fork, Node.parent(below));

@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.ByteWriter;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -14,6 +15,10 @@ final class Markets {
 
     private final Market plain = new Market(0);
     private final TreeMap<Integer, Market> inOrder = new TreeMap<>();
+
+    /** Those for which time alone may make something due. Thousands have only corridors, and the primary looks every 10 ms. */
+    private final BitSet watched = new BitSet();
+
     private Market[] byInstrument = {};
     private long nowMicros;
 
@@ -37,8 +42,13 @@ final class Markets {
         return inOrder.values();
     }
 
-    Collection<Market> after(int instrument) {
-        return inOrder.tailMap(instrument, false).values();
+    void setWatched(int instrument, boolean isWatched) {
+        watched.set(instrument, isWatched);
+    }
+
+    /** The next watched instrument, or -1. */
+    int watchedAfter(int instrument) {
+        return watched.nextSetBit(instrument + 1);
     }
 
     long nowMicros() {

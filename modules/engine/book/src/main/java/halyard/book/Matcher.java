@@ -245,13 +245,8 @@ final class Matcher {
                 timeInForce.isPostOnly(),
                 timeInForce.isForTheDay());
         long at = orders.at(order);
-        resting.admit(
-                book,
-                order,
-                at,
-                index.hash(action.account, action.instrument, action.clientId),
-                action.session,
-                result.sequence);
+        resting.admit(book, order, at, action.session, result.sequence);
+
         if (action.hasTerms()) {
             resting.giveTerms(order, at, action.terms(), action.price);
         }

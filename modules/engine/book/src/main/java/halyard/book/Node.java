@@ -1,10 +1,8 @@
 package halyard.book;
 
-import org.agrona.BitUtil;
-
 /** The fields of a price level or a fork of the {@link Ladders}, by its place in memory. */
 final class Node {
-    static final int DIGIT_BITS = 4;
+    static final int DIGIT_BITS = 3;
 
     private static final int FAN_OUT = 1 << DIGIT_BITS;
     /** A rank under the node, above its span. */
@@ -21,7 +19,7 @@ final class Node {
     private static final int CHILD_HALVES = 2 * BODY;
 
     static final int LEVEL_WORDS = BODY + 1;
-    static final int FORK_WORDS = BitUtil.align(BODY + FAN_OUT / 2, LEVEL_WORDS);
+    static final int FORK_WORDS = BODY + FAN_OUT / 2;
 
     private Node() {}
 

@@ -2,13 +2,16 @@ package halyard.book;
 
 import halyard.orders.Side;
 
-/** The fields of a resting order's record, by its place in memory. {@link OrderTable} has those of its name. */
+/**
+ * The fields of a resting order's record, by its place in memory. {@link OrderTable} has those of its name. A record always lies in
+ * two cache lines, and all that its neighbours touch lies in the first.
+ */
 final class Order {
-    static final int WORDS = 14;
+    static final int WORDS = 12;
     /** The account, the instrument and the flags. */
-    static final int OWNER = 2;
+    static final int OWNER = 3;
 
-    static final int ID = 3;
+    static final int ID = 4;
     static final int SELL = 1;
     static final int POST_ONLY = 2;
     static final int LONG_ID = 4;
@@ -20,28 +23,25 @@ final class Order {
     static final int QUOTE = 1 << 29;
 
     private static final int INSTRUMENT_MASK = (QUOTE >>> FLAG_BITS) - 1;
-    private static final int LINKS = 0;
-    private static final int INDEX = 1;
-    private static final int PLACE = 6;
-    private static final int OPEN = 7;
-    private static final int FILLED = 8;
-    private static final int ORDER_ID = 9;
-    private static final int PRIORITY = 10;
-    private static final int STAMP = 11;
-    private static final int SIBLINGS = 12;
-    private static final int EXTRAS = 13;
+    /** {@link halyard.orders.Action#MAX_QUANTITY} needs no more. Half of the stamp lies above each quantity. */
+    private static final int QUANTITY_BITS = 40;
 
-    private static final int PREVIOUS_HALF = 2 * LINKS;
-    private static final int NEXT_HALF = 2 * LINKS + 1;
-    private static final int CHAIN_HALF = 2 * INDEX;
-    private static final int HASH_HALF = 2 * INDEX + 1;
-    private static final int LEVEL_HALF = 2 * PLACE;
-    private static final int SESSION_HALF = 2 * PLACE + 1;
+    private static final int HALF_STAMP_BITS = Long.SIZE - QUANTITY_BITS;
+    private static final long QUANTITY_MASK = (1L << QUANTITY_BITS) - 1;
+    static final long LAST_STAMP = (1L << (2 * HALF_STAMP_BITS)) - 1;
 
-    private static final int NEWER_HALF = 2 * SIBLINGS;
-    private static final int OLDER_HALF = 2 * SIBLINGS + 1;
-    private static final int TRAIL_HALF = 2 * EXTRAS;
-    private static final int TERMS_HALF = 2 * EXTRAS + 1;
+    private static final int PREVIOUS_HALF = 0;
+    private static final int NEXT_HALF = 1;
+    private static final int NEWER_HALF = 2;
+    private static final int OLDER_HALF = 3;
+    private static final int CHAIN_HALF = 4;
+    private static final int LEVEL_HALF = 5;
+    private static final int SESSION_HALF = 14;
+    private static final int EXTRA_HALF = 15;
+    private static final int OPEN = 8;
+    private static final int FILLED = 9;
+    private static final int ORDER_ID = 10;
+    private static final int PRIORITY = 11;
     private static final Side[] SIDES = Side.values();
 
     private Order() {}
@@ -81,16 +81,16 @@ final class Order {
     }
 
     static long openQuantity(long at) {
-        return Memory.get(at, OPEN);
+        return Memory.get(at, OPEN) & QUANTITY_MASK;
     }
 
     static long filledQuantity(long at) {
-        return Memory.get(at, FILLED);
+        return Memory.get(at, FILLED) & QUANTITY_MASK;
     }
 
     static void setQuantities(long at, long open, long filled) {
-        Memory.set(at, OPEN, open);
-        Memory.set(at, FILLED, filled);
+        Memory.set(at, OPEN, (Memory.get(at, OPEN) & ~QUANTITY_MASK) | open);
+        Memory.set(at, FILLED, (Memory.get(at, FILLED) & ~QUANTITY_MASK) | filled);
     }
 
     static int level(long at) {
@@ -127,16 +127,13 @@ final class Order {
         return Memory.getHalf(at, CHAIN_HALF);
     }
 
-    static int hash(long at) {
-        return Memory.getHalf(at, HASH_HALF);
+    /** Where that number lies, as a bucket's does. */
+    static long chainLink(long at) {
+        return at + (long) CHAIN_HALF * Integer.BYTES;
     }
 
     static void setChain(long at, int chain) {
         Memory.setHalf(at, CHAIN_HALF, chain);
-    }
-
-    static void setHash(long at, int hash) {
-        Memory.setHalf(at, HASH_HALF, hash);
     }
 
     /** Its neighbours among its session's orders. See {@link SessionLists}. */
@@ -156,26 +153,22 @@ final class Order {
         Memory.setHalf(at, OLDER_HALF, older);
     }
 
-    /** Its record among the {@link Trails}, if it has one. */
-    static int trail(long at) {
-        return Memory.getHalf(at, TRAIL_HALF);
+    /** Its record among the {@link Annexes}, or minus that in the {@link TermsTable}, or none. */
+    static int extra(long at) {
+        return Memory.getHalf(at, EXTRA_HALF);
     }
 
-    static void setTrail(long at, int trail) {
-        Memory.setHalf(at, TRAIL_HALF, trail);
+    static void setExtra(long at, int extra) {
+        Memory.setHalf(at, EXTRA_HALF, extra);
     }
 
-    /** Its record in the {@link TermsTable}, if it has one. */
+    static boolean hasTerms(long at) {
+        return extra(at) < 0;
+    }
+
+    /** It must have some. */
     static int terms(long at) {
-        return Memory.getHalf(at, TERMS_HALF);
-    }
-
-    static void setTerms(long at, int terms) {
-        Memory.setHalf(at, TERMS_HALF, terms);
-    }
-
-    static void clearTrailAndTerms(long at) {
-        Memory.set(at, EXTRAS, 0);
+        return -extra(at);
     }
 
     static void markAsQuote(long at) {
@@ -184,10 +177,11 @@ final class Order {
 
     /** See {@link OpenViews}. */
     static long stamp(long at) {
-        return Memory.get(at, STAMP);
+        return Memory.get(at, OPEN) >>> QUANTITY_BITS | Memory.get(at, FILLED) >>> QUANTITY_BITS << HALF_STAMP_BITS;
     }
 
     static void setStamp(long at, long stamp) {
-        Memory.set(at, STAMP, stamp);
+        Memory.set(at, OPEN, stamp << QUANTITY_BITS | openQuantity(at));
+        Memory.set(at, FILLED, stamp >>> HALF_STAMP_BITS << QUANTITY_BITS | filledQuantity(at));
     }
 }

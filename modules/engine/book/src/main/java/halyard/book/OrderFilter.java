@@ -52,8 +52,8 @@ public final class OrderFilter {
                 || firms.contains(SessionKey.firm(session));
     }
 
-    Candidates candidatesIn(OwnerCounts counts) {
-        var candidates = new Candidates(counts);
+    Candidates candidatesIn(RestingOrders resting) {
+        var candidates = new Candidates(resting);
         candidates.addAccounts(firstAccount, lastAccount);
         accounts.forEachInt(account -> candidates.addAccounts(account, account));
         sessions.forEachInt(candidates::addSession);

@@ -28,6 +28,11 @@ final class OrderIndex {
 
     private int size;
 
+    // What the last search found and where its number lies, until the index changes. It spares a cancel a second
+    // search.
+    private int found;
+    private long foundLink;
+
     OrderIndex(OrderTable orders, long seed, Pages pages) {
         this.orders = orders;
         this.seed = seed;
@@ -44,18 +49,20 @@ final class OrderIndex {
     }
 
     int find(int account, int instrument, ClientId id) {
-        int order = head(bucketAt(hash(account, instrument, id)));
-        while (order != NONE) {
-            long at = orders.at(order);
+        long link = bucketAt(hash(account, instrument, id));
+        while (head(link) != NONE) {
+            long at = orders.at(head(link));
             if (orders.isNamed(at, account, instrument, id)) {
                 break;
             }
-            order = Order.chain(at);
+            link = Order.chainLink(at);
         }
-        return order;
+        foundLink = link;
+        found = head(link);
+        return found;
     }
 
-    int hashOfQuote(int account, int instrument, Side side) {
+    private int hashOfQuote(int account, int instrument, Side side) {
         return hash(account, instrument, QUOTE_KEYS[side.ordinal()]);
     }
 
@@ -90,8 +97,8 @@ final class OrderIndex {
         return NONE;
     }
 
-    /** The order must have its hash. */
     void add(int order, long at) {
+        found = NONE;
         push(order, at);
         makeRoomFor(++size);
     }
@@ -103,17 +110,13 @@ final class OrderIndex {
     }
 
     void remove(int order, long at) {
+        long link = order == found ? foundLink : bucketOf(at);
+        while (head(link) != order) {
+            link = Order.chainLink(orders.at(head(link)));
+        }
+        setHead(link, Order.chain(at));
+        found = NONE;
         size--;
-        long bucket = bucketAt(Order.hash(at));
-        if (head(bucket) == order) {
-            setHead(bucket, Order.chain(at));
-            return;
-        }
-        long before = orders.at(head(bucket));
-        while (Order.chain(before) != order) {
-            before = orders.at(Order.chain(before));
-        }
-        Order.setChain(before, Order.chain(at));
     }
 
     /** The place of a hash's bucket, good until the next order is added. */
@@ -121,6 +124,15 @@ final class OrderIndex {
         int bucket = hash & (2 * roundSize - 1);
         int allOnesIfNotSplitOff = (bucketCount - 1 - bucket) >> 31; // A branch here would be a coin toss.
         return placeOf(bucket - (roundSize & allOnesIfNotSplitOff));
+    }
+
+    /** The same for the order at a place. */
+    long bucketOf(long at) {
+        if (Order.has(at, Order.QUOTE)) {
+            return bucketAt(hashOfQuote(Order.account(at), Order.instrument(at), Order.side(at)));
+        }
+        orders.readId(at, name);
+        return bucketAt(hash(Order.account(at), Order.instrument(at), name));
     }
 
     /** The first order in a bucket, if any. */
@@ -151,7 +163,7 @@ final class OrderIndex {
     }
 
     private void push(int order, long at) {
-        long bucket = bucketAt(Order.hash(at));
+        long bucket = bucketOf(at);
         Order.setChain(at, head(bucket));
         setHead(bucket, order);
     }

@@ -10,22 +10,29 @@ import halyard.orders.Side;
 
 /** The record of every resting order, and the name in it: account, instrument and client ID. */
 final class OrderTable {
-    // A UUID or 23 characters fit in the record. A longer ID's third word names a tail that holds the rest.
+    // A UUID or 23 characters fit in the record. The rest of a longer ID is in the order's annex.
     private static final int INLINE_ID_WORDS = 3;
-    private static final int LAST_INLINE = INLINE_ID_WORDS - 1;
-    private static final int TAIL_WORDS = ClientId.WORDS - LAST_INLINE;
 
     private final Slab records;
-    private final Slab idTails;
+    private final Annexes annexes;
 
-    OrderTable(Pages pages) {
+    OrderTable(Pages pages, Annexes annexes) {
         records = new Slab(pages);
-        idTails = new Slab(pages);
+        this.annexes = annexes;
     }
 
     /** See {@link Slab#at}. */
     long at(int order) {
         return records.at(order);
+    }
+
+    /** See {@link Slab#origins}. */
+    long origins() {
+        return records.origins();
+    }
+
+    long annexOrigins() {
+        return annexes.origins();
     }
 
     /** Makes an order that has a name and a side, and nothing else yet. */
@@ -40,20 +47,24 @@ final class OrderTable {
         Memory.set(at, OWNER, scope(account, instrument) << FLAG_BITS | flags);
         Memory.set(at, ID, id.word(0));
         Memory.set(at, ID + 1, id.word(1));
-        Memory.set(at, ID + LAST_INLINE, longId ? createTail(id) : id.word(LAST_INLINE));
+        Memory.set(at, ID + 2, id.word(2));
+        Order.setExtra(at, Slab.NONE);
+        if (longId) {
+            annexes.writeIdEnd(at, id);
+        }
         return order;
     }
 
     void free(int order, long at) {
-        if (Order.has(at, LONG_ID)) {
-            idTails.free(tail(at), TAIL_WORDS);
+        if (Order.extra(at) != Slab.NONE) {
+            annexes.free(at);
         }
-        Order.setStamp(at, Long.MAX_VALUE); // Newer than every view, so that scans pass over it.
+        Order.setStamp(at, Order.LAST_STAMP); // Newer than every view, so that scans pass over it.
         records.free(order, Order.WORDS);
     }
 
     static boolean isFree(long at) {
-        return Order.stamp(at) == Long.MAX_VALUE;
+        return Order.stamp(at) == Order.LAST_STAMP;
     }
 
     /** See {@link Slab#after}. */
@@ -64,28 +75,32 @@ final class OrderTable {
     boolean isNamed(long at, int account, int instrument, ClientId id) {
         long difference = (Order.scope(at) ^ scope(account, instrument))
                 | (Memory.get(at, ID) ^ id.word(0))
-                | (Memory.get(at, ID + 1) ^ id.word(1));
+                | (Memory.get(at, ID + 1) ^ id.word(1))
+                | (Memory.get(at, ID + 2) ^ id.word(2));
         return difference == 0
-                && (Order.has(at, LONG_ID)
-                        ? tailEquals(tail(at), id)
-                        : Memory.get(at, ID + LAST_INLINE) == id.word(LAST_INLINE));
+                && (!Order.has(at, LONG_ID)
+                        || (annexes.fourthIdWord(at) == id.word(3) && annexes.fifthIdWord(at) == id.word(4)));
     }
 
     void readId(long at, ClientId out) {
         out.clear();
         out.setWord(0, Memory.get(at, ID));
         out.setWord(1, Memory.get(at, ID + 1));
-        out.setWord(LAST_INLINE, Memory.get(at, ID + LAST_INLINE));
+        out.setWord(2, Memory.get(at, ID + 2));
         if (Order.has(at, LONG_ID)) {
-            for (int i = 0; i < TAIL_WORDS; i++) {
-                out.setWord(LAST_INLINE + i, idTails.get(tail(at), i));
-            }
+            out.setWord(3, annexes.fourthIdWord(at));
+            out.setWord(4, annexes.fifthIdWord(at));
         }
+    }
+
+    /** Loads the rest of what the end of an order touches, outside its queue. The result means nothing, but must be kept. */
+    long warmAround(long at) {
+        return annexes.warm(at) + Order.older(at(Order.newer(at))) + Order.newer(at(Order.older(at)));
     }
 
     /** A hash of all that a checkpoint keeps of the order, and of nothing that depends on where it is stored. */
     long digest(long at, long price) {
-        long idEnd = Order.has(at, LONG_ID) ? tailDigest(tail(at)) : Memory.get(at, ID + LAST_INLINE);
+        long idEnd = Order.has(at, LONG_ID) ? digestOfIdEnd(at) : Memory.get(at, ID + 2);
         // Independent products, which the processor works out side by side.
         return Hashing.hash(Memory.get(at, OWNER) * 0x9E3779B97F4A7C15L
                 + Memory.get(at, ID) * 0xC2B2AE3D27D4EB4FL
@@ -99,36 +114,13 @@ final class OrderTable {
                 + price * 0xD6E8FEB86659FD93L);
     }
 
-    private static long scope(int account, int instrument) {
+    /** See {@link Order#scope}. */
+    static long scope(int account, int instrument) {
         return (long) account << (Integer.SIZE - FLAG_BITS) | instrument;
     }
 
-    private static int tail(long at) {
-        return (int) Memory.get(at, ID + LAST_INLINE);
-    }
-
-    private int createTail(ClientId id) {
-        int tail = idTails.allocate(TAIL_WORDS);
-        for (int i = 0; i < TAIL_WORDS; i++) {
-            idTails.set(tail, i, id.word(LAST_INLINE + i));
-        }
-        return tail;
-    }
-
-    private boolean tailEquals(int tail, ClientId id) {
-        for (int i = 0; i < TAIL_WORDS; i++) {
-            if (idTails.get(tail, i) != id.word(LAST_INLINE + i)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private long tailDigest(int tail) {
-        long digest = 0;
-        for (int i = 0; i < TAIL_WORDS; i++) {
-            digest = Hashing.hash(digest ^ idTails.get(tail, i));
-        }
-        return digest;
+    private long digestOfIdEnd(long at) {
+        long third = Hashing.hash(Memory.get(at, ID + 2));
+        return Hashing.hash(Hashing.hash(third ^ annexes.fourthIdWord(at)) ^ annexes.fifthIdWord(at));
     }
 }

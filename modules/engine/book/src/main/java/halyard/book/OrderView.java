@@ -32,7 +32,7 @@ public final class OrderView implements AutoCloseable {
         this.consumer = consumer;
         this.generation = generation;
         cursor = cheapestTour(resting, filter);
-        candidates = filter.candidatesIn(resting.owners());
+        candidates = filter.candidatesIn(resting);
         owed = candidates.anyLeft() ? cursor.orderCount() : 0;
     }
 

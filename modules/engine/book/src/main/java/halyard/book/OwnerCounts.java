@@ -6,33 +6,22 @@ import java.util.BitSet;
 import java.util.function.IntConsumer;
 
 /**
- * Tells at most how many orders an owner has resting, from counters that are few enough to stay in the cache. Sessions
- * share theirs by a hash. Accounts are too many, so an account is counted as any firm that has used the like.
+ * Tells at most how many orders an owner has resting, from counters that are few enough to stay in the cache. Accounts
+ * are too many, so an account is counted as any firm that has used the like.
  */
 final class OwnerCounts {
-    private static final int SLOT_BITS = 14;
 
     private final FirmOrderCounts byFirm = new FirmOrderCounts();
-    private final int[] bySlot = new int[1 << SLOT_BITS];
     private final BitSet firmsSeen = new BitSet();
     /** For each firm, the lowest and the highest account that it has had an order for. */
     private int[] spans = {};
-
-    static int slotOf(int session) {
-        return (session * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
-    }
 
     FirmOrderCounts byFirm() {
         return byFirm;
     }
 
-    int inSlot(int slot) {
-        return bySlot[slot];
-    }
-
     void add(int account, int session) {
         byFirm.count(session, 1);
-        bySlot[slotOf(session)]++;
         int firm = SessionKey.firm(session);
         if (2 * firm >= spans.length || account < spans[2 * firm] || account > spans[2 * firm + 1]) {
             widen(firm, account);
@@ -41,7 +30,6 @@ final class OwnerCounts {
 
     void remove(int session) {
         byFirm.count(session, -1);
-        bySlot[slotOf(session)]--;
     }
 
     /** Gives each firm that may have an order for an account in this range. */

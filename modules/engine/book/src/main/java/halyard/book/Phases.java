@@ -59,6 +59,7 @@ final class Phases {
     }
 
     void enter(Market market, long book, TradingPhase phase) {
+        markets.setWatched(market.instrument, true);
         market.phase = phase;
         market.isHeldByBand = false;
         announce(market, book);

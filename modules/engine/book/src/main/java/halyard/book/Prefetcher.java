@@ -4,129 +4,155 @@ import static halyard.book.Books.PREFETCH_GROUP;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import java.nio.ByteBuffer;
+import org.agrona.BufferUtil;
 
 /**
  * Loads the memory that a group of actions is about to need. Matching one action is a chain of cache misses, each
  * waiting for the last. Taking one link of every action's chain at a time lets the processor overlap them.
  *
  * <p>No branch depends on an action or on what is loaded, since a wrong guess would throw the later loads away. A chain
- * that has ended goes on through {@link Slab#NONE}, which reads as zeros.
+ * that has ended goes on through {@link Slab#NONE}, which reads as zeros. The loops touch no object or array, whose checks
+ * would leave the processor room for fewer loads.
  */
 final class Prefetcher {
-    private final RestingOrders resting;
-    private final OrderTable orders;
-    private final Ladders ladders;
-    private final OrderIndex index;
+    // The words of an action's row. New orders' rows come first, and then those of the actions that name an order.
+    private static final int ACTION = 0;
+    private static final int BOOK = 1;
+    private static final int BUCKET = 2;
+    private static final int LADDER = 3;
+    private static final int RANK = 4;
+    private static final int SCOPE = 5;
+    private static final int ORDER = 6;
+    private static final int NODE = 7;
+    private static final long ROW = 8 * Long.BYTES;
 
-    // In every array the new orders come first, and then the actions that name an order.
-    private final int[] places = new int[PREFETCH_GROUP];
-    private final long[] books = new long[PREFETCH_GROUP];
-    private final long[] buckets = new long[PREFETCH_GROUP];
-    private final long[] sides = new long[PREFETCH_GROUP];
-    private final long[] ranks = new long[PREFETCH_GROUP];
-    private final int[] hashes = new int[PREFETCH_GROUP];
-    private final int[] named = new int[PREFETCH_GROUP];
-    private final int[] nodes = new int[PREFETCH_GROUP];
+    private final RestingOrders resting;
+    private final ByteBuffer rows = PageReserve.take((int) (PREFETCH_GROUP * ROW));
+    private final long firstRow = BufferUtil.address(rows);
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
 
     Prefetcher(RestingOrders resting) {
         this.resting = resting;
-        orders = resting.table();
-        ladders = resting.ladders();
-        index = resting.index();
     }
 
     void prefetch(Action[] actions, int count) {
-        int news = sort(actions, count);
-        locate(actions, news, count);
-        loaded = loadHeads(news, count) + loadOrdersAndForks(news, count) + loadNeighbours(news, count);
+        long end = firstRow + Math.min(count, PREFETCH_GROUP) * ROW;
+        long amendments = sort(actions, firstRow, end);
+        locate(actions, amendments, end);
+        long orders = resting.table().origins();
+        long nodes = resting.ladders().origins();
+        loaded = loadHeads(firstRow, amendments, end)
+                + loadOrdersAndForks(firstRow, amendments, end, orders, nodes)
+                + loadNeighbours(amendments, end, orders, resting.table().annexOrigins())
+                + loadLevels(firstRow, amendments, end, orders, nodes);
     }
 
-    /** Returns how many are new orders. */
-    private int sort(Action[] actions, int count) {
-        int news = 0;
-        for (int i = 0; i < count; i++) {
-            int isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
-            places[pick(isNew, news, count - 1 - (i - news))] = i;
-            news -= isNew;
+    /** Returns the end of the new orders' rows. */
+    private static long sort(Action[] actions, long first, long end) {
+        long front = first;
+        long back = end;
+        for (int i = 0; front < back; i++) {
+            long isNew = same(actions[i].kind.ordinal(), ActionKind.NEW.ordinal());
+            back -= ROW & ~isNew;
+            Memory.set(pick(isNew, front, back), ACTION, i);
+            front += ROW & isNew;
         }
-        return news;
+        return front;
     }
 
-    private void locate(Action[] actions, int news, int count) {
-        for (int i = 0; i < news; i++) {
-            Action action = actions[places[i]];
-            buckets[i] = index.bucketAt(index.hash(action.account, action.instrument, action.clientId));
-            books[i] = resting.existingBook(action.instrument);
-            sides[i] = Book.ladder(books[i], action.side);
-            ranks[i] = Ladder.rankOf(sides[i], action.price);
+    private void locate(Action[] actions, long amendments, long end) {
+        RestingOrders books = resting;
+        OrderIndex index = books.index();
+        for (long row = firstRow; row < amendments; row += ROW) {
+            Action action = actions[(int) Memory.get(row, ACTION)];
+            long book = books.existingBook(action.instrument);
+            long ladder = Book.ladder(book, action.side);
+            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.clientId)));
+            Memory.set(row, BOOK, book);
+            Memory.set(row, LADDER, ladder);
+            Memory.set(row, RANK, Ladder.rankOf(ladder, action.price));
         }
-        for (int i = news; i < count; i++) {
-            Action action = actions[places[i]];
-            hashes[i] = index.hash(action.account, action.instrument, action.refId);
-            buckets[i] = index.bucketAt(hashes[i]);
-            books[i] = resting.existingBook(action.instrument);
+        for (long row = amendments; row < end; row += ROW) {
+            Action action = actions[(int) Memory.get(row, ACTION)];
+            Memory.set(row, SCOPE, OrderTable.scope(action.account, action.instrument));
+            Memory.set(row, BUCKET, index.bucketAt(index.hash(action.account, action.instrument, action.refId)));
+            Memory.set(row, BOOK, books.existingBook(action.instrument));
         }
     }
 
-    private long loadHeads(int news, int count) {
+    private static long loadHeads(long first, long amendments, long end) {
         long sum = 0;
-        for (int i = 0; i < count; i++) {
-            named[i] = OrderIndex.head(buckets[i]);
-            sum += Book.sequence(books[i]);
+        for (long row = first; row < end; row += ROW) {
+            Memory.set(row, ORDER, OrderIndex.head(Memory.get(row, BUCKET)));
+            sum += Book.sequence(Memory.get(row, BOOK));
         }
-        for (int i = 0; i < news; i++) {
-            nodes[i] = Ladder.shortcut(sides[i], ranks[i]);
+        for (long row = first; row < amendments; row += ROW) {
+            Memory.set(row, NODE, Ladder.shortcut(Memory.get(row, LADDER), Memory.get(row, RANK)));
         }
         return sum;
     }
 
-    private long loadOrdersAndForks(int news, int count) {
+    private static long loadOrdersAndForks(long first, long amendments, long end, long orders, long nodes) {
         long sum = 0;
-        for (int i = news; i < count; i++) {
-            long at = orders.at(named[i]);
+        for (long row = amendments; row < end; row += ROW) {
+            long at = Slab.at(orders, (int) Memory.get(row, ORDER));
             // An order is nearly always the first or the second in its bucket.
-            named[i] = pick(same(Order.hash(at), hashes[i]), named[i], Order.chain(at));
-            sum += Order.level(at) + Order.terms(at);
+            long isNamed = same(Order.scope(at), Memory.get(row, SCOPE));
+            Memory.set(row, ORDER, pick(isNamed, Memory.get(row, ORDER), Order.chain(at)));
+            sum += Order.priority(at);
         }
-        for (int i = 0; i < news; i++) {
-            long fork = ladders.at(nodes[i]);
-            nodes[i] = Node.child(fork, Node.lastDigit(ranks[i]));
+        for (long row = first; row < amendments; row += ROW) {
+            long fork = Slab.at(nodes, (int) Memory.get(row, NODE));
+            Memory.set(row, NODE, Node.child(fork, Node.lastDigit(Memory.get(row, RANK))));
             sum += Node.rank(fork);
         }
         return sum;
     }
 
-    /** Loads the levels, the orders on either side of a named one, and the order that a new one will follow. */
-    private long loadNeighbours(int news, int count) {
+    /** Loads a named order's annex, and the orders beside it in its queue and in its session's list. */
+    private static long loadNeighbours(long amendments, long end, long orders, long annexes) {
         long sum = 0;
-        for (int i = news; i < count; i++) {
-            long at = orders.at(named[i]);
-            nodes[i] = Order.level(at);
-            sum += Order.terms(at) + touch(Order.previous(at)) + touch(Order.next(at));
-        }
-        for (int i = 0; i < count; i++) {
-            named[i] = Node.tail(ladders.at(nodes[i]));
-        }
-        for (int i = 0; i < news; i++) {
-            sum += touch(named[i]);
+        for (long row = amendments; row < end; row += ROW) {
+            long at = Slab.at(orders, (int) Memory.get(row, ORDER));
+            Memory.set(row, NODE, Order.level(at));
+            sum += Order.priority(at) + touch(annexes, Math.abs(Order.extra(at)));
+            sum += touch(orders, Order.previous(at)) + touch(orders, Order.next(at));
+            sum += touch(orders, Order.newer(at)) + touch(orders, Order.older(at));
         }
         return sum;
     }
 
-    private int touch(int order) {
-        return Order.next(orders.at(order));
+    /** Then loads the order that a new one will follow, and the fork from which a named order's level may go. */
+    private static long loadLevels(long first, long amendments, long end, long orders, long nodes) {
+        for (long row = first; row < end; row += ROW) {
+            long level = Slab.at(nodes, (int) Memory.get(row, NODE));
+            Memory.set(row, ORDER, Node.tail(level));
+            Memory.set(row, NODE, Node.parent(level));
+        }
+        long sum = 0;
+        for (long row = first; row < amendments; row += ROW) {
+            sum += touch(orders, (int) Memory.get(row, ORDER));
+        }
+        for (long row = amendments; row < end; row += ROW) {
+            sum += touch(nodes, (int) Memory.get(row, NODE));
+        }
+        return sum;
+    }
+
+    private static long touch(long origins, int record) {
+        return Memory.get(Slab.at(origins, record), 0);
     }
 
     /** All ones or zero. */
-    private static int same(int left, int right) {
-        int difference = left ^ right;
-        return ~((difference | -difference) >> (Integer.SIZE - 1));
+    private static long same(long left, long right) {
+        long difference = left ^ right;
+        return ~((difference | -difference) >> (Long.SIZE - 1));
     }
 
-    private static int pick(int mask, int ifOnes, int ifZero) {
+    private static long pick(long mask, long ifOnes, long ifZero) {
         return (ifOnes & mask) | (ifZero & ~mask);
     }
 }

@@ -38,12 +38,14 @@ final class RestingOrders {
 
     RestingOrders(long hashSeed, BookMemory memory) {
         var pages = new Pages(memory);
-        orders = new OrderTable(pages);
+        var extras = new Slab(pages);
+        var annexes = new Annexes(extras);
+        orders = new OrderTable(pages, annexes);
         ladders = new Ladders(pages);
         views = new OpenViews(orders);
         sessions = new SessionLists(orders);
-        trails = new Trails(pages);
-        terms = new TermsTable(pages, markets);
+        trails = new Trails(annexes);
+        terms = new TermsTable(extras, annexes, markets);
         surveys = new Surveys(terms);
         exposures = new Exposures(orders, owners.byFirm(), hashSeed, pages);
         index = new OrderIndex(orders, hashSeed, pages);
@@ -119,6 +121,7 @@ final class RestingOrders {
 
     /** The instrument's own, which is made if it was plain. That makes books. */
     Market market(int instrument) {
+        markets.setWatched(instrument, true);
         Market market = markets.of(instrument);
         if (!market.isPlain()) {
             return market;
@@ -186,7 +189,7 @@ final class RestingOrders {
 
     /** They exist only if the order has terms. */
     void readDetailsIfAny(long at, OrderDetails out) {
-        if (Order.terms(at) != NONE || Order.has(at, Order.QUOTE)) {
+        if (Order.hasTerms(at) || Order.has(at, Order.QUOTE)) {
             readDetails(at, out);
         } else {
             out.clear();
@@ -224,17 +227,14 @@ final class RestingOrders {
     void giveTerms(int order, long at, OrderTerms given, long limit) {
         if (given.quote) {
             Order.markAsQuote(at);
-            Order.setHash(at, index.hashOfQuote(Order.account(at), Order.instrument(at), Order.side(at)));
         } else {
             terms.create(order, at, given, limit);
         }
     }
 
     /** Follows {@link OrderTable#create}. {@link OrderIndex#add}, {@link #place} and {@link #enqueue} must follow it. */
-    void admit(long book, int order, long at, int hash, int session, long orderId) {
+    void admit(long book, int order, long at, int session, long orderId) {
         Order.setOrigin(at, session, orderId);
-        Order.setHash(at, hash);
-        Order.clearTrailAndTerms(at);
         sessions.add(order, at);
         views.stamp(at);
         Book.countOrders(book, 1);
@@ -313,9 +313,8 @@ final class RestingOrders {
         owners.remove(Order.session(at));
         views.beforeChange(order); // A replace's trades may have brought a tour of its session to it since.
         sessions.remove(order, at);
-        trails.free(at);
-        if (Order.terms(at) != NONE) {
-            terms.free(order, at);
+        if (Order.hasTerms(at)) {
+            terms.forget(order, at);
         }
         index.remove(order, at);
         orders.free(order, at);
@@ -346,7 +345,7 @@ final class RestingOrders {
 
     private long digest(long at, long price) {
         long digest = orders.digest(at, price);
-        return Order.terms(at) == NONE ? digest : terms.digest(at, digest);
+        return Order.hasTerms(at) ? terms.digest(at, digest) : digest;
     }
 
     private int addBook(int instrument) {

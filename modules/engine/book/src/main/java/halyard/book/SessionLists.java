@@ -2,7 +2,7 @@ package halyard.book;
 
 import static halyard.book.Slab.NONE;
 
-import org.agrona.collections.Long2LongHashMap;
+import halyard.orders.SparseLongs;
 
 /** Links each session's resting orders, newest first, so that a disconnect finds them however large the books are. */
 final class SessionLists {
@@ -10,7 +10,7 @@ final class SessionLists {
 
     private final OrderTable orders;
     /** The count in the high half, and the newest order in the low. */
-    private final Long2LongHashMap bySession = new Long2LongHashMap(0);
+    private final SparseLongs bySession = new SparseLongs();
 
     SessionLists(OrderTable orders) {
         this.orders = orders;
@@ -25,18 +25,20 @@ final class SessionLists {
     }
 
     void add(int order, long at) {
-        long list = bySession.get(Order.session(at));
+        int slot = bySession.slotOf(Order.session(at));
+        long list = bySession.getAt(slot);
         int newest = (int) list;
         Order.setNewer(at, NONE);
         Order.setOlder(at, newest);
         if (newest != NONE) {
             Order.setNewer(orders.at(newest), order);
         }
-        bySession.put(Order.session(at), list + ONE_MORE - newest + order);
+        bySession.setAt(slot, list + ONE_MORE - newest + order);
     }
 
     void remove(int order, long at) {
-        long list = bySession.get(Order.session(at)) - ONE_MORE;
+        int slot = bySession.slotOf(Order.session(at));
+        long list = bySession.getAt(slot) - ONE_MORE;
         int newer = Order.newer(at);
         int older = Order.older(at);
         if (newer == NONE) {
@@ -47,10 +49,6 @@ final class SessionLists {
         if (older != NONE) {
             Order.setNewer(orders.at(older), newer);
         }
-        if (list == 0) {
-            bySession.remove(Order.session(at));
-        } else {
-            bySession.put(Order.session(at), list);
-        }
+        bySession.setAt(slot, list);
     }
 }

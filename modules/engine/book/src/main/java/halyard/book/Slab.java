@@ -18,7 +18,7 @@ final class Slab {
     private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_WORDS);
     private static final int OFFSET_MASK = PAGE_WORDS - 1;
     private static final int MAX_PAGES = (1 << (Integer.SIZE - 1 - PAGE_BITS)) - 1;
-    private static final int MAX_RECORD_WORDS = 40;
+    private static final int MAX_RECORD_WORDS = 56;
     /** Whole cache lines, so that records touch as few as they can. */
     private static final int FIRST_RECORD = MAX_RECORD_WORDS;
 
@@ -60,6 +60,17 @@ final class Slab {
         return record;
     }
 
+    /** The same, but it makes {@code run} records at a time. So records of {@code run} words stay aligned among them. */
+    int allocateFromRun(int words, int run) {
+        if (freeBySize[words] == NONE) {
+            int first = extend(run * words);
+            for (int i = run - 1; i >= 0; i--) {
+                free(first + i * words, words);
+            }
+        }
+        return allocate(words);
+    }
+
     void free(int record, int words) {
         set(record, 0, freeBySize[words]);
         freeBySize[words] = record;
@@ -73,7 +84,16 @@ final class Slab {
 
     /** A record's place in memory. It is good until the next {@link #allocate}, which may move the first page. */
     long at(int record) {
-        return Memory.get(originsAt, record >>> PAGE_BITS) + (long) record * Long.BYTES;
+        return at(originsAt, record);
+    }
+
+    /** For a loop that keeps it in a register. It is good as long as a place is. */
+    long origins() {
+        return originsAt;
+    }
+
+    static long at(long origins, int record) {
+        return Memory.get(origins, record >>> PAGE_BITS) + (long) record * Long.BYTES;
     }
 
     long get(int record, int word) {

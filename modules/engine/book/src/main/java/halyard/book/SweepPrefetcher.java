@@ -15,7 +15,7 @@ final class SweepPrefetcher {
 
     private final RestingOrders resting;
     private final int[] queues = new int[LEVELS];
-    private final long[] buckets = new long[LEVELS];
+    private final long[] places = new long[LEVELS];
 
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
@@ -63,13 +63,19 @@ final class SweepPrefetcher {
         for (int i = 0; i < queueCount; i++) {
             long at = orders.at(queues[i]);
             int next = Order.next(at);
-            buckets[i] = resting.index().bucketAt(Order.hash(at));
+            places[i] = at;
             sum += Order.stamp(at);
             queues[going] = next;
             going += Integer.signum(next);
         }
         for (int i = 0; i < queueCount; i++) {
-            sum += Order.chain(orders.at(OrderIndex.head(buckets[i])));
+            sum += orders.warmAround(places[i]);
+        }
+        for (int i = 0; i < queueCount; i++) {
+            places[i] = resting.index().bucketOf(places[i]);
+        }
+        for (int i = 0; i < queueCount; i++) {
+            sum += Order.chain(orders.at(OrderIndex.head(places[i])));
         }
         loaded = sum;
         return going;

@@ -1,7 +1,5 @@
 package halyard.book;
 
-import static halyard.book.Slab.NONE;
-
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 
@@ -21,15 +19,16 @@ final class TermsTable {
     private static final int REST = 5;
     private static final int FLAGS_HALF = 2 * REST;
     private static final int EXPIRY_SLOT_HALF = 2 * REST + 1;
-    private static final int WORDS = REST + 1;
     private static final int AUCTION_ONLY = 4;
     private static final SelfTradeMode[] MODES = SelfTradeMode.values();
 
     private final Slab records;
+    private final Annexes annexes;
     private final Markets markets;
 
-    TermsTable(Pages pages, Markets markets) {
-        records = new Slab(pages);
+    TermsTable(Slab records, Annexes annexes, Markets markets) {
+        this.records = records;
+        this.annexes = annexes;
         this.markets = markets;
     }
 
@@ -60,15 +59,14 @@ final class TermsTable {
     void read(long at, OrderTerms out) {
         out.stopPrice = stopPrice(at);
         out.peak = peak(at);
-        out.expiresMicros = Order.terms(at) == NONE ? OrderTerms.NEVER : get(at, EXPIRES);
+        out.expiresMicros = !Order.hasTerms(at) ? OrderTerms.NEVER : get(at, EXPIRES);
         out.selfTrade = selfTrade(at);
         out.auctionOnly = (flags(at) & AUCTION_ONLY) != 0;
         out.quote = Order.has(at, Order.QUOTE);
     }
 
     void create(int order, long at, OrderTerms terms, long limit) {
-        int record = records.allocate(WORDS);
-        Order.setTerms(at, record);
+        int record = annexes.addTerms(at);
         records.set(record, STOP_PRICE, OrderTerms.NO_STOP);
         records.set(record, PEAK, terms.peak);
         records.set(record, RESERVE, 0);
@@ -110,7 +108,8 @@ final class TermsTable {
         Memory.setHalf(records.at(record), EXPIRY_SLOT_HALF, slot);
     }
 
-    void free(int order, long at) {
+    /** Takes an order that has ended out of its market's counts and lists. */
+    void forget(int order, long at) {
         int record = Order.terms(at);
         setStop(at, OrderTerms.NO_STOP, 0);
         setReserve(at, 0);
@@ -121,7 +120,6 @@ final class TermsTable {
             marketOf(at).expiries.remove(Memory.getHalf(records.at(record), EXPIRY_SLOT_HALF), this);
             marketOf(at).expiring.count(Order.session(at), -1);
         }
-        records.free(record, WORDS);
     }
 
     /** Goes on from the digest of the order's own record. */
@@ -134,11 +132,11 @@ final class TermsTable {
     }
 
     private long get(long at, int word) {
-        return Order.terms(at) == NONE ? 0 : records.get(Order.terms(at), word);
+        return !Order.hasTerms(at) ? 0 : records.get(Order.terms(at), word);
     }
 
     private int flags(long at) {
-        return Order.terms(at) == NONE ? 0 : Memory.getHalf(records.at(Order.terms(at)), FLAGS_HALF);
+        return !Order.hasTerms(at) ? 0 : Memory.getHalf(records.at(Order.terms(at)), FLAGS_HALF);
     }
 
     private Market marketOf(long at) {

@@ -84,14 +84,16 @@ final class UncrossPrefetcher {
             }
         }
         for (int i = 0; i < loadedAhead; i++) {
-            sum += Order.hash(places[i]) + Order.openQuantity(places[i]) + Order.terms(places[i]);
+            sum += Order.next(places[i]) + Order.priority(places[i]);
         }
         for (int i = 0; i < loadedAhead; i++) {
-            long at = places[i];
-            places[i] = resting.index().bucketAt(Order.hash(at));
-            sum += OrderIndex.head(places[i])
-                    + Order.older(orders.at(Order.newer(at)))
-                    + Order.newer(orders.at(Order.older(at)));
+            sum += orders.warmAround(places[i]);
+        }
+        for (int i = 0; i < loadedAhead; i++) {
+            places[i] = resting.index().bucketOf(places[i]);
+        }
+        for (int i = 0; i < loadedAhead; i++) {
+            sum += OrderIndex.head(places[i]);
         }
         for (int i = 0; i < loadedAhead; i++) {
             sum += Order.chain(orders.at(OrderIndex.head(places[i])));

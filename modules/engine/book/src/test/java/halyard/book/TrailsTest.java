@@ -53,6 +53,27 @@ class TrailsTest {
     }
 
     @Test
+    void aRestingOrderKeepsTheLongestIdsBesideTheLargestValue() {
+        books.keepTrails();
+        String first = "~".repeat(36);
+        String latest = "}".repeat(36);
+        order(1, first, Side.BUY, Action.MAX_QUANTITY, 1);
+        Action replace = action(ActionKind.REPLACE, 1, latest, Side.BUY, Action.MAX_QUANTITY, Action.MAX_PRICE);
+        replace.refId.setText(first);
+        apply(replace);
+        order(2, "most", Side.SELL, Action.MAX_QUANTITY - 1, 1);
+        reload();
+
+        order(2, "rest", Side.SELL, 1, 1);
+
+        assertThat(lastFill.makerId).hasToString(first);
+        assertThat(lastFill.makerFilledQuantity).isEqualTo(Action.MAX_QUANTITY);
+        assertThat(lastFill.makerTrail.latestId).hasToString(latest);
+        assertThat(lastFill.makerTrail.value.toBigInteger())
+                .isEqualTo(BigInteger.TEN.pow(27).subtract(BigInteger.TEN.pow(15)));
+    }
+
+    @Test
     void earlierFormatsMakeNoTrailAndLeaveTheValueUnknown() {
         order(1, "a", Side.BUY, 10, 10);
         order(2, "hit", Side.SELL, 3, 10);

@@ -26,9 +26,9 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     /** For the sort that loads a checkpoint, and the index that fill-or-kills may leave. */
     private static final long HEAP_OF_AN_ORDER = 72;
     /** The fills of one action wait on the heap for its ack. This is counted for one shard only. */
-    private static final int HEAP_TO_SWEEP_AN_ORDER = 320;
-    /** Those fills must fit one array. */
-    private static final long MOST_ORDERS = 16_000_000;
+    private static final int HEAP_TO_SWEEP_AN_ORDER = 160;
+    /** An auction's volumes are exact for only a little more. */
+    private static final long MOST_ORDERS = 17_000_000;
 
     static MemoryBudget ofThisProcess(int shards, Tuning tuning) {
         long heapBytes = Runtime.getRuntime().maxMemory();

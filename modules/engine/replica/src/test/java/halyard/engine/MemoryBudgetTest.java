@@ -37,11 +37,11 @@ class MemoryBudgetTest {
     }
 
     @Test
-    void inALocalClusterOf128GigabytesOneFirmCanRestOverTenMillionOrdersInOneShard() {
+    void inALocalClusterOf128GigabytesOneFirmCanRestOverTwelveMillionOrdersInOneShard() {
         var budget = MemoryBudget.divide(41_000 * MB, 8000 * MB, 4, Tuning.DEFAULT);
 
         assertThat(budget.idBytes()).isEqualTo(Tuning.DEFAULT.idMemoryMb() * MB);
-        assertThat(BookRoom.isNearlyFull(10_000_000, budget.orders())).isFalse();
+        assertThat(BookRoom.isNearlyFull(12_000_000, budget.orders())).isFalse();
     }
 
     @Test
