@@ -138,7 +138,7 @@ public final class MassQuotes {
         }
     }
 
-    /** @param inRepeat it comes outside the session's stream */
+    /** For the ack that answers an entry. One in a repeat comes outside the session's stream. */
     public void onAnswer(long number, EventReader event, boolean inRepeat, boolean wasUsed) {
         Entry entry = sent.remove(number);
         if (entry != null && event.stepKind != StepKind.BID) {
