@@ -28,10 +28,46 @@ Senders do nothing but submit and read answers. Reading the flow and keeping his
 | reading the flow | 266 ns | 435 ns |
 | figures | 141 ns | 97 ns |
 
-A sender's cost falls with the rate, presumably because more rows share each system call. We have not tried pacing in coarser
-steps to save CPU at 400,000/s, nor several threads for the flow.
+A sender's cost falls with the rate, because more rows share each system call.
 
 One earlier run at 2,000,000/s fell a second behind, while it got only 4 cores' worth of time. The later one held the rate with 7.
+
+## Thousands of sessions
+
+With 10,000 sessions at 400,000/s the generator fell 4.7 s behind. We blamed the library's cost for each row. The cause was the sender's turn: it read every socket that had input,
+heartbeats included, and then sent 512 rows at most. Long turns therefore lowered the rate, where they should have put more rows in each write.
+
+A turn now sends for as long as it did other things, up to 50 µs a session and 20 ms. `ClientGroup` visits a session only for news or a timer, in place of every 20 ms, and a request stands in for a ping.
+We timed the three only together, once, and before the limit for each session: one thread with 1,680 recorded sessions against stand-ins, side by side on a busy machine.
+
+| offered 40,000/s | sent | lag p50 | lag p99 |
+| --- | --- | --- | --- |
+| before | 27,600/s | 2,408 ms | 3,080 ms |
+| **after** | 40,000/s | 19 ms | 56 ms |
+
+## The beat
+
+With few sessions, socket writes were 65% of a sender's profile, so we expected a beat to halve its cores. A real cluster at 400,000/s, three venues with loads of 3 s, on a slow but calm host:
+
+| beat | the generator's cores | its lag's p99, ms | the acks' p50, ms |
+| --- | --- | --- | --- |
+| none | 4.3 to 4.6 | 2.0 to 2.8 | 5.3 to 6.3 |
+| **100 µs** | 4.1 to 4.4 | 2.0 to 2.6 | 5.4 to 6.1 |
+| 200 µs, two loads | 3.9, 4.0 | 2.2, 2.3 | 5.3, 5.6 |
+
+It gains only 0.3 cores, presumably because a turn's writes already take about that long. A longer beat would add to every latency on a quick host.
+
+## What a row still costs
+
+About 1,300 ns at 450,000/s on one thread, 850 of them outside the kernel, before these changes and after. The profile is flat: the clock, the hash chains, copying the action and the ID's text take 3 to 10% each.
+The Parallel collector with huge pages changed nothing. Neither did the usual inlining, the compiler's traps or no bounds checks differ from one another. We didn't build flat submissions or rows that are encoded ahead.
+
+At 3,000,000/s on six threads, on an overloaded machine, the old sender held the rate with a lag of 317 ms, and one whose turns could always send for 20 ms reached 2,100,000/s. Each ran once. Hence the limit for each session.
+
+## Lag in a storm of resubmissions
+
+Release 0.2.0 lagged 400 ms when a site died in such a storm, and the release before it under 50. Between them only the library changed. We suspected its list of borrowed repeats, which was searched at each stray reject, but that was 0.2% of a profile.
+With 200,000 rows waiting, 22% went to finding submissions, in tables that 0.2.0 gave a second hash chain. Retries could also take six times as much of a turn as new rows, and still can. That profile is from an overloaded machine, so neither is proven to be the cause.
 
 ## Giving up a row in doubt
 

@@ -29,6 +29,8 @@ final class Sender implements Duty {
     private static final int ROWS_PER_STEP = 512;
     /** A turn sends for as long as it has done other things, or reading thousands of sockets would starve the rows. */
     private static final long LONGEST_SENDING_NS = 20_000_000;
+    /** With few sessions, a long turn would only push its rows out of the cache before their acks are read. */
+    private static final long SENDING_NS_PER_SEAT = 50_000;
 
     private static final long IDLE_NS = 1_000_000;
     /** By this long after its deadline, an order has been sequenced or never will be. */
@@ -91,7 +93,8 @@ final class Sender implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long endNs = nowNs + Math.min(LONGEST_SENDING_NS, nowNs - sentUntilNs);
+        long longestNs = Math.min(LONGEST_SENDING_NS, SENDING_NS_PER_SEAT * seats.size());
+        long endNs = nowNs + Math.min(longestNs, nowNs - sentUntilNs);
         long nextNs;
         do {
             nextNs = sendSome(nowNs);
