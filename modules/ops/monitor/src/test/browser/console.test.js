@@ -32,6 +32,13 @@ async function seesTheBookMove() {
   await sees("#book-note", new RegExp(`^(?!${now}$)at sequence \\d+$`));
 }
 
+/** The page then asks the gateways, as it does where streams need a key. */
+async function reloadWithoutStreams() {
+  await page.route("**/api/addresses", async (route) => route.fulfill({ json: { ...(await (await route.fetch()).json()), streams: [] } }));
+  await page.reload();
+  await seesTheBookMove();
+}
+
 /** @param {string} node */
 async function scrape(node) {
   const response = await fetch(`${monitors[node]}/metrics`, { headers: { Authorization: `Bearer ${key}` } });
@@ -57,6 +64,8 @@ test("a visitor sees a live book, and nothing more", async () => {
   await seesTheBookMove();
   await sees("#bids td", /^\d+\.\d\d$/);
   await sees("#trades td", /^(buy|sell)$/);
+  await sees("#price-note", "by the minute");
+  await sees("#ticker", /^Last \d/);
 
   await page.fill("#key", "a-guess");
   await page.click("text=Sign in");
@@ -74,6 +83,7 @@ test("the page says so when its first request is slow, and then comes alive", as
 });
 
 test("a symbol that is typed during an outage never gets the last one's prices", async () => {
+  await reloadWithoutStreams();
   const first = await page.inputValue("#symbol");
   await sees("#bids td", /\d/);
   await page.route(/\/(readyz|v1\/.*)$/, (route) => route.abort());
@@ -105,6 +115,7 @@ test("an answer that comes after the symbol has changed is dropped", async () =>
 });
 
 test("halts show without a key, for as long as they last", async () => {
+  await page.reload();
   /** @param {...string} words */
   const instrument = (...words) => cluster.halyard(`instrument ${words[0]}`, ...words.slice(1));
   await instrument("halt", "--all");

@@ -27,6 +27,10 @@ export class ScriptedVenue {
   refuses;
   /** @type {RegExp | undefined} likewise */
   hangs;
+  /** @type {string[]} */
+  streams = [];
+  /** South leads in epoch 2, and North has yet to hear of it. */
+  isTakingOver = false;
   url = "";
 
   #hung = 0;
@@ -74,7 +78,7 @@ export class ScriptedVenue {
     const traded = symbol === "AAA";
     switch (path) {
       case "/api/addresses":
-        return { self: this.url, consoles: [], markets: gateways.map(({ url }) => ({ url, monitor: url })) };
+        return { self: this.url, consoles: [], markets: gateways.map(({ url }) => ({ url, monitor: url })), streams: this.streams };
       case "/api/layout":
         return { gateways, homes: ["north"], latencyBoundsMicros: [1000], riskyLagBytes: 1 << 24 };
       case "/api/traffic":
@@ -101,6 +105,10 @@ export class ScriptedVenue {
       const phase = isCut || this.deadEngines.includes(site) ? "unreachable" : site === "north" ? "primary" : "backup";
       return { site, phase, epoch: 1, position: 7, lagBytes: 0, openOrders: 1, note: "" };
     });
+    if (this.isTakingOver) {
+      Object.assign(replicas[1], { phase: "primary", epoch: 2 });
+      return { site: from, shards: [{ id: 0, epoch: 2, primary: "south", replicas }], roundTripMs: {} };
+    }
     const primary = replicas.find(({ phase }) => phase === "primary")?.site ?? null;
     return { site: from, shards: [{ id: 0, epoch: 1, primary, replicas }], roundTripMs: {} };
   }

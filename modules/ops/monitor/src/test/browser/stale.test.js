@@ -137,3 +137,66 @@ test("the halt of the instrument that is picked shows, however many there are", 
   assert.doesNotMatch(await page.innerText("#book-state"), /halted/);
   await sees("#book-state", "open");
 });
+
+test("a deposed primary is not shown beside the new one", async () => {
+  await signIn();
+  venue.isTakingOver = true;
+  await sees("#shards .primary", "South");
+  assert.equal(await page.locator("#shards .pill", { hasText: "primary" }).count(), 1);
+});
+
+/** Reloads the page with a stream, and returns the way to send more on that. */
+async function stream(price = "1.50", quantity = "3") {
+  /** @type {import("playwright-core").WebSocketRoute | undefined} */
+  let latest;
+  /** @param {object} message */
+  const send = (message) => latest?.send(JSON.stringify(message));
+  const candle = { start_micros: "0", open: price, high: price, low: "1.00", close: price, volume: quantity };
+  const side = [[price, quantity, 1]];
+  venue.streams = [venue.url.replace("http", "ws")];
+  await page.routeWebSocket(/market/, (socket) =>
+    socket.onMessage((request) => {
+      latest = socket;
+      [
+        { type: "market_depth", sequence: "9", bids: side, asks: side },
+        { type: "market_status", state: "open", phase: "closing", indicative_price: price, indicative_quantity: quantity },
+        { type: "market_trades", trades: [{ trade_id: "1-8-0", sequence: "8", time_micros: "0", price, quantity, taker_side: "buy" }], busts: [] },
+        { type: "market_ticker", last_price: price, day: candle },
+        { type: "market_candles", candles: [candle] },
+      ].forEach((message) => String(request).includes("AAA") && send({ instrument: "AAA", ...message }));
+    }),
+  );
+  await page.reload();
+  await sees("#book-note", "at sequence 9");
+  return send;
+}
+
+test("a stream shows the call, the chart and a bust, and none of it beside another symbol", async () => {
+  const send = await stream();
+  await sees("#book-state", "closing call · 3 at 1.50");
+  await sees("#ticker", "Last 1.50");
+  assert.equal(await page.locator("#chart g").count(), 1);
+  send({ type: "market_trades", instrument: "AAA", trades: [], busts: [{ trade_id: "1-8-0" }] });
+  await sees("#trades-note", "none yet");
+
+  await page.fill("#symbol", "BBB");
+  assert.equal(await page.locator("#bids tr, #chart g, #ticker b").count(), 0);
+  await sees("#book-note", "empty at sequence 0");
+});
+
+test("a stream that is no longer current gives way to the gateways' answers", async () => {
+  const send = await stream();
+  await page.routeWebSocket(/market/, () => {});
+  send({ type: "market_heartbeat", current: false });
+  await sees("#book-note", "at sequence 7");
+  await sees("#price-note", "Not live");
+});
+
+test("long decimals and the shards fit a phone", async () => {
+  await page.setViewportSize({ width: 360, height: 740 });
+  await stream("999999999999.000000000001", "1000000000000.000000000001");
+  await signIn();
+  await sees("#bids td", "999999999999.000000000001");
+  const tooWide = await page.locator("html, section, .scrolls").evaluateAll((all) => all.filter((each) => each.scrollWidth > each.clientWidth).map((each) => each.id || each.tagName));
+  assert.deepEqual(tooWide, []);
+});

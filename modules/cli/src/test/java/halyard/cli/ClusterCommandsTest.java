@@ -37,12 +37,15 @@ class ClusterCommandsTest {
                 .hasSize(12)
                 .allMatch(node -> node.get("pid").isNumber());
         assertThat(Path.of(node(first, "west-engine").get("data_dir").asText())).isNotEmptyDirectory();
+        assertThat(first.get("feeds"))
+                .hasSize(3)
+                .allMatch(node -> node.get("pid").isNumber());
         assertThat(first.at("/shards/0/primary").isTextual()).isTrue();
 
         fault("kill", "north");
         awaitPrimary("south", "west");
         assertThat(node(status(), "north-gateway-2").get("pid").isNull()).isTrue();
-        assertThat(Run.of("up", "--dir", folder).succeeds()).contains("Nodes started: 3.");
+        assertThat(Run.of("up", "--dir", folder).succeeds()).contains("Nodes started: 4.");
         assertThat(node(status(), "south-engine")).isEqualTo(node(first, "south-engine"));
 
         fault("pause", "north");
@@ -56,7 +59,7 @@ class ClusterCommandsTest {
 
         int epoch = status().at("/shards/0/epoch").asInt();
         fault("pause", "west-engine");
-        assertThat(Run.of("down", "--dir", folder).succeeds()).contains("Nodes stopped: 12.");
+        assertThat(Run.of("down", "--dir", folder).succeeds()).contains("Nodes stopped: 15.");
         assertThat(status().get("nodes")).allMatch(node -> node.get("pid").isNull());
         Run.of("up", "--dir", folder).succeeds();
         assertThat(status().at("/shards/0/epoch").asInt()).isGreaterThan(epoch);
@@ -76,7 +79,7 @@ class ClusterCommandsTest {
         Files.move(inTheWay, inTheWay.resolveSibling("lost"));
         Files.writeString(inTheWay, "not a folder");
         assertThat(Run.of("up", "--dir", folder, "--without", "west").succeeds())
-                .contains("Nodes started: 3. Shards serving: 0.");
+                .contains("Nodes started: 4. Shards serving: 0.");
         Run.of("up", "--dir", folder).failsWith("west-engine has exited");
         awaitStatus(status -> status.at("/shards/0/replicas/1/phase").asText().equals("recovering")
                 && status.at("/shards/0/primary").isNull());
@@ -115,7 +118,8 @@ class ClusterCommandsTest {
     private void upWithOneShard() {
         Object basePort = Objects.requireNonNull(
                 new ClusterPlan(1, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", folder, "--shards", 1, "--base-port", basePort).succeeds();
+        Run.of("up", "--dir", folder, "--shards", 1, "--feeds", 1, "--base-port", basePort)
+                .succeeds();
     }
 
     private void fault(String... words) {

@@ -45,7 +45,8 @@ class JournalCommandTest {
         Path backup = folder.resolve("backup");
         Object basePort = Objects.requireNonNull(
                 new ClusterPlan(1, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", cluster, "--shards", 1, "--base-port", basePort).succeeds();
+        Run.of("up", "--dir", cluster, "--feeds", 0, "--shards", 1, "--base-port", basePort)
+                .succeeds();
         Run.of("load", "--dir", cluster, "--flow", Files.writeString(folder.resolve("flow.csv"), FLOW))
                 .succeeds();
         assertThat(journal("verify", "--dir", cluster).succeeds()).contains("Verified 3 replicas: no damage.");
@@ -103,7 +104,8 @@ class JournalCommandTest {
         Path west = cluster.resolve("data/west-engine");
         Object basePort = Objects.requireNonNull(
                 new ClusterPlan(1, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", cluster, "--shards", 1, "--base-port", basePort).succeeds();
+        Run.of("up", "--dir", cluster, "--feeds", 0, "--shards", 1, "--base-port", basePort)
+                .succeeds();
         trade(cluster, "first");
         assertThat(journal("trades", west).succeeds()).hasLineCount(2);
         Run.of("fault", "kill", "west", "--dir", cluster).succeeds();
@@ -143,7 +145,8 @@ class JournalCommandTest {
         Path cluster = folder.resolve("cluster");
         Object basePort = Objects.requireNonNull(
                 new ClusterPlan(2, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", cluster, "--shards", 2, "--base-port", basePort).succeeds();
+        Run.of("up", "--dir", cluster, "--feeds", 0, "--shards", 2, "--base-port", basePort)
+                .succeeds();
         Run.of("down", "--dir", cluster).succeeds();
         Path machine = folder.resolve("machine");
         Run.of(
@@ -178,7 +181,8 @@ class JournalCommandTest {
         Path west = cluster.resolve("data/west-engine");
         Object basePort = Objects.requireNonNull(
                 new ClusterPlan(2, null, null, null).onFreePorts().basePort());
-        Run.of("up", "--dir", cluster, "--shards", 2, "--base-port", basePort).succeeds();
+        Run.of("up", "--dir", cluster, "--feeds", 0, "--shards", 2, "--base-port", basePort)
+                .succeeds();
         Path monday = folder.resolve("monday");
         journal("backup", west, "--to", monday).succeeds();
         Run.of("key", "add", "firm-1", "--dir", cluster, "--out", folder.resolve("key"))

@@ -3,7 +3,7 @@
 /**
  * @typedef {"north" | "south" | "west"} Site
  * @typedef {{url: string, monitor: string | null}} Market
- * @typedef {{self: string, consoles: string[], markets: Market[]}} Addresses
+ * @typedef {{self: string, consoles: string[], markets: Market[], streams: string[]}} Addresses
  * @typedef {{name: string, site: Site, url: string}} Gateway
  * @typedef {{gateways: Gateway[], homes: Site[], latencyBoundsMicros: number[], riskyLagBytes: number}} Layout
  * @typedef {{name: string, sessions: number, acks: number[], rejects: Record<string, number>}} Traffic
@@ -13,11 +13,22 @@
  * @typedef {{id: number, epoch: number, primary: Site | null, replicas: Replica[]}} Shard
  * @typedef {{site: Site, shards: Shard[], roundTripMs: Partial<Record<Site, number>>}} View
  * @typedef {{instruments: {instrument: string}[], missing_shards: {shard: number}[]}} Instruments
- * @typedef {{statuses: {instrument: string, state: string}[]}} Statuses
+ * @typedef {{instrument: string, state: string, phase?: string, indicative_price?: string | null, indicative_quantity?: string | null}} Status
+ * @typedef {{statuses: Status[]}} Statuses
  * @typedef {{price: string, quantity: string, orders: number}} Level
  * @typedef {{sequence: string, bids: Level[], asks: Level[]}} Depth
- * @typedef {{sequence: string, time_micros: string, price: string, quantity: string, taker_side: string}} Trade
+ * @typedef {{trade_id: string, sequence: string, time_micros: string, price: string, quantity: string, taker_side: string}} Trade
  * @typedef {{trades: Trade[]}} Trades
+ * @typedef {{start_micros: string, open: string, high: string, low: string, close: string, volume: string | null}} Candle
+ * @typedef {{last_price: string | null, opening_price: string | null, closing_price: string | null, day: Candle | null}} Ticker
+ * @typedef {[price: string, quantity: string, orders: number][]} StreamedSide
+ * @typedef {{type: "market_depth", instrument: string, sequence: string, bids: StreamedSide, asks: StreamedSide}
+ *   | {type: "market_trades", instrument: string, trades: Trade[], busts: Trade[]}
+ *   | {type: "market_candles", instrument: string, candles: Candle[]}
+ *   | {type: "market_ticker", instrument: string} & Ticker
+ *   | {type: "market_status"} & Status
+ *   | {type: "market_heartbeat", current: boolean}
+ *   | {type: "close", cause: string}} Streamed
  */
 
 /** @type {Site[]} */

@@ -5,13 +5,15 @@ import { byId, html, show } from "./dom.js";
 import { whole } from "./format.js";
 import { Freshness, LIVE_MS } from "./freshness.js";
 
-/** @import { Market, Statuses } from "./api.js" */
+/** @import { Market, Status, Statuses } from "./api.js" */
 
 /** Each answer costs a replica a query, and the header's covers every instrument, so they are asked for less often than a book. */
 const PERIOD_OF_ALL_MS = 2000;
 const PERIOD_OF_ONE_MS = 1000;
 const MOST_NAMED = 6;
-const STATES = { halted: "Halted", cancel_only: "Cancel-only" };
+const STATES = { halted: "Halted", cancel_only: "Cancel-only", call: "In a call" };
+/** @type {Record<string, string>} */
+const PHASES = { opening: "opening call", reopening: "reopening call", closing: "closing call", volatility: "volatility call", held: "call on hold" };
 
 /** @param {Market[]} markets */
 export function showHalts(markets) {
@@ -40,24 +42,31 @@ export function showHalts(markets) {
  *
  * @param {Market[]} markets
  * @param {() => string | undefined} picked
+ * @param {() => boolean} isStreamed
  */
-export function showState(markets, picked) {
+export function showState(markets, picked, isStreamed) {
   const gateways = new AnyOf(markets);
   /** @type {(text: string, tone: string) => void} */
   const showPill = (text, tone) => show(byId("book-state"), picked() === undefined ? [] : [html("span", `pill ${tone}`, text)]);
   const showUnknown = () => showPill("state unknown", "warn");
   const freshness = new Freshness(showUnknown);
 
+  /** @param {Status} status */
+  function showStatus({ state, phase = "continuous", indicative_price: price, indicative_quantity: quantity }) {
+    const words = [state === "open" && phase !== "continuous" ? "" : state.replaceAll("_", "-"), PHASES[phase] ?? "", price ? `${quantity} at ${price}` : ""];
+    showPill(words.filter((word) => word !== "").join(" · "), state !== "open" ? "bad" : phase === "continuous" ? "quiet" : "warn");
+  }
+
   /** @param {Market} market */
   async function read({ url }) {
     const [symbol, askedMs] = [picked(), performance.now()];
-    if (symbol === undefined) {
+    if (symbol === undefined || isStreamed()) {
       return;
     }
     /** @type {Statuses} */
-    const { statuses: [{ state }] } = await get(`${url}/v1/instruments/status?instrument=${encodeURIComponent(symbol)}`);
-    if (symbol === picked()) {
-      showPill(state.replaceAll("_", "-"), state === "open" ? "quiet" : "bad");
+    const { statuses: [status] } = await get(`${url}/v1/instruments/status?instrument=${encodeURIComponent(symbol)}`);
+    if (symbol === picked() && !isStreamed()) {
+      showStatus(status);
       freshness.renew(askedMs);
     }
   }
@@ -65,18 +74,24 @@ export function showState(markets, picked) {
   byId("symbol").addEventListener("input", showUnknown);
   void repeat(async () => {
     if (!document.hidden) {
-      await Promise.all([gateways.ask(read).catch(showUnknown), pause(PERIOD_OF_ONE_MS)]);
+      await Promise.all([gateways.ask(read).catch(() => isStreamed() || showUnknown()), pause(PERIOD_OF_ONE_MS)]);
     }
   });
+  return { showStatus, freshness };
 }
 
 /** @param {Statuses} answer */
 function describe({ statuses }) {
   return Object.entries(STATES)
     .flatMap(([state, heading]) => {
-      const symbols = statuses.filter((status) => status.state === state).map(({ instrument }) => instrument);
+      const symbols = statuses.filter((status) => headingOf(status) === state).map(({ instrument }) => instrument);
       const more = symbols.length > MOST_NAMED ? ` and ${whole(symbols.length - MOST_NAMED)} more` : "";
       return symbols.length === 0 ? [] : [`${heading}: ${symbols.slice(0, MOST_NAMED).join(", ")}${more}`];
     })
     .join(" · ");
+}
+
+/** @param {Status} status */
+function headingOf({ state, phase = "continuous" }) {
+  return state === "open" && phase !== "continuous" ? "call" : state;
 }

@@ -90,7 +90,8 @@ keyFile.addEventListener("change", async () => {
   }
 });
 
-showMarket(addresses.markets.map(({ url, monitor }) => ({ url, monitor: monitor && reachable(monitor) })));
+const markets = addresses.markets.map(({ url, monitor }) => ({ url, monitor: monitor && reachable(monitor) }));
+showMarket(markets, addresses.streams, () => sessionStorage.getItem(KEY_ITEM) ?? undefined);
 showHalts(addresses.markets);
 const remembered = sessionStorage.getItem(KEY_ITEM);
 if (remembered !== null) {

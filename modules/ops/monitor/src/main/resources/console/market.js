@@ -1,18 +1,25 @@
-// A book's depth and trades, from any gateway's HTTP interface. Prices and sizes stay the exact decimals that it sends.
+// A book's depth and trades, from a stream, or by asking the gateways while there is none. Prices and sizes stay the exact decimals that came.
 
 import { AnyOf, Refusal, get, repeat, requireReady } from "./api.js";
+import { showChart, showTicker } from "./chart.js";
 import { byId, html, show, typedById } from "./dom.js";
 import { shardNames, sum, timeOfDay } from "./format.js";
 import { Freshness } from "./freshness.js";
 import { showState } from "./halts.js";
+import { MarketStream } from "./stream.js";
 
-/** @import { Depth, Instruments, Level, Market, Trade, Trades } from "./api.js" */
+/** @import { Candle, Depth, Instruments, Level, Market, Streamed, Trade, Trades } from "./api.js" */
 
 const ROWS = 10;
+const CANDLES = 300;
 const NO_ANSWER = "Not live: no gateway answers.";
 
-/** @param {Market[]} markets */
-export function showMarket(markets) {
+/**
+ * @param {Market[]} markets
+ * @param {string[]} streamUrls
+ * @param {() => string | undefined} key
+ */
+export function showMarket(markets, streamUrls, key) {
   if (markets.length === 0) {
     showNoBook("No gateway in the venue file has an 'http' address, which market data needs.");
     return;
@@ -26,15 +33,50 @@ export function showMarket(markets) {
   let listIsDue = true;
   const bookFreshness = new Freshness(() => markStale("book", NO_ANSWER));
   const tradesFreshness = new Freshness(() => markStale("trades", NO_ANSWER));
+  /** @type {Trade[]} newest first */
+  let streamedTrades = [];
+  /** @type {Candle[]} */
+  let candles = [];
+  const stream = new MarketStream(streamUrls, ROWS, onStreamed, (needsKey) =>
+    markStale("price", needsKey ? "Sign in to see it: this venue's streams need a key." : "Not live."),
+  );
+  const stateView = showState(markets, picked, () => stream.isLive);
   field.addEventListener("focus", () => (listIsDue = true));
   // At once, since no gateway may be there to answer about the new symbol.
   field.addEventListener("input", () => clear("", performance.now()));
+
+  /**
+   * @param {Streamed} message
+   * @param {boolean} isFirst
+   */
+  function onStreamed(message, isFirst) {
+    if (message.type === "market_depth") {
+      const [bids, asks] = [message.bids, message.asks].map((side) => side.map(([price, quantity, orders]) => ({ price, quantity, orders })));
+      showDepth({ sequence: message.sequence, bids, asks });
+    } else if (message.type === "market_trades") {
+      const busted = message.busts.map((bust) => bust.trade_id);
+      const all = [...message.trades.reverse(), ...(isFirst ? [] : streamedTrades)];
+      streamedTrades = all.filter((trade) => !busted.includes(trade.trade_id)).slice(0, ROWS);
+      showTrades(streamedTrades, message.instrument);
+    } else if (message.type === "market_candles") {
+      const byStart = new Map([...(isFirst ? [] : candles), ...message.candles].map((candle) => [candle.start_micros, candle]));
+      candles = [...byStart.values()].sort((a, b) => Number(a.start_micros) - Number(b.start_micros)).slice(-CANDLES);
+      showChart(candles);
+      markLive("price", candles.length === 0 ? "no trade yet" : "by the minute");
+    } else if (message.type === "market_ticker") {
+      showTicker(message);
+    } else if (message.type === "market_status") {
+      stateView.showStatus(message);
+    }
+    [bookFreshness, tradesFreshness, stateView.freshness].forEach((freshness) => freshness.renew(performance.now()));
+  }
 
   /**
    * @param {string} why
    * @param {number} askedMs
    */
   function clear(why, askedMs) {
+    stream.watch(undefined, key());
     showNoBook(why);
     [bookFreshness, tradesFreshness].forEach((freshness) => freshness.renew(askedMs));
   }
@@ -76,7 +118,7 @@ export function showMarket(markets) {
     const depthAskedMs = performance.now();
     /** @type {Depth} */
     const depth = await get(`${url}/v1/depth${query}&levels=${ROWS}`);
-    if (symbol !== picked()) {
+    if (symbol !== picked() || stream.isLive) {
       return;
     }
     showDepth(depth);
@@ -84,11 +126,10 @@ export function showMarket(markets) {
     const tradesAskedMs = performance.now();
     /** @type {Trades} */
     const { trades } = await get(`${url}/v1/trades${query}&limit=${ROWS}`);
-    if (symbol !== picked()) {
+    if (symbol !== picked() || stream.isLive) {
       return;
     }
-    show(byId("trades"), trades.map(tradeRow));
-    markLive("trades", trades.length === 0 ? `none yet seen in ${symbol}` : `in ${symbol}, newest first`);
+    showTrades(trades, symbol);
     tradesFreshness.renew(tradesAskedMs);
   }
 
@@ -106,20 +147,24 @@ export function showMarket(markets) {
     const symbol = picked();
     if (symbol === undefined) {
       clear(whyNoBook(), askedMs);
-    } else {
+    } else if (!stream.isLive) {
+      stream.watch(symbol, key());
       await readBook(url, symbol);
     }
   }
 
-  showState(markets, picked);
   void repeat(async () => {
     // An unseen book is not worth the stream of events that a gateway follows for it.
-    if (document.hidden) {
+    stream.watch(document.hidden ? undefined : picked(), key());
+    if (document.hidden || (stream.isLive && !listIsDue)) {
       return;
     }
     try {
       await gateways.ask(read);
     } catch (error) {
+      if (stream.isLive) {
+        return;
+      }
       const why = error instanceof Refusal ? "Not live: the gateways can't read this book now." : NO_ANSWER;
       markStale("book", why);
       markStale("trades", why);
@@ -133,10 +178,22 @@ function showNoBook(why) {
   ["bids", "asks", "trades"].forEach((id) => show(byId(id), []));
   markLive("book", why);
   markLive("trades", "");
+  showChart([]);
+  showTicker(undefined);
+  markLive("price", "");
 }
 
 /**
- * @param {"book" | "trades"} panel
+ * @param {Trade[]} trades
+ * @param {string} symbol
+ */
+function showTrades(trades, symbol) {
+  show(byId("trades"), trades.map(tradeRow));
+  markLive("trades", trades.length === 0 ? `none yet seen in ${symbol}` : `in ${symbol}, newest first`);
+}
+
+/**
+ * @param {"book" | "trades" | "price"} panel
  * @param {string} note
  */
 function markLive(panel, note) {
@@ -145,7 +202,7 @@ function markLive(panel, note) {
 }
 
 /**
- * @param {"book" | "trades"} panel
+ * @param {"book" | "trades" | "price"} panel
  * @param {string} note
  */
 function markStale(panel, note) {

@@ -31,9 +31,7 @@ export function showShards(venue, layout) {
 function row({ id, primary, epoch, replicas }, layout) {
   const leading = replicas.find((replica) => replica.site === primary);
   const away = primary !== null && primary !== layout.homes[id];
-  return html(
-    "tr",
-    "",
+  const cells = [
     html("td", "", String(id)),
     html(
       "td",
@@ -45,7 +43,10 @@ function row({ id, primary, epoch, replicas }, layout) {
     html("td", "number", leading ? whole(leading.position) : "–"),
     html("td", "number", leading ? whole(leading.openOrders) : "–"),
     ...replicas.map((replica) => cell(replica, leading, layout.riskyLagBytes)),
-  );
+  ];
+  const headings = byId("shards-panel").querySelectorAll("th");
+  cells.forEach((each, index) => (each.dataset.label = headings[index].textContent));
+  return html("tr", "", ...cells);
 }
 
 /**

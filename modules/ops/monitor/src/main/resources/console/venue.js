@@ -77,7 +77,9 @@ function joinShard(opinions) {
   const replicas = ranked[0].replicas.map(
     (replica, index) => ranked.map((opinion) => opinion.replicas[index]).find(answers) ?? replica,
   );
-  return { ...ranked[0], replicas };
+  // Answers are of different moments, so a deposed primary's may not know of the takeover yet.
+  const { primary } = ranked[0];
+  return { ...ranked[0], replicas: replicas.map((each) => (each.phase === "primary" && each.site !== primary ? { ...each, phase: "seeking" } : each)) };
 }
 
 /**

@@ -17,7 +17,7 @@ public final class PublicEvents {
     /** Takes the changes to the visible book, in order. */
     public interface Book {
         /** The order joins the back of its level. */
-        void add(long orderId, Side side, long price, long quantity);
+        void add(long orderId, Side side, long price, long quantity, long priority);
 
         void remove(long orderId, Side side);
 
@@ -50,7 +50,8 @@ public final class PublicEvents {
         }
         if (event.endsStep && (isMoved || result.change == BookChange.ADDED)) {
             long price = result.details.exists ? result.details.price : event.action.price;
-            book.add(result.orderId, result.side, price, result.details.shownOf(result.openQuantity));
+            long priority = result.details.exists ? result.details.priority : result.sequence;
+            book.add(result.orderId, result.side, price, result.details.shownOf(result.openQuantity), priority);
         }
     }
 
@@ -90,13 +91,13 @@ public final class PublicEvents {
         OrderDetails maker = fill.makerDetails;
         // An uncross may take more than is shown. Showing just that much first keeps every subscriber's book right.
         if (maker.exists && maker.shownBefore == 0) {
-            book.add(fill.makerOrderId, side, fill.price, fill.quantity);
+            book.add(fill.makerOrderId, side, fill.price, fill.quantity, 0);
         } else if (maker.exists && maker.shownBefore < fill.quantity) {
             book.resize(fill.makerOrderId, side, fill.quantity);
         }
         book.trade(fill.makerOrderId, side, fill.price, fill.quantity);
         if (maker.exists && maker.shownBefore <= fill.quantity && maker.shownOf(fill.makerOpenQuantity) > 0) {
-            book.add(fill.makerOrderId, side, maker.price, maker.shownOf(fill.makerOpenQuantity));
+            book.add(fill.makerOrderId, side, maker.price, maker.shownOf(fill.makerOpenQuantity), maker.priority);
         }
     }
 

@@ -48,6 +48,7 @@ public final class EventFanOut {
     private boolean hasMixedGroup;
     private boolean wasDealt;
     private int wideTopics;
+    private long tradeSeats;
     private long pieceOffset = NO_PIECE;
     private int pieceLength;
     private long taken;
@@ -77,7 +78,9 @@ public final class EventFanOut {
         long before = seatsByTopic.get(topic);
         long seats = wanted ? before | seat : before & ~seat;
         seatsByTopic.set(topic, seats);
-        if (Topic.isWiderThanASession(topic)) {
+        if (topic == Topic.TRADES) {
+            tradeSeats = seats;
+        } else if (Topic.isWiderThanASession(topic)) {
             wideTopics += Long.bitCount(seats) - Long.bitCount(before);
         }
         pieceOffset = NO_PIECE;
@@ -97,6 +100,7 @@ public final class EventFanOut {
         if (taken != 0) {
             fillsToCome--;
             noted.addToLast(seatsOfSession(fill.makerSession));
+            noted.addToLast(tradeSeats);
         }
     }
 
@@ -263,6 +267,8 @@ public final class EventFanOut {
     private void addEventSeats(int topic) {
         if (topic == Topic.EVERYTHING) {
             eventSeats = ALL_SEATS;
+        } else if (topic == Topic.TRADES) {
+            eventSeats |= tradeSeats;
         } else if (topic > 0) {
             eventSeats |= seatsOfSession(topic);
         } else if (wideTopics > 0) {

@@ -15,6 +15,10 @@ import org.agrona.collections.IntHashSet;
  */
 public final class Topic {
     public static final int EVERYTHING = 0;
+
+    /** Every group that has a fill. */
+    public static final int TRADES = Integer.MIN_VALUE;
+
     public static final int MAX_IN_A_READ = 1 << 16;
 
     private Topic() {}
@@ -32,6 +36,7 @@ public final class Topic {
             to.accept(event.action.session);
             to.accept(ofInstrument(event.action.instrument));
         } else if (event.kind == EventKind.FILL) {
+            to.accept(TRADES);
             to.accept(event.fill.makerSession);
             if (event.owner != EventReader.NO_OWNER) {
                 to.accept(event.owner);

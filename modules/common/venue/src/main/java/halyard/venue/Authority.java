@@ -113,7 +113,7 @@ public final class Authority {
         for (String member : members) {
             List<Address> addresses = Credentials.addressesOf(venue, member);
             boolean isGateway =
-                    venue.gateways().stream().anyMatch(node -> node.name().equals(member));
+                    venue.clientNodes().stream().anyMatch(node -> node.name().equals(member));
             Identity made = certify(member, addresses, isGateway ? GATEWAY_LIFE : MEMBER_LIFE);
             lister.accept(member.toLowerCase(Locale.ROOT), made.digest());
             texts.put(member, Credentials.heading(member, addresses) + "\n" + made.toPem());

@@ -77,7 +77,7 @@ public final class Credentials {
     public synchronized Security ofClient() {
         if (client == null) {
             boolean isLocal = isEmpty()
-                    || layout().gateways().stream()
+                    || layout().clientNodes().stream()
                             .allMatch(node -> node.address().isLoopback());
             Path file = folder.authorityCertificate();
             client = isEmpty() || (isLocal && !Files.exists(file)) ? Security.NONE : Security.ofClient(file);
@@ -125,10 +125,14 @@ public final class Credentials {
             addresses.add(node.address());
             addresses.addAll(node.services().values());
         });
-        venue.gateways().stream().filter(node -> node.name().equals(name)).forEach(node -> {
+        venue.clientNodes().stream().filter(node -> node.name().equals(name)).forEach(node -> {
             addresses.add(node.address());
             addresses.addAll(node.services().values());
         });
+        venue.marketData().nodes().stream()
+                .filter(node -> node.name().equals(name))
+                .flatMap(node -> Stream.ofNullable(node.relay()))
+                .forEach(addresses::add);
         return addresses;
     }
 
@@ -183,7 +187,7 @@ public final class Credentials {
         latest.digests.keySet().stream()
                 .filter(Credentials::isOperator)
                 .forEach(operator -> roles.put(latest.digestOf(operator), Set.of(Role.OPERATOR)));
-        now.gateways().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.GATEWAY)));
+        now.clientNodes().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.GATEWAY)));
         now.engines().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.ENGINE)));
         roles.remove("");
 
@@ -202,6 +206,12 @@ public final class Credentials {
                 }
             }
         }
+        for (FeedNode feed : now.marketData().nodes()) {
+            Address relay = feed.relay();
+            if (relay != null) {
+                callees.put(relay, new Callee(relay, latest.digestOf(feed.name()), relay.isLoopback()));
+            }
+        }
         Map<String, String> names = new HashMap<>();
         latest.digests.forEach((member, digest) -> names.put(digest, member));
         return new Roster(Map.copyOf(roles), Map.copyOf(callees), Map.copyOf(names));
@@ -212,9 +222,9 @@ public final class Credentials {
                         layout().engines().stream()
                                 .filter(node -> node.name().equals(name))
                                 .map(EngineNode::site),
-                        layout().gateways().stream()
+                        layout().clientNodes().stream()
                                 .filter(node -> node.name().equals(name))
-                                .map(GatewayNode::site))
+                                .map(ClientNode::site))
                 .findAny()
                 .orElse(null);
     }

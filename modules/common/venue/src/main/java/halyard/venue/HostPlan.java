@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class HostPlan {
     private static final int ENGINE_MONITORS = 900;
     private static final int GATEWAYS = 1000;
+    private static final int FEEDS = 2000;
     private static final int PORTS_PER_GATEWAY = 10;
 
     private final int shards;
@@ -23,6 +24,7 @@ public final class HostPlan {
     private final @Nullable Path journal;
     private final List<EngineNode> engines = new ArrayList<>();
     private final List<GatewayNode> gateways = new ArrayList<>();
+    private final List<FeedNode> feeds = new ArrayList<>();
     /** For each host and range of ports, by the range's first address. */
     private final Map<Address, Integer> portsTaken = new HashMap<>();
 
@@ -35,22 +37,25 @@ public final class HostPlan {
     /** Throws {@link IllegalArgumentException} unless each site has from one engine to one for each shard. */
     public static NewVenue venueOf(
             int shards, int basePort, Map<Site, List<String>> engineHosts, Map<Site, List<String>> gatewayHosts) {
-        return venueOf(shards, basePort, engineHosts, gatewayHosts, null);
+        return venueOf(shards, basePort, engineHosts, gatewayHosts, Map.of(), null);
     }
 
-    /** The same, with every engine's {@link EngineNode#journal}. */
+    /** The same, with feed nodes and every engine's {@link EngineNode#journal}. */
     public static NewVenue venueOf(
             int shards,
             int basePort,
             Map<Site, List<String>> engineHosts,
             Map<Site, List<String>> gatewayHosts,
+            Map<Site, List<String>> feedHosts,
             @Nullable Path journal) {
         var plan = new HostPlan(shards, basePort, journal);
         for (Site site : Site.values()) {
             plan.addEngines(site, engineHosts.getOrDefault(site, List.of()));
             plan.addGateways(site, gatewayHosts.getOrDefault(site, List.of()));
+            plan.addFeeds(site, feedHosts.getOrDefault(site, List.of()));
         }
-        return new NewVenue(shards, plan.engines, plan.gateways, Map.of(), Tuning.DEFAULT);
+        return new NewVenue(
+                shards, plan.engines, plan.gateways, new MarketDataPlan(plan.feeds, false), Map.of(), Tuning.DEFAULT);
     }
 
     /** Shards take turns at being at home in North and South, so a run of them gives each engine its share to lead. */
@@ -79,6 +84,13 @@ public final class HostPlan {
                 services.put(service, address.plusPorts(1 + service.ordinal()));
             }
             gateways.add(new GatewayNode(site + "-gateway-" + (i + 1), site, address, services));
+        }
+    }
+
+    private void addFeeds(Site site, List<String> hosts) {
+        for (int i = 0; i < hosts.size(); i++) {
+            Address address = take(hosts.get(i), FEEDS, PORTS_PER_GATEWAY);
+            feeds.add(FeedNode.onPortsFrom(address, site, i + 1));
         }
     }
 

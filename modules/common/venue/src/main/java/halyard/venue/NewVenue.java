@@ -28,6 +28,16 @@ public final class NewVenue {
             List<GatewayNode> gateways,
             Map<Site, Map<Address, Address>> routes,
             Tuning tuning) {
+        this(shards, engines, gateways, MarketDataPlan.NONE, routes, tuning);
+    }
+
+    public NewVenue(
+            int shards,
+            List<EngineNode> engines,
+            List<GatewayNode> gateways,
+            MarketDataPlan marketData,
+            Map<Site, Map<Address, Address>> routes,
+            Tuning tuning) {
         List<Firm> firms = new ArrayList<>();
         for (int id = 1; id <= FIRMS; id++) {
             String name = "firm-" + id;
@@ -51,6 +61,7 @@ public final class NewVenue {
                 tuning,
                 List.of(Firm.digestOf(operatorKey)),
                 List.of(),
+                marketData,
                 Credentials.NONE,
                 Source.NONE);
     }

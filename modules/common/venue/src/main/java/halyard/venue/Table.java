@@ -65,6 +65,14 @@ final class Table {
         return values.containsKey(key) ? integer(key, min, max) : fallback;
     }
 
+    boolean flagOr(boolean fallback, String key) {
+        JsonNode value = values.get(key);
+        if (value != null && !value.isBoolean()) {
+            throw problem(key, "must be true or false, not " + value);
+        }
+        return value == null ? fallback : value.booleanValue();
+    }
+
     List<Integer> integers(String key, int min, int max) {
         return list(key, value -> integer(key, value, min, max));
     }

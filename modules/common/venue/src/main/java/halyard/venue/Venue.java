@@ -28,6 +28,7 @@ public record Venue(
         Tuning tuning,
         List<String> operatorKeyDigests,
         List<Revocation> revokedKeys,
+        MarketDataPlan marketData,
         Credentials credentials,
         Source source) {
 
@@ -55,6 +56,7 @@ public record Venue(
                 tuning,
                 List.of(),
                 List.of(),
+                MarketDataPlan.NONE,
                 Credentials.NONE,
                 Source.NONE);
     }
@@ -71,6 +73,7 @@ public record Venue(
                 other,
                 operatorKeyDigests,
                 revokedKeys,
+                marketData,
                 credentials,
                 source);
     }
@@ -87,15 +90,22 @@ public record Venue(
                 tuning,
                 operatorKeyDigests,
                 revokedKeys,
+                marketData,
                 credentials,
                 source);
     }
 
-    /** The engines' names, then the gateways'. */
+    /** The gateways, then the feed nodes. */
+    public List<ClientNode> clientNodes() {
+        return Stream.<ClientNode>concat(gateways.stream(), marketData.nodes().stream())
+                .toList();
+    }
+
+    /** The engines' names, then the others'. */
     public List<String> nodeNames() {
         return Stream.concat(
                         engines.stream().map(EngineNode::name),
-                        gateways.stream().map(GatewayNode::name))
+                        clientNodes().stream().map(ClientNode::name))
                 .toList();
     }
 
@@ -178,6 +188,7 @@ public record Venue(
                 tuning,
                 operatorKeyDigests,
                 revokedKeys,
+                marketData,
                 listed,
                 source);
     }
@@ -194,6 +205,7 @@ public record Venue(
                 tuning,
                 operatorKeyDigests,
                 revokedKeys,
+                marketData,
                 other.credentials,
                 source);
     }

@@ -34,6 +34,11 @@ public record VenueFolder(Path root) {
     }
 
     /** An engine's data folder, unless it is given another. */
+    /** Where a feed node keeps its candles. */
+    public Path marketData(String node) {
+        return root.resolve("market-data").resolve(node);
+    }
+
     public Path data(String node) {
         return root.resolve("data").resolve(node);
     }

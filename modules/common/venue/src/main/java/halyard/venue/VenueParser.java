@@ -58,6 +58,8 @@ final class VenueParser {
                         "tuning",
                         "engine",
                         "gateway",
+                        "feed",
+                        "public_market_data",
                         "instrument",
                         "firm",
                         "routes");
@@ -77,6 +79,7 @@ final class VenueParser {
                 tuning(),
                 root.keys().contains("operator_key_digests") ? digests(root, "operator_key_digests") : List.of(),
                 revokedKeys(),
+                new MarketDataPlan(feeds(), root.flagOr(false, "public_market_data")),
                 Credentials.NONE,
                 source);
         return venue.withCredentials(credentials(), folder);
@@ -156,6 +159,36 @@ final class VenueParser {
             gateways.add(gateway);
         }
         return List.copyOf(gateways);
+    }
+
+    private List<FeedNode> feeds() {
+        List<FeedNode> feeds = new ArrayList<>();
+        for (Table table : root.keys().contains("feed") ? root.tables("feed") : List.<Table>of()) {
+            table.allowing("name", "site", "address", "http", "monitor", "relay", "follows");
+            String name = nodeName(table);
+            var feed = new FeedNode(
+                    name,
+                    table.text("site", Site::named),
+                    table.text("address", VenueParser::address),
+                    services(table, name),
+                    table.keys().contains("relay") ? table.text("relay", VenueParser::address) : null,
+                    table.keys().contains("follows") ? table.text("follows", String::strip) : null);
+            claim(table, feed.address(), name);
+            if (feed.relay() != null) {
+                claim(table, feed.relay(), name);
+            }
+            // Naming only earlier ones rules out circles.
+            if (feed.follows() != null
+                    && new MarketDataPlan(feeds, false)
+                            .followedBy(feed)
+                            .filter(other -> other.site() == feed.site() && other.relay() != null)
+                            .isEmpty()) {
+                throw table.problem(
+                        "follows", "must name an earlier [[feed]] in the same site that has a 'relay' address");
+            }
+            feeds.add(feed);
+        }
+        return List.copyOf(feeds);
     }
 
     private Map<Service, Address> services(Table table, String node) {

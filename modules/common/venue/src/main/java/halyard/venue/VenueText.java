@@ -25,6 +25,9 @@ final class VenueText {
         if (!venue.revokedKeys().isEmpty()) {
             out.put("revoked_keys", venue.revokedKeys());
         }
+        if (venue.marketData().isPublic()) {
+            out.text.append("public_market_data = true\n");
+        }
         if (!venue.credentials().isEmpty()) {
             out.table("[credentials]");
             venue.credentials()
@@ -52,6 +55,15 @@ final class VenueText {
         }
         for (GatewayNode gateway : venue.gateways()) {
             out.node("[[gateway]]", gateway.name(), gateway.site(), gateway.address(), gateway.services());
+        }
+        for (FeedNode feed : venue.marketData().nodes()) {
+            out.node("[[feed]]", feed.name(), feed.site(), feed.address(), feed.services());
+            if (feed.relay() != null) {
+                out.put("relay", feed.relay());
+            }
+            if (feed.follows() != null) {
+                out.put("follows", feed.follows());
+            }
         }
         out.instruments(venue.instruments());
         venue.firms().forEach(out::firm);

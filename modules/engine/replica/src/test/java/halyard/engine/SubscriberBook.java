@@ -17,7 +17,7 @@ final class SubscriberBook implements PublicEvents.Book {
     private static final Comparator<Shown> BY_LEVEL =
             Comparator.comparing(Shown::side).thenComparingLong(Shown::price);
 
-    private record Shown(long id, Side side, long price, long quantity) {}
+    private record Shown(long id, Side side, long price, long quantity, long priority) {}
 
     /** In the order of their arrival. */
     private final Map<Long, Shown> orders = new LinkedHashMap<>();
@@ -36,15 +36,16 @@ final class SubscriberBook implements PublicEvents.Book {
                 .isEqualTo(open.stream()
                         .filter(RestingOrder::isPublic)
                         .sorted(Comparator.comparingLong(RestingOrder::priority))
-                        .map(order -> new Shown(order.id(), order.side(), order.price(), order.shown()))
+                        .map(order ->
+                                new Shown(order.id(), order.side(), order.price(), order.shown(), order.priority()))
                         .sorted(BY_LEVEL)
                         .toList());
     }
 
     @Override
-    public void add(long orderId, Side side, long price, long quantity) {
+    public void add(long orderId, Side side, long price, long quantity, long priority) {
         assertThat(Math.min(price, quantity)).isPositive();
-        assertThat(orders.put(orderId, new Shown(orderId, side, price, quantity)))
+        assertThat(orders.put(orderId, new Shown(orderId, side, price, quantity, priority)))
                 .isNull();
     }
 
@@ -56,7 +57,8 @@ final class SubscriberBook implements PublicEvents.Book {
     @Override
     public void resize(long orderId, Side side, long quantity) {
         assertThat(quantity).isPositive();
-        orders.put(orderId, new Shown(orderId, side, Objects.requireNonNull(orders.get(orderId)).price, quantity));
+        Shown before = Objects.requireNonNull(orders.get(orderId));
+        orders.put(orderId, new Shown(orderId, side, before.price, quantity, before.priority));
     }
 
     @Override

@@ -1,8 +1,10 @@
 package halyard.adapter;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import halyard.adapter.feed.FeedService;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
+import halyard.gateway.core.feed.FeedSettings;
 import halyard.gateway.pool.PoolSize;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
@@ -11,19 +13,18 @@ import halyard.runtime.ChannelLoop;
 import halyard.runtime.Cores;
 import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
+import halyard.venue.FeedNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The life of a node of kind {@code gateway}. */
+/** The life of a node of kind {@code gateway} or {@code feed}. */
 public final class GatewayProcess {
-    /** A busy feed then leaves in fewer, fuller packets. A quiet one is not held back. */
-    private static final long FEED_TURN_GAP_NS = 200_000;
-
     /** Binary, feed, FIX, HTTP and WebSocket. */
     private static final int CORES_A_WORKER = 5;
 
@@ -41,19 +42,30 @@ public final class GatewayProcess {
         int workers = (int) Math.min(
                 PoolSize.of(venue, node, Cores.given()),
                 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
-        long descriptors = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
-                ? unix.getMaxFileDescriptorCount()
-                : Integer.MAX_VALUE;
         int streams = venue.shardCount() * CORES_A_WORKER * (workers + 1);
-        return host.withSettings(GatewaySettings.sizedFor(Runtime.getRuntime().maxMemory(), descriptors, streams))
+        return host.withSettings(GatewaySettings.sizedFor(Runtime.getRuntime().maxMemory(), descriptors(), streams))
                 .withWorkers(workers);
+    }
+
+    /** The same for a feed node, which keeps its candles in the folder. */
+    public static Host sized(Host host, FeedNode node, Path folder) {
+        Venue venue = host.venue().current();
+        long heapBytes = Runtime.getRuntime().maxMemory();
+        int workers = PoolSize.of(venue, node, Cores.given());
+        int shards = venue.shardCount();
+        // The log takes the place of most of the cores' recent history.
+        return host.withSettings(
+                        GatewaySettings.sizedFor(heapBytes, descriptors(), shards * CORES_A_WORKER * (workers + 1)))
+                .asFeedNode(FeedService.ofFeedNode(
+                        FeedSettings.ofFeedNode(heapBytes, shards), venue, node, workers, folder));
     }
 
     /** Serves binary clients. The other services start once its own workers have. It ends only by throwing. */
     public static void run(Host host, Address address, Runnable startOthers) {
         Tuning tuning = host.venue().current().tuning();
         var failure = new CompletableFuture<Throwable>();
-        try (var loop = new NettyLoop(host.name(), tuning.spinNs(host.site()), failure::complete)) {
+        try (var loop =
+                new NettyLoop(host.name(), host.workers() == 0 ? 0 : tuning.spinNs(host.site()), failure::complete)) {
             loop.secureWith(host.venue().securityOf(host.name()));
             loop.setBeat(tuning.beatNs(host.site()));
             loop.wakePromptly();
@@ -72,17 +84,19 @@ public final class GatewayProcess {
     }
 
     private static Duty startPool(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
-        var feeds = new WorkerPool<BinaryServer>(host.metersOf("feed"), FEED_TURN_GAP_NS);
+        host.startFeedKeeper(listener);
+        WorkerPool<BinaryServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
         boolean runsUplink = host.uplink().isRunByFirstWorker();
         int together = Math.min(SESSIONS_TOGETHER, host.limits().settings.sessions() / (2 * SESSIONS_TOGETHER));
-        var pool = new WorkerPool<BinaryServer>(host.metersOf("binary"), 0, runsUplink ? together : 0);
+        var pool = new WorkerPool<BinaryServer>(host.metersOf("binary"), runsUplink ? together : 0);
         // The first has the core that the other pools leave to the uplink.
         int workers = host.workers() + (runsUplink && host.workers() > 1 ? 1 : 0);
         pool.startWorkers(listener, "binary", workers, (loop, thread) -> newServer(host, loop, thread, feeds));
         // Only session 0 goes to a feed's worker, and until then it stays with the listener.
         return pool.listenOn(listener, thread -> newServer(host, listener, thread, feeds), server -> {
             // After the others, since the first core may have to run the uplink.
-            feeds.startWorkers(listener, "feed", host.workers(), (loop, thread) -> newServer(host, loop, thread, null));
+            feeds.startWorkers(
+                    listener, "feed", host.feed().workers(), (loop, thread) -> newServer(host, loop, thread, null));
             listen.accept(server);
         });
     }
@@ -92,5 +106,11 @@ public final class GatewayProcess {
         var server = new BinaryServer(thread, host.newCore(loop, thread.meters()), feeds);
         host.venue().listen(changed -> loop.execute(() -> server.update(changed)));
         return server;
+    }
+
+    private static long descriptors() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? unix.getMaxFileDescriptorCount()
+                : Integer.MAX_VALUE;
     }
 }

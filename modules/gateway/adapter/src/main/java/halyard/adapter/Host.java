@@ -1,10 +1,13 @@
 package halyard.adapter;
 
+import halyard.adapter.feed.FeedKeeper;
+import halyard.adapter.feed.FeedService;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
 import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.feed.FeedSettings;
 import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
@@ -40,6 +43,7 @@ public record Host(
         SharedLimits limits,
         int workers,
         Uplink uplink,
+        FeedService feed,
         Logins logins,
         AtomicInteger startingCores,
         Map<String, Meters> meters,
@@ -53,6 +57,7 @@ public record Host(
                 new SharedLimits(GatewaySettings.DEFAULT),
                 0,
                 new Uplink(venue.forDialling(), site, GatewaySettings.DEFAULT, 0),
+                feedOfGateway(venue, 0),
                 new Logins(),
                 new AtomicInteger(),
                 new ConcurrentSkipListMap<>(),
@@ -61,7 +66,8 @@ public record Host(
     }
 
     public Host withFolders(Map<String, Path> filled) {
-        return new Host(name, site, venue, limits, workers, uplink, logins, startingCores, meters, filled, onFailure);
+        return new Host(
+                name, site, venue, limits, workers, uplink, feed, logins, startingCores, meters, filled, onFailure);
     }
 
     public Host withSettings(GatewaySettings settings) {
@@ -70,6 +76,36 @@ public record Host(
 
     public Host withWorkers(int count) {
         return with(limits.settings, count);
+    }
+
+    /** Call it last. */
+    public Host withFeed(FeedService other) {
+        return new Host(
+                name, site, venue, limits, workers, uplink, other, logins, startingCores, meters, folders, onFailure);
+    }
+
+    /** Its only workers are the feed's, and it takes any key as one for market data. Call it last. */
+    public Host asFeedNode(FeedService own) {
+        var ownUplink = new Uplink(venue.forDialling(), site, limits.settings, 1);
+        return new Host(
+                name,
+                site,
+                venue,
+                limits,
+                0,
+                ownUplink,
+                own,
+                Logins.ofFeedNode(),
+                startingCores,
+                meters,
+                folders,
+                onFailure);
+    }
+
+    private static FeedService feedOfGateway(VenueWatch venue, int orderWorkers) {
+        int shards = venue.current().shardCount();
+        return FeedService.ofGateway(
+                FeedSettings.ofGateway(Runtime.getRuntime().maxMemory(), shards), shards, (orderWorkers + 1) / 2);
     }
 
     private Host with(GatewaySettings settings, int workerCount) {
@@ -81,6 +117,7 @@ public record Host(
                 new SharedLimits(settings),
                 workerCount,
                 sized,
+                feedOfGateway(venue, workerCount),
                 logins,
                 startingCores,
                 meters,
@@ -90,7 +127,9 @@ public record Host(
 
     /** Call it on the loop's thread, and run the core in each turn for good. With few workers, the first also runs the uplink. */
     public GatewayCore newCore(Loop loop, Meters own) {
-        return new GatewayCore(venue.forDialling(), uplink, logins, limits, loop, own);
+        var core = new GatewayCore(venue.forDialling(), uplink, logins, limits, loop, own);
+        core.feeds.use(feed.hub());
+        return core;
     }
 
     /**
@@ -102,9 +141,17 @@ public record Host(
             ChannelLoop listener,
             BiFunction<ChannelLoop, PoolThread<S>, S> servers,
             Consumer<S> listen) {
-        var pool = new WorkerPool<S>(metersOf(interfaceName), 0);
+        startFeedKeeper(listener);
+        var pool = new WorkerPool<S>(metersOf(interfaceName));
         pool.startWorkers(listener, interfaceName, workers, servers);
         return pool.listenOn(listener, thread -> servers.apply(listener, thread), listen);
+    }
+
+    /** Unless it runs already. It shares the parent's fate. */
+    void startFeedKeeper(Loop parent) {
+        feed.hub()
+                .startKeeper(() -> parent.spawn(
+                        "feed-keeper", own -> new FeedKeeper(feed, own, () -> newCore(own, new Meters()))));
     }
 
     public void start(Map<Service, Address> services) {

@@ -3,6 +3,7 @@ package halyard.web;
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
 import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -14,6 +15,7 @@ import halyard.web.net.Peer;
 import halyard.web.net.Peers;
 import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
+import halyard.web.viewers.Viewers;
 import io.netty.channel.socket.SocketChannel;
 
 /**
@@ -26,28 +28,40 @@ public final class WebServer implements Duty {
     private final Peers peers;
     private final Chains chains;
     private final Api api;
+    private final MarketData market;
+    private final Viewers viewers;
     private final SocketServer sockets;
 
-    private WebServer(Host host, ChannelLoop loop, PoolThread<WebServer> thread, Peers.Limits limits) {
+    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits) {
+        PoolThread<WebServer> thread = threads.own();
         requestCore = new TextCore(host, thread.meters(), loop);
-        socketCore = new TextCore(host, thread.meters(), loop);
+        socketCore = threads.isFeedThread() ? requestCore : new TextCore(host, thread.meters(), loop);
         peers = new Peers(loop, limits, host.limits(), this::recoverFrom);
         host.logins()
                 .listen(() ->
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
-        var market = new MarketData(requestCore, host.venue().current().shardCount(), loop);
+        market = new MarketData(requestCore, host.feed().hub(), loop);
+        viewers = new Viewers(host, requestCore.core);
         chains = new Chains(loop);
-        sockets = new SocketServer(host, thread, socketCore, market, chains);
-        api = new Api(host, thread, requestCore, market, sockets, chains);
+        sockets = new SocketServer(host, threads, socketCore, viewers, market, chains);
+        api = new Api(host, threads, requestCore, viewers, market, sockets, chains);
     }
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
+        WorkerPool<WebServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
         return host.<WebServer>startPool(
                 Service.HTTP.toString(),
                 loop,
-                (own, thread) -> new WebServer(host, own, thread, limits),
-                server -> server.listen(loop, address));
+                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
+                server -> {
+                    feeds.startWorkers(
+                            loop,
+                            "web-feed",
+                            host.feed().workers(),
+                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits));
+                    server.listen(loop, address);
+                });
     }
 
     /** Takes an HTTP connection from another thread, where its request was due to be read at {@code dueNs}. */
@@ -96,7 +110,9 @@ public final class WebServer implements Duty {
     }
 
     private long takeTurn(long nowNs) {
-        long dueNs = Math.min(requestCore.work(nowNs), socketCore.work(nowNs));
+        long dueNs = Math.min(
+                requestCore.work(nowNs), socketCore.equals(requestCore) ? Long.MAX_VALUE : socketCore.work(nowNs));
+        dueNs = Math.min(dueNs, Math.min(market.work(nowNs), viewers.work(nowNs)));
         return Math.min(Math.min(dueNs, chains.work(nowNs)), peers.work(nowNs));
     }
 }

@@ -15,18 +15,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A WebSocket of the JDK's. In JSON, single quotes stand for double ones. */
 final class Stream implements WebSocket.Listener, AutoCloseable {
-    private static final List<String> ROUTINE = List.of("logon_accepted", "heartbeat", "feed_heartbeat");
+    private static final List<String> ROUTINE =
+            List.of("logon_accepted", "heartbeat", "feed_heartbeat", "market_heartbeat");
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(30);
 
     final WebSocket socket;
+    private final String schema;
 
     private final BlockingQueue<String> messages = new LinkedBlockingQueue<>();
     private final StringBuilder partial = new StringBuilder();
 
     Stream(Address address) {
+        this(address, "/v1/stream", "GatewayMessage");
+    }
+
+    Stream(Address address, String path, String schema) {
+        this.schema = schema;
         socket = Caller.HTTP
                 .newWebSocketBuilder()
-                .buildAsync(URI.create("ws://" + address + "/v1/stream"), this)
+                .buildAsync(URI.create("ws://" + address + path), this)
                 .join();
     }
 
@@ -61,7 +68,7 @@ final class Stream implements WebSocket.Listener, AutoCloseable {
             while (true) {
                 String text = messages.poll(deadlineNs - System.nanoTime(), TimeUnit.NANOSECONDS);
                 JsonNode message = Description.parse(Objects.requireNonNull(text, "no such message came"));
-                Description.check("GatewayMessage", message);
+                Description.check(schema, message);
                 if (wanted.test(message)) {
                     return message;
                 }

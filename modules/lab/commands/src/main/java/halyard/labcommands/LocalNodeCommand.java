@@ -19,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Adds what only a local cluster has: relays between its sites, and an owner that its nodes don't outlive. */
-@Command(name = "node", description = "Runs one engine, gateway or link relay until it is stopped.")
+@Command(name = "node", description = "Runs one engine, gateway, feed node or link relay until it is stopped.")
 public final class LocalNodeCommand extends NodeCommand {
     @Option(names = "--exit-with", paramLabel = "PID", hidden = true)
     @Nullable
@@ -38,7 +38,7 @@ public final class LocalNodeCommand extends NodeCommand {
         }
         if (!western.isEmpty()) {
             venue.engines().stream().filter(node -> node.site() == Site.WEST).forEach(node -> western.add(node.name()));
-            venue.gateways().stream()
+            venue.clientNodes().stream()
                     .filter(node -> node.site() == Site.WEST)
                     .forEach(node -> western.add(node.name()));
         }

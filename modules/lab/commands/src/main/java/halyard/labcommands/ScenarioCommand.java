@@ -121,6 +121,7 @@ public final class ScenarioCommand implements Callable<Integer> {
                 new ScenarioSize.Sessions(sessions, skew));
         Economy economy = new Economy(brisk, checked.orElse(Economy.CHECK_ALL));
         scenario.requireFits(size);
+        scratch.feeds = scenario.feeds();
         if (limitSeconds != null && limitSeconds < 1) {
             throw new ClusterException("--limit must be at least 1");
         }

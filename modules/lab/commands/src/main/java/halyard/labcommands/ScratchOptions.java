@@ -24,6 +24,9 @@ final class ScratchOptions {
     @Option(names = "--keep", description = "Keeps the data and the record, to study them.")
     boolean keep;
 
+    /** Feed nodes in each site. */
+    int feeds;
+
     /** Returns its problems. */
     interface Trial {
         List<String> run(ScratchCluster scratch, Consumer<String> narrator) throws IOException;
@@ -37,7 +40,8 @@ final class ScratchOptions {
 
     /** Returns the exit status. A run that fails leaves its logs behind. */
     int run(String name, PrintWriter out, Trial trial) throws IOException {
-        try (ScratchCluster scratch = new ScratchCluster(parent, name, plan.plan())) {
+        try (ScratchCluster scratch =
+                new ScratchCluster(parent, name, plan.plan().withFeeds(feeds))) {
             if (keep) {
                 scratch.keep(ScratchCluster.Kept.EVERYTHING);
             }

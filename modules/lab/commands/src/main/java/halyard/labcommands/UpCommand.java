@@ -1,6 +1,8 @@
 package halyard.labcommands;
 
+import halyard.node.Machine;
 import halyard.testbed.ClusterFolder;
+import halyard.testbed.ClusterPaths;
 import halyard.testbed.LocalCluster;
 import halyard.testbed.Node;
 import java.io.PrintWriter;
@@ -34,6 +36,13 @@ public final class UpCommand implements Runnable {
     @Nullable
     String without;
 
+    @Option(
+            names = "--feeds",
+            paramLabel = "N",
+            description = "Feed nodes in each site, on 4 more ports each. Default: 1, or 0 on fewer than 8 cores.")
+    @Nullable
+    Integer feeds;
+
     @Spec
     CommandSpec spec = CommandSpec.create();
 
@@ -42,7 +51,11 @@ public final class UpCommand implements Runnable {
         if (patienceSeconds < 1) {
             throw new IllegalArgumentException("--patience must be at least 1");
         }
-        LocalCluster cluster = new LocalCluster(ClusterFolder.openOrCreate(folder.path, plan.plan()));
+        if (feeds == null && !new ClusterPaths(folder.path).holdsCluster()) {
+            feeds = Machine.here().isSmall() ? 0 : 1;
+        }
+        LocalCluster cluster = new LocalCluster(
+                ClusterFolder.openOrCreate(folder.path, plan.plan().withFeeds(feeds)));
         Duration patience = Duration.ofSeconds(patienceSeconds);
         List<Node> started = without == null ? cluster.up(patience) : cluster.upWithout(without, patience);
         long serving = without == null

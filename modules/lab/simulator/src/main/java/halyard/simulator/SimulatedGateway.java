@@ -2,11 +2,13 @@ package halyard.simulator;
 
 import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
+import halyard.adapter.feed.FeedService;
 import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.feed.FeedSettings;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
@@ -74,7 +76,8 @@ final class SimulatedGateway {
     private Host newHost() {
         return new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
                 .withSettings(GatewaySettings.TINY)
-                .withWorkers(WORKERS);
+                .withWorkers(WORKERS)
+                .withFeed(FeedService.ofGateway(FeedSettings.TINY, venue.shardCount(), WORKERS));
     }
 
     private FakeLoop launch() {

@@ -52,7 +52,7 @@ final class Onlooker implements Client {
 
     @Override
     public void onFeedUpdate(FeedUpdate update) {
-        heard.add("update " + update.instrument + ":" + update.sequence);
+        heard.add("update " + update.instrument() + ":" + update.sequence());
     }
 
     @Override

@@ -32,7 +32,7 @@ public record ClusterPaths(Path root) {
         return Files.exists(linksFile()) ? List.of(Json.read(linksFile(), SiteLink[].class)) : List.of();
     }
 
-    boolean holdsCluster() {
+    public boolean holdsCluster() {
         return Files.exists(venueFile());
     }
 

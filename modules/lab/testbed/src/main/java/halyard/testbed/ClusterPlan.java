@@ -12,25 +12,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nearRoundTripMs between North and South
  * @param farRoundTripMs between West and either of them
+ * @param feeds feed nodes in each site; by default none
  */
 public record ClusterPlan(
         @Nullable Integer shards,
         @Nullable Integer basePort,
         @Nullable Double nearRoundTripMs,
-        @Nullable Double farRoundTripMs) {
+        @Nullable Double farRoundTripMs,
+        @Nullable Integer feeds) {
     public static final ClusterPlan DEFAULT = new ClusterPlan(null, null, null, null);
 
     static final double NEAR_MS = 2;
     static final double FAR_MS = 70;
 
+    public ClusterPlan(
+            @Nullable Integer shards,
+            @Nullable Integer basePort,
+            @Nullable Double nearRoundTripMs,
+            @Nullable Double farRoundTripMs) {
+        this(shards, basePort, nearRoundTripMs, farRoundTripMs, null);
+    }
+
+    public ClusterPlan withFeeds(@Nullable Integer inEachSite) {
+        return new ClusterPlan(shards, basePort, nearRoundTripMs, farRoundTripMs, inEachSite);
+    }
+
     /** The same plan on ports that are free now, unless it names its own. */
     public ClusterPlan onFreePorts() {
-        int base = basePort == null ? Ports.freeBase(shardsOn(Machine.here())) : basePort;
-        return new ClusterPlan(shards, base, nearRoundTripMs, farRoundTripMs);
+        int base = basePort == null
+                ? Ports.freeBase(shardsOn(Machine.here()), Objects.requireNonNullElse(feeds, 0))
+                : basePort;
+        return new ClusterPlan(shards, base, nearRoundTripMs, farRoundTripMs, feeds);
     }
 
     Ports ports(Machine machine) {
-        return new Ports(Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE), shardsOn(machine));
+        return new Ports(
+                Objects.requireNonNullElse(basePort, Ports.DEFAULT_BASE),
+                shardsOn(machine),
+                Objects.requireNonNullElse(feeds, 0));
     }
 
     List<SiteLink> links(Ports ports) {
@@ -50,6 +69,8 @@ public record ClusterPlan(
                 "--base-port",
                 basePort,
                 folder.venue().gateways().get(0).address().port());
+        requireSame(
+                folder, "--feeds", feeds, folder.venue().marketData().nodes().size() / Site.COUNT);
         for (SiteLink link : folder.links()) {
             if (link.joins(Site.WEST)) {
                 requireSame(folder, "--far-ms", farRoundTripMs, link.roundTripMs());

@@ -9,10 +9,12 @@ import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A local cluster at one moment. As JSON, it is the output of {@code halyard status --json}. */
-public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, NetworkFaults faults) {
+/** A local cluster at one moment. As JSON, it is the output of {@code halyard status --json}. Feed nodes are apart, since scripts take any node with HTTP for a gateway. */
+public record ClusterStatus(
+        List<NodeState> nodes, List<NodeState> feeds, List<ShardState> shards, NetworkFaults faults) {
     /** The pid is null while the node is stopped, and only an engine has a data folder. */
     public record NodeState(
             String name,
@@ -29,7 +31,10 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
     /** Of a venue on other machines, where only the replicas can be asked. */
     public static ClusterStatus ofShards(Venue venue) {
         return new ClusterStatus(
-                List.of(), ReplicaLink.probeAll(venue, venue.credentials().ofOperator()), NetworkFaults.NONE);
+                List.of(),
+                List.of(),
+                ReplicaLink.probeAll(venue, venue.credentials().ofOperator()),
+                NetworkFaults.NONE);
     }
 
     public List<String> lines() {
@@ -38,7 +43,7 @@ public record ClusterStatus(List<NodeState> nodes, List<ShardState> shards, Netw
         if (!nodes.isEmpty()) {
             lines.add(Text.format(nodeRow, "node", "kind", "site", "state", "pid", "address"));
         }
-        for (NodeState node : nodes) {
+        for (NodeState node : Stream.concat(nodes.stream(), feeds.stream()).toList()) {
             String state = node.pid == null ? "stopped" : node.paused ? "paused" : "running";
             lines.add(Text.format(
                     nodeRow, node.name, node.kind, orDash(node.site), state, orDash(node.pid), node.address));

@@ -4,7 +4,9 @@ import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;
+import halyard.venue.FeedNode;
 import halyard.venue.GatewayNode;
+import halyard.venue.MarketDataPlan;
 import halyard.venue.NewVenue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -20,7 +22,12 @@ final class DefaultVenue {
 
     static NewVenue create(Ports ports, Machine machine) {
         return new NewVenue(
-                ports.shards(), engines(ports), gateways(ports), routes(ports), machine.tuning(ports.shards()));
+                ports.shards(),
+                engines(ports),
+                gateways(ports),
+                new MarketDataPlan(feeds(ports), true),
+                routes(ports),
+                machine.tuning(ports.shards()));
     }
 
     private static List<EngineNode> engines(Ports ports) {
@@ -43,6 +50,16 @@ final class DefaultVenue {
             }
         }
         return gateways;
+    }
+
+    private static List<FeedNode> feeds(Ports ports) {
+        List<FeedNode> feeds = new ArrayList<>();
+        for (Site site : Site.values()) {
+            for (int index = 0; index < ports.feeds(); index++) {
+                feeds.add(FeedNode.onPortsFrom(ports.feed(site, index), site, index + 1));
+            }
+        }
+        return feeds;
     }
 
     private static Map<Site, Map<Address, Address>> routes(Ports ports) {

@@ -171,7 +171,12 @@ public final class LocalCluster {
     }
 
     public ClusterStatus status() {
-        return new ClusterStatus(nodes.stream().map(this::stateOf).toList(), shards(), faults());
+        List<ClusterStatus.NodeState> states = nodes.stream().map(this::stateOf).toList();
+        return new ClusterStatus(
+                states.stream().filter(node -> node.kind() != NodeKind.FEED).toList(),
+                states.stream().filter(node -> node.kind() == NodeKind.FEED).toList(),
+                shards(),
+                faults());
     }
 
     public List<ShardState> shards() {

@@ -5,6 +5,7 @@ import halyard.node.NodeKind;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;
+import halyard.venue.FeedNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -27,6 +28,9 @@ public record Node(
         for (GatewayNode gateway : venue.gateways()) {
             nodes.add(new Node(
                     gateway.name(), NodeKind.GATEWAY, gateway.site(), List.of(gateway.address()), gateway.services()));
+        }
+        for (FeedNode feed : venue.marketData().nodes()) {
+            nodes.add(new Node(feed.name(), NodeKind.FEED, feed.site(), List.of(feed.address()), feed.services()));
         }
         for (SiteLink link : links) {
             nodes.add(new Node(link.name(), NodeKind.LINK, null, link.addresses(venue), Map.of()));

@@ -17,7 +17,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Which port each node of a local cluster gets, counted from a base. */
-record Ports(int base, int shards) {
+record Ports(int base, int shards, int feeds) {
     static final int DEFAULT_BASE = 17_000;
     static final int GATEWAYS_PER_SITE = 2;
 
@@ -26,6 +26,8 @@ record Ports(int base, int shards) {
     private static final int FIRST_SERVICE = 10;
     private static final int FIRST_ENGINE_MONITOR = 30;
     private static final int FIRST_REPLICA = 40;
+    private static final int PORTS_A_FEED = 4;
+    private static final int MAX_FEEDS = 8;
     private static final int BLOCK = 100;
     private static final int FIRST_PICKED = 24_000;
     /** From here up the kernel gives ports to outgoing connections, which could take a dead node's. */
@@ -41,22 +43,26 @@ record Ports(int base, int shards) {
         if (shards < 1 || shards > VenueFile.MAX_SHARDS) {
             throw new ClusterException("--shards must be from 1 to " + VenueFile.MAX_SHARDS);
         }
-        int highestBase = 0x10000 - count(shards);
+        if (feeds < 0 || feeds > MAX_FEEDS) {
+            throw new ClusterException("--feeds must be from 0 to " + MAX_FEEDS);
+        }
+        int highestBase = 0x10000 - count(shards, feeds);
         if (base < 1024 || base > highestBase) {
             throw new ClusterException("--base-port must be from 1024 to " + highestBase);
         }
     }
 
     /** Bases are whole blocks apart, so that a pick can't land in the gap left by another cluster's dead site. */
-    static int freeBase(int shards) {
+    static int freeBase(int shards, int feeds) {
         SplittableRandom random = new SplittableRandom();
         for (int attempt = 0; attempt < 100; attempt++) {
-            int base = FIRST_PICKED + BLOCK * random.nextInt((FIRST_EPHEMERAL - FIRST_PICKED - count(shards)) / BLOCK);
-            if (new Ports(base, shards).areFree() && claim(base)) {
+            int base = FIRST_PICKED
+                    + BLOCK * random.nextInt((FIRST_EPHEMERAL - FIRST_PICKED - count(shards, feeds)) / BLOCK);
+            if (new Ports(base, shards, feeds).areFree() && claim(base)) {
                 return base;
             }
         }
-        throw new ClusterException("found no " + count(shards) + " free ports in a row");
+        throw new ClusterException("found no " + count(shards, feeds) + " free ports in a row");
     }
 
     private static synchronized boolean claim(int base) {
@@ -107,6 +113,11 @@ record Ports(int base, int shards) {
         return Map.of(Service.MONITOR, at(FIRST_ENGINE_MONITOR + site.ordinal()));
     }
 
+    /** Its HTTP, monitor and relay follow. */
+    Address feed(Site site, int index) {
+        return at(count(shards, index) + site.ordinal() * PORTS_A_FEED);
+    }
+
     Address control(Site first, Site second) {
         return at(FIRST_CONTROL + first.ordinal() + second.ordinal() - 1);
     }
@@ -116,12 +127,12 @@ record Ports(int base, int shards) {
         return at(FIRST_REPLICA + (from.ordinal() * Site.COUNT + to.ordinal()) * shards + shard);
     }
 
-    private static int count(int shards) {
-        return FIRST_REPLICA + Site.COUNT * Site.COUNT * shards;
+    private static int count(int shards, int feeds) {
+        return FIRST_REPLICA + Site.COUNT * (Site.COUNT * shards + PORTS_A_FEED * feeds);
     }
 
     private boolean areFree() {
-        return IntStream.range(0, count(shards)).allMatch(offset -> isFree(at(offset)));
+        return IntStream.range(0, count(shards, feeds)).allMatch(offset -> isFree(at(offset)));
     }
 
     private Address at(int offset) {

@@ -32,6 +32,7 @@ public enum Scenario {
     NOISY_ORDERS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.ORDERS)),
     NOISY_REPLAYS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.REPLAYS)),
     NOISY_SNAPSHOTS(8, 1, (trial, size) -> new NoisyFirm(trial, size, NoisyFirm.Noise.SNAPSHOTS)),
+    MARKET_DATA(8, 1, MarketDataTrial::new),
     PIPELINING(5, 1, Pipelining::new),
     LATE_FIX_CANCELS(1, 1, (trial, size) -> new LateFixCancels(trial)),
     STEADY(1_800, 1, Steady::new);
@@ -55,6 +56,11 @@ public enum Scenario {
         this.fullSeconds = fullSeconds;
         this.fullRuns = fullRuns;
         this.script = script;
+    }
+
+    /** Feed nodes in each site. */
+    public int feeds() {
+        return this == MARKET_DATA ? 2 : 0;
     }
 
     /** Refuses a size at which this scenario's figures would mean nothing. */

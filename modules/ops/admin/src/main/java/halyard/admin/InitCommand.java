@@ -41,13 +41,17 @@ public final class InitCommand implements Runnable {
             description = "A site's gateways. Name a host twice for two.")
     List<String> gateways = new ArrayList<>();
 
+    @Option(names = "--feeds", paramLabel = "SITE=HOST,...", description = "A site's feed nodes. Default: none")
+    List<String> feeds = new ArrayList<>();
+
     @Option(names = "--shards", paramLabel = "N", description = "Fixed for the venue's life. Default: 4")
     int shards = 4;
 
     @Option(
             names = "--base-port",
             paramLabel = "P",
-            description = "Shards listen from P, engines' monitors from P+900, gateways from P+1000. Default: 7000")
+            description =
+                    "Shards listen from P, engines' monitors from P+900, gateways from P+1000, feed nodes from P+2000. Default: 7000")
     int basePort = 7000;
 
     @Option(
@@ -71,14 +75,14 @@ public final class InitCommand implements Runnable {
         if (journal != null && !journal.isAbsolute()) {
             throw new ParameterException(spec.commandLine(), "--journal must start with /");
         }
-        NewVenue made = HostPlan.venueOf(shards, basePort, bySite(engines), bySite(gateways), journal);
+        NewVenue made = HostPlan.venueOf(shards, basePort, bySite(engines), bySite(gateways), bySite(feeds), journal);
         var files = new VenueFolder(folder);
         made.writeTo(files);
 
         PrintWriter out = spec.commandLine().getOut();
         out.println("Wrote " + files.venueFile() + ". Give each machine that file and its own nodes' credentials:");
         made.venue().engines().forEach(node -> out.println(row(node.name(), node.address())));
-        made.venue().gateways().forEach(node -> out.println(row(node.name(), node.address())));
+        made.venue().clientNodes().forEach(node -> out.println(row(node.name(), node.address())));
         out.println("A firm needs ca.pem and its key from keys.properties.");
         out.println("An operator needs venue.toml, credentials/operator.pem and, for the console, operator.key.");
         out.println("Keep ca.key off the nodes: it makes credentials for new machines.");

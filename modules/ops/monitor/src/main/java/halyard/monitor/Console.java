@@ -10,6 +10,7 @@ import halyard.monitor.ReplicaWatch.Sighting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Loop;
+import halyard.venue.ClientNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Console {
     /** Public, because a page without a key must fail over too. {@code markets} has this gateway's site first. */
-    record Addresses(String self, List<String> consoles, List<Market> markets) {}
+    record Addresses(String self, List<String> consoles, List<Market> markets, List<String> streams) {}
 
     /** A gateway's HTTP interface, and where it says whether it is ready. */
     record Market(String url, @Nullable String monitor) {}
@@ -69,6 +70,7 @@ final class Console {
         Addresses addresses = console.addresses();
         List<String> origins = new ArrayList<>(addresses.consoles);
         addresses.markets.forEach(market -> origins.add(market.url));
+        origins.addAll(addresses.streams);
         ConsoleFiles.serve(routes, origins);
         routes.open("/api/addresses", reply -> reply.accept(json(addresses)));
         routes.forOperators("/api/layout", reply -> reply.accept(json(console.layout())));
@@ -87,7 +89,19 @@ final class Console {
                 .sorted(Comparator.comparing(gateway -> gateway.site != host.site()))
                 .map(gateway -> new Market(gateway.url, consoles.get(gateway.name)))
                 .toList();
-        return new Addresses(consoles.getOrDefault(host.name(), ""), List.copyOf(consoles.values()), markets);
+        return new Addresses(
+                consoles.getOrDefault(host.name(), ""), List.copyOf(consoles.values()), markets, streams());
+    }
+
+    /** Feed nodes come first, so that a page costs the gateways nothing, and West's last, unless the page is from there. */
+    private List<String> streams() {
+        return venue.clientNodes().stream()
+                .filter(node -> node.services().containsKey(Service.HTTP))
+                .sorted(Comparator.<ClientNode, Boolean>comparing(node -> node instanceof GatewayNode)
+                        .thenComparing(node -> node.site() != host.site())
+                        .thenComparing(ClientNode::site))
+                .map(node -> urlOf(node, Service.HTTP).replaceFirst("http", "ws"))
+                .toList();
     }
 
     private Layout layout() {
@@ -120,7 +134,7 @@ final class Console {
                 .toList();
     }
 
-    private static String urlOf(GatewayNode node, Service service) {
+    private static String urlOf(ClientNode node, Service service) {
         Address address = Objects.requireNonNull(node.services().get(service));
         return (address.isLoopback() ? "http://" : "https://") + address;
     }

@@ -23,6 +23,8 @@ final class ConsoleFiles {
             "plot",
             "plots",
             "market",
+            "stream",
+            "chart",
             "halts");
 
     private ConsoleFiles() {}

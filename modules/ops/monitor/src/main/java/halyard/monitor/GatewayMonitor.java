@@ -2,6 +2,8 @@ package halyard.monitor;
 
 import halyard.adapter.Host;
 import halyard.gateway.core.Meters;
+import halyard.gateway.core.feed.FeedHub;
+import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
@@ -10,7 +12,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A gateway's pages. Readiness and metrics only read its {@link Meters}, and ask nothing of the replicas. */
+/** A gateway's or feed node's pages. Readiness and metrics only read its {@link Meters}, and ask nothing of the replicas. */
 final class GatewayMonitor {
     private static final List<Double> LATENCY_BOUNDS_SECONDS = Stream.concat(
                     Meters.LATENCY_BOUNDS_MICROS.stream().map(micros -> micros / 1e6),
@@ -19,17 +21,20 @@ final class GatewayMonitor {
 
     private final Host host;
     private final Loop loop;
+    private final boolean isFeedNode;
 
     private GatewayMonitor(Host host, Loop loop) {
         this.host = host;
         this.loop = loop;
+        isFeedNode = host.venue().current().marketData().nodes().stream()
+                .anyMatch(node -> node.name().equals(host.name()));
     }
 
-    static ReplicaWatch serve(Host host, Loop loop, Routes routes) {
+    static Duty serve(Host host, Loop loop, Routes routes) {
         var monitor = new GatewayMonitor(host, loop);
         routes.open("/readyz", reply -> reply.accept(Reply.readiness(monitor.isReady())));
         routes.forOperators("/metrics", reply -> reply.accept(monitor.metrics()));
-        return Console.serve(host, loop, routes);
+        return monitor.isFeedNode ? nowNs -> Long.MAX_VALUE : Console.serve(host, loop, routes);
     }
 
     /** Were every shard needed, one halted shard would take all gateways out of their load balancers. */
@@ -45,7 +50,7 @@ final class GatewayMonitor {
         var metrics = new Metrics(
                 host.name(),
                 host.site().toString(),
-                "gateway",
+                isFeedNode ? "feed" : "gateway",
                 isReady(),
                 host.venue().securityOf(host.name()));
         List<Traffic> interfaces = Traffic.read(host.meters());
@@ -77,7 +82,28 @@ final class GatewayMonitor {
                 .sum(each.latencySumMicros() / 1e6)
                 .build()));
         metrics.add(latency.build());
+        addFeed(metrics, host.feed().hub());
         return metrics.toReply();
+    }
+
+    private void addFeed(Metrics metrics, FeedHub hub) {
+        Labels site = Labels.of("site", host.site().toString());
+        metrics.gauge(
+                "halyard_feed_subscriptions",
+                "Subscriptions to the order-level feed.",
+                point -> point.accept(site, (double) hub.subscriptions()));
+        metrics.gauge(
+                "halyard_feed_viewers",
+                "Connections that watch streams for people.",
+                point -> point.accept(site, (double) hub.viewers()));
+        metrics.gauge(
+                "halyard_feed_shards_in_memory",
+                "Shards whose public books this node keeps now.",
+                point -> point.accept(site, (double) hub.shardsInMemory()));
+        metrics.counter(
+                "halyard_feed_messages",
+                "Messages sent from this node's memory.",
+                point -> point.accept(site, (double) hub.sent()));
     }
 
     private Labels labels(Traffic traffic) {

@@ -3,6 +3,7 @@ package halyard.monitor;
 import halyard.adapter.Adapter;
 import halyard.adapter.Host;
 import halyard.runtime.Address;
+import halyard.runtime.Duty;
 import halyard.runtime.NettyLoop;
 import halyard.venue.Service;
 
@@ -22,10 +23,10 @@ public final class MonitorAdapter implements Adapter {
         loop.start(started -> {
             var routes = new Routes(key -> host.venue().current().isOperatorKey(key));
             routes.open("/healthz", reply -> reply.accept(Reply.OK));
-            ReplicaWatch watch = host.venue().current().engines().stream()
+            Duty watch = host.venue().current().engines().stream()
                     .filter(engine -> engine.name().equals(host.name()))
                     .findAny()
-                    .map(engine -> EngineMonitor.serve(
+                    .<Duty>map(engine -> EngineMonitor.serve(
                             host.venue().current(),
                             engine,
                             host.venue().securityOf(host.name()),

@@ -9,6 +9,7 @@ import halyard.runtime.Security;
 import halyard.venue.Authority;
 import halyard.venue.Credentials;
 import halyard.venue.EngineNode;
+import halyard.venue.FeedNode;
 import halyard.venue.GatewayNode;
 import halyard.venue.Service;
 import halyard.venue.Venue;
@@ -24,7 +25,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "node", description = "Runs one engine or gateway until it is stopped.")
+@Command(name = "node", description = "Runs one engine, gateway or feed node until it is stopped.")
 public class NodeCommand implements Runnable {
     @Option(names = "--venue", paramLabel = "F", required = true, description = "The venue file.")
     Path venueFile = Path.of("");
@@ -32,7 +33,10 @@ public class NodeCommand implements Runnable {
     @Option(names = "--name", paramLabel = "N", required = true, description = "The node's name in it.")
     String name = "";
 
-    @Option(names = "--data", paramLabel = "D", description = "An engine's data folder. Default: data/N beside F.")
+    @Option(
+            names = "--data",
+            paramLabel = "D",
+            description = "The data folder. Default: data/N beside F, or market-data/N for a feed node.")
     @Nullable
     Path data;
 
@@ -54,7 +58,7 @@ public class NodeCommand implements Runnable {
             throw new IllegalArgumentException(
                     venueFile + " has no node named '" + name + "'; it has " + String.join(", ", runners.keySet()));
         }
-        if (data != null && runner.kind != NodeKind.ENGINE) {
+        if (data != null && runner.kind != NodeKind.ENGINE && runner.kind != NodeKind.FEED) {
             throw new IllegalArgumentException(name + " is a " + runner.kind + " and keeps no data; leave --data out");
         }
         if (printJvmFlags) {
@@ -90,6 +94,16 @@ public class NodeCommand implements Runnable {
                         gateway.services().keySet());
                 Host host = GatewayProcess.sized(new Host(name, gateway.site(), watch, this::halt), gateway);
                 GatewayProcess.run(host, gateway.address(), () -> startServices(host, gateway.services()));
+            }));
+        }
+        for (FeedNode feed : venue.marketData().nodes()) {
+            runners.put(feed.name(), new Runner(NodeKind.FEED, () -> {
+                securityOf(watch);
+                Host host = GatewayProcess.sized(
+                        new Host(name, feed.site(), watch, this::halt),
+                        feed,
+                        data == null ? VenueFolder.beside(venueFile).marketData(name) : data);
+                GatewayProcess.run(host, feed.address(), () -> startServices(host, feed.services()));
             }));
         }
         return runners;

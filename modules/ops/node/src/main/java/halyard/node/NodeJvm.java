@@ -53,6 +53,9 @@ public final class NodeJvm {
                                 Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
                     case GATEWAY ->
                         collected(machine, firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
+                    // Most have few subscribers most of the time.
+                    case FEED ->
+                        collected(machine, 2 * firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
                     case LINK -> List.of("-XX:+UseSerialGC", "-Xmn8m", "-Xmx256m", "-XX:MaxDirectMemorySize=1g");
                 });
         return flags;

@@ -6,6 +6,7 @@ import java.util.Locale;
 public enum NodeKind {
     ENGINE,
     GATEWAY,
+    FEED,
     LINK;
 
     @Override

@@ -6,6 +6,7 @@ import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.SnapshotPartEncoder;
 import halyard.clientprotocol.sbe.SubscribedEncoder;
+import halyard.gateway.core.feed.Encodings;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
@@ -21,16 +22,8 @@ final class FeedWriter {
     private final FeedUpdateEncoder update = new FeedUpdateEncoder();
     private final FeedHeartbeatEncoder heartbeat = new FeedHeartbeatEncoder();
     private final SnapshotPartEncoder snapshot = new SnapshotPartEncoder();
-    private final Encoded withShard = new Encoded();
-    private final Encoded withoutShard = new Encoded();
+    private final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
     private final int shardCount;
-
-    /** An update is encoded once for all who get it. */
-    private static final class Encoded {
-        final ExpandableArrayBuffer frame = new ExpandableArrayBuffer();
-        int length;
-        long updateVersion = -1;
-    }
 
     FeedWriter(int shardCount) {
         this.shardCount = shardCount;
@@ -44,13 +37,15 @@ final class FeedWriter {
     }
 
     void update(Link link, ClientVersion version, FeedUpdate source) {
-        Encoded encoded = version.knowsShards() ? withShard : withoutShard;
-        if (source.version != encoded.updateVersion) {
-            encoded.updateVersion = source.version;
-            encode(source, version, encoded.frame);
-            encoded.length = update.limit();
+        Encodings.Format format =
+                version.knowsShards() ? Encodings.Format.BINARY : Encodings.Format.BINARY_OF_VERSION_3;
+        byte[] encoded = source.encoded(format);
+        if (encoded == null) {
+            encode(source, version);
+            encoded = source.keepCopy(format, frame, update.limit());
         }
-        Frames.copy(link, encoded.frame, encoded.length);
+        link.claim(encoded.length).putBytes(0, encoded);
+        link.commit(encoded.length);
     }
 
     void notice(Link link, FeedNotice notice) {
@@ -96,25 +91,24 @@ final class FeedWriter {
         link.commit(snapshot.limit());
     }
 
-    private void encode(FeedUpdate source, ClientVersion version, ExpandableArrayBuffer frame) {
+    private void encode(FeedUpdate source, ClientVersion version) {
         update.wrapAndApplyHeader(frame, 0, header)
-                .position(source.position)
-                .sequence(source.sequence)
-                .timeMicros(source.timeMicros)
-                .epoch(source.epoch)
-                .instrument(source.instrument)
-                .last(Frames.bool(source.last))
-                .shard(Sharding.shardOf(source.instrument, shardCount));
+                .position(source.position())
+                .sequence(source.sequence())
+                .timeMicros(source.timeMicros())
+                .epoch(source.epoch())
+                .instrument(source.instrument())
+                .last(Frames.bool(source.isLast()))
+                .shard(Sharding.shardOf(source.instrument(), shardCount));
         version.endBlock(update, FeedUpdateEncoder.shardEncodingOffset());
-        var events = update.eventsCount(source.eventCount);
-        for (int i = 0; i < source.eventCount; i++) {
-            FeedUpdate.Event event = source.event(i);
+        var events = update.eventsCount(source.eventCount());
+        for (int i = 0; i < source.eventCount(); i++) {
             events.next()
-                    .orderId(event.orderId)
-                    .price(event.price)
-                    .quantity(event.quantity)
-                    .kind(FeedEventCode.get((short) event.kind.ordinal()))
-                    .side(Frames.side(event.side));
+                    .orderId(source.orderId(i))
+                    .price(source.price(i))
+                    .quantity(source.quantity(i))
+                    .kind(FeedEventCode.get((short) source.kind(i).ordinal()))
+                    .side(Frames.side(source.side(i)));
         }
     }
 }

@@ -6,6 +6,7 @@ import halyard.gateway.core.directory.DirectoryCopies;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
+import halyard.gateway.core.feed.FeedRounds;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.queries.QuotePull;
@@ -16,7 +17,6 @@ import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.HeldLogons;
 import halyard.gateway.core.uplink.Uplink;
 import halyard.orders.Action;
@@ -49,6 +49,7 @@ public final class GatewayCore implements Duty {
     public final HeldLogons heldLogons;
     public final Repeats repeats;
     public final SessionTicks ticks;
+    public final FeedRounds feeds;
     private final DirectoryCopies directory;
 
     private final Logins logins;
@@ -56,7 +57,7 @@ public final class GatewayCore implements Duty {
     private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
     private final Set<Session> openSessions = new LinkedHashSet<>();
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
-    private final FeedUpdate update = new FeedUpdate();
+
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
     private @Nullable RuntimeException damage;
 
@@ -91,12 +92,13 @@ public final class GatewayCore implements Duty {
                 new CoreLimits(limits, meters),
                 new RateLimits(loop, limits));
         ticks = new SessionTicks(clock);
+        feeds = new FeedRounds(loop);
         repeats = new Repeats(clock);
         heldLogons = new HeldLogons(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(clock, shards);
-        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, update, this::onRules, this::onControl));
+        Arrays.setAll(shards, index -> new Shard(context, index, 0, named, this::onRules, this::onControl));
         directory = new DirectoryCopies(context, logins, shards);
     }
 
@@ -300,6 +302,7 @@ public final class GatewayCore implements Duty {
             waitNs = Math.min(waitNs, shards[i].work());
         }
         waitNs = Math.min(waitNs, repeats.work());
+        waitNs = Math.min(waitNs, feeds.work(nowNs));
         directory.work();
 
         return nowNs + (ticks.work() ? 0 : waitNs);
@@ -391,7 +394,7 @@ public final class GatewayCore implements Duty {
         named.clear();
         claims.clear();
         repeats.clear();
-        update.eventCount = 0;
+        feeds.clear();
         context.limits().giveAllBack();
         for (Shard shard : shards) {
             replace(shard);
@@ -431,7 +434,7 @@ public final class GatewayCore implements Duty {
         outdated.replicas.close();
         instruments.forget(outdated.rules.definitions);
         shards[outdated.index] =
-                new Shard(context, outdated.index, outdated.latestEra(), named, update, this::onRules, this::onControl);
+                new Shard(context, outdated.index, outdated.latestEra(), named, this::onRules, this::onControl);
     }
 
     private void onControl(Shard shard, EventReader event) {

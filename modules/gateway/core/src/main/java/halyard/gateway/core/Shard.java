@@ -18,7 +18,6 @@ import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.ShardLease;
 import halyard.gateway.core.streams.CursorCheck;
-import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.LatestSequences;
 import halyard.gateway.core.streams.Scan;
 import halyard.gateway.core.streams.Streams;
@@ -73,7 +72,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             int index,
             int era,
             Int2ObjectHashMap<Session> sessions,
-            FeedUpdate update,
             Runnable onRules,
             BiConsumer<Shard, EventReader> onControl) {
         this.onControl = onControl;
@@ -99,7 +97,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
         sequences = new LatestSequences(context, index, queries);
-        streams = new Streams(context, queries, records, eventFilter, update, rules, this, acks::onLateAck);
+        streams = new Streams(context, queries, records, eventFilter, rules, this, acks::onLateAck);
         cursors = new CursorCheck(context, this, queries);
     }
 

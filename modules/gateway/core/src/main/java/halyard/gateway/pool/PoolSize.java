@@ -2,7 +2,7 @@ package halyard.gateway.pool;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
-import halyard.venue.GatewayNode;
+import halyard.venue.ClientNode;
 import halyard.venue.Venue;
 import java.util.function.BiPredicate;
 
@@ -14,12 +14,12 @@ public final class PoolSize {
     private PoolSize() {}
 
     /** One core is left to the gateway's other threads. */
-    public static int of(Venue venue, GatewayNode gateway, int coresOfHost) {
+    public static int of(Venue venue, ClientNode gateway, int coresOfHost) {
         return Math.max(1, Math.min(MOST, coresOfHost / nodesBeside(venue, gateway) - 1));
     }
 
-    /** Those on its host, itself included, that still run when it is busiest: when a near site other than its own is lost. */
-    private static int nodesBeside(Venue venue, GatewayNode gateway) {
+    /** The engines and gateways on its host that still run when it is busiest: when a near site other than its own is lost. */
+    private static int nodesBeside(Venue venue, ClientNode gateway) {
         Site lost = gateway.site() == Site.NORTH ? Site.SOUTH : Site.NORTH;
         BiPredicate<Site, Address> isBeside = (site, address) -> site != lost
                 && address.host().equalsIgnoreCase(gateway.address().host());
@@ -29,6 +29,6 @@ public final class PoolSize {
         long gateways = venue.gateways().stream()
                 .filter(node -> isBeside.test(node.site(), node.address()))
                 .count();
-        return (int) (engines + gateways);
+        return (int) Math.max(1, engines + gateways);
     }
 }

@@ -32,7 +32,7 @@ public final class PoolThread<S extends Duty> {
 
     /** A listener that has no workers. */
     public static <S extends Duty> PoolThread<S> alone(Loop loop, Meters meters) {
-        return new PoolThread<>(new WorkerPool<>(meters, 0), loop, meters);
+        return new PoolThread<>(new WorkerPool<>(meters), loop, meters);
     }
 
     public Loop loop() {

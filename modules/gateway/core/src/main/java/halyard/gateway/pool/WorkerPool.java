@@ -33,20 +33,29 @@ public final class WorkerPool<S extends Duty> {
     final Placement<PoolThread<S>> placement;
     private final List<PoolThread<S>> workers = new ArrayList<>();
     private final Meters meters;
-    private final long leastTurnGapNs;
+    private final boolean spacesTurns;
     private int lastWorker;
     private volatile @Nullable PoolThread<S> listener;
 
-    /** Each thread counts in a part of the meters. A worker's turns come at least {@code leastTurnGapNs} apart. */
-    public WorkerPool(Meters meters, long leastTurnGapNs) {
-        this(meters, leastTurnGapNs, 0);
+    /** Each thread counts in a part of the meters. */
+    public WorkerPool(Meters meters) {
+        this(meters, 0);
     }
 
     /** For the pool whose first worker runs the uplink. So many sessions go to one worker before the next gets any. */
-    public WorkerPool(Meters meters, long leastTurnGapNs, int sessionsTogether) {
+    public WorkerPool(Meters meters, int sessionsTogether) {
+        this(meters, sessionsTogether, true);
+    }
+
+    private WorkerPool(Meters meters, int sessionsTogether, boolean spacesTurns) {
         placement = new Placement<>(sessionsTogether);
-        this.leastTurnGapNs = leastTurnGapNs;
+        this.spacesTurns = spacesTurns;
         this.meters = meters;
+    }
+
+    /** For subscribers, whose rounds set their own pace. */
+    public static <S extends Duty> WorkerPool<S> ofFeeds(Meters meters) {
+        return new WorkerPool<>(meters, 0, false);
     }
 
     /** Call it on the parent's thread, whose fate they share, before the listener is made. */
@@ -62,7 +71,7 @@ public final class WorkerPool<S extends Duty> {
                     long gapNs = Math.min(
                             MAX_TURN_GAP_NS,
                             (worker.meters().sessions() - SESSIONS_WITHOUT_GAP) * TURN_GAP_NS_A_SESSION);
-                    loop.spaceTurns(Math.max(leastTurnGapNs, gapNs));
+                    loop.spaceTurns(spacesTurns ? gapNs : 0);
                     return server.work(nowNs);
                 };
             });

@@ -15,6 +15,7 @@ import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
 import halyard.venue.Venue;
 import halyard.web.WebServer;
+import halyard.web.WebThreads;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Cuts;
 import halyard.web.json.Field;
@@ -28,6 +29,7 @@ import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
+import halyard.web.viewers.Viewers;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -54,6 +56,8 @@ public final class Api {
     final PoolThread<WebServer> thread;
 
     private final Host host;
+    private final WebThreads threads;
+    private final Viewers viewers;
     private final Loop loop;
     private final TextCore text;
     private final MarketData market;
@@ -65,13 +69,16 @@ public final class Api {
 
     public Api(
             Host host,
-            PoolThread<WebServer> thread,
+            WebThreads threads,
             TextCore text,
+            Viewers viewers,
             MarketData market,
             SocketServer sockets,
             Chains chains) {
         this.host = host;
-        this.thread = thread;
+        this.threads = threads;
+        this.viewers = viewers;
+        thread = threads.own();
         loop = thread.loop();
         this.text = text;
         this.market = market;
@@ -83,9 +90,17 @@ public final class Api {
 
     /** Returns whether the connection has become a WebSocket. */
     boolean upgrade(Peer peer, HttpRequest request) {
-        return request.uri().equals(Route.STREAM.path)
+        boolean isViewer = request.uri().equals(Route.MARKET.path);
+        return (isViewer || request.uri().equals(Route.STREAM.path))
                 && request.protocolVersion().minorVersion() > 0
-                && sockets.upgrade(peer, request);
+                && sockets.upgrade(peer, request, isViewer);
+    }
+
+    PoolThread<WebServer> threadFor(HttpRequest request, @Nullable Login login) {
+        if (request.uri().startsWith(Route.MARKET.path)) {
+            return threads.forMarketData();
+        }
+        return login == null ? thread : threads.forOrders(login);
     }
 
     @Nullable
@@ -102,6 +117,8 @@ public final class Api {
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */
     void accept(Exchange exchange, byte[] body) {
         exchange.started = true;
+        // Its next request could be an order.
+        exchange.endsConnection |= threads.isFeedThread();
         String path = new QueryStringDecoder(exchange.request.uri()).rawPath();
         Route route = Route.of(exchange, path);
         if (route == null) {
@@ -112,7 +129,7 @@ public final class Api {
             exchange.headers.set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*");
         }
         exchange.asked = route;
-        boolean keyless = route.isPublic() && !exchange.showsKey;
+        boolean keyless = route.isPublic() && !exchange.showsKey && (!route.isForViewers() || viewers.arePublic());
         if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
             noteIds(exchange, route.kind, body);
             return;
@@ -193,6 +210,9 @@ public final class Api {
             case TRADING_STATUS -> market.tradingStatus(fields, exchange.connection.peer.isStranger(), exchange);
             case DEPTH -> market.depth(fields, exchange.connection.peer.isStranger(), exchange);
             case TRADES -> market.trades(fields, exchange);
+            case TICKER -> market.ticker(fields, exchange);
+            case CANDLES -> market.candles(fields, exchange);
+            case MARKET -> stream(exchange, fields);
             case CUTS -> {
                 fields.requireAllRead();
                 listCuts(exchange, text.core);
@@ -206,6 +226,19 @@ public final class Api {
                 exchange.refuse(HttpResponseStatus.UPGRADE_REQUIRED, "open this path as a WebSocket, with no query");
             }
         }
+    }
+
+    private void stream(Exchange exchange, Fields fields) {
+        Login login = exchange.login;
+        if (login == null && !exchange.peer().admit(Login.PUBLIC)) {
+            exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
+            return;
+        }
+        EventStream.start(
+                exchange,
+                fields,
+                viewers,
+                () -> login == null ? viewers.arePublic() : host.logins().renew(login) != null);
     }
 
     private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {

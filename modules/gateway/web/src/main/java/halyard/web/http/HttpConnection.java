@@ -102,7 +102,7 @@ public final class HttpConnection implements Peer.Protocol {
         }
         if (part instanceof HttpRequest request) {
             login = api.loginOf(request);
-            if (login != null && leavesFor(api.thread.workerOfFirm(login), request)) {
+            if (leavesFor(api.threadFor(request, login), request)) {
                 return;
             }
             onHead(request);

@@ -30,6 +30,9 @@ enum Route {
     TRADING_STATUS("/v1/instruments/status", null),
     DEPTH("/v1/depth", null),
     TRADES("/v1/trades", null),
+    MARKET("/v1/market", null),
+    TICKER("/v1/ticker", null),
+    CANDLES("/v1/candles", null),
     CUTS("/v1/cuts", null),
     OPENAPI("/openapi.json", null);
 
@@ -84,8 +87,13 @@ enum Route {
     boolean isPublic() {
         return switch (this) {
             case STREAM, INSTRUMENTS, TRADING_STATUS, DEPTH, TRADES, CUTS, OPENAPI -> true;
-            default -> false;
+            default -> isForViewers();
         };
+    }
+
+    /** Whether it needs a key after all, unless the venue file says otherwise. */
+    boolean isForViewers() {
+        return this == MARKET || this == TICKER || this == CANDLES;
     }
 
     /** Why the key's role doesn't allow it, or null. */

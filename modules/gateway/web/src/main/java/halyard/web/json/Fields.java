@@ -47,6 +47,7 @@ public final class Fields {
     private final Set<Field> unread = EnumSet.noneOf(Field.class);
     private List<Fields> cursors = List.of();
     private List<Fields> quotes = List.of();
+    private List<String> channels = List.of();
     private List<String> instruments = List.of();
     private List<String> earlierIds = List.of();
     /** Kept for {@link #requireAllRead}, so that the answer can still name the request. */
@@ -84,12 +85,7 @@ public final class Fields {
 
     public static Fields ofQuery(Map<String, List<String>> parameters) {
         var fields = new Fields();
-        parameters.forEach((name, texts) -> texts.forEach(text -> {
-            Field field = fields.add(name);
-            if (field != null) {
-                fields.values[field.ordinal()] = text;
-            }
-        }));
+        parameters.forEach(fields::addParameter);
         return fields;
     }
 
@@ -161,6 +157,11 @@ public final class Fields {
         return instruments;
     }
 
+    public List<String> channels() {
+        unread.remove(Field.CHANNELS);
+        return channels;
+    }
+
     public List<String> earlierIds() {
         unread.remove(Field.EARLIER_IDS);
         return earlierIds;
@@ -198,6 +199,7 @@ public final class Fields {
             if (field == Field.CURSORS
                     || field == Field.QUOTES
                     || field == Field.INSTRUMENTS
+                    || field == Field.CHANNELS
                     || field == Field.EARLIER_IDS) {
                 fields.readList(field, parser, outermost);
             } else if (field != null) {
@@ -206,6 +208,21 @@ public final class Fields {
             parser.skipChildren();
         }
         return fields;
+    }
+
+    /** A list's name is given once for each item. */
+    private void addParameter(String name, List<String> texts) {
+        Field field = add(name);
+        if (field == Field.INSTRUMENTS) {
+            instruments = texts;
+        } else if (field == Field.CHANNELS) {
+            channels = texts;
+        } else if (field != null) {
+            values[field.ordinal()] = texts.get(0);
+            if (texts.size() > 1) {
+                add(name);
+            }
+        }
     }
 
     private void readList(Field field, JsonParser parser, boolean allowed) throws IOException {
@@ -217,6 +234,8 @@ public final class Fields {
             quotes = readObjects(parser);
         } else if (field == Field.INSTRUMENTS) {
             instruments = readTexts(field, parser);
+        } else if (field == Field.CHANNELS) {
+            channels = readTexts(field, parser);
         } else {
             earlierIds = readTexts(field, parser);
         }

@@ -105,6 +105,15 @@ public final class JsonOut {
         return field(name).object();
     }
 
+    /** Starts an array in an array, which {@link #end} ends. */
+    public JsonOut array() {
+        return write(() -> json.writeStartArray());
+    }
+
+    public JsonOut item(int value) {
+        return write(() -> json.writeNumber(value));
+    }
+
     /** Adds a string to an array. */
     public JsonOut item(String value) {
         return write(() -> json.writeString(value));

@@ -49,10 +49,12 @@ public final class Notices {
     }
 
     public static String volume(Instrument instrument, long unsignedLots) {
-        return instrument
-                .lot()
-                .size()
-                .multiply(new BigDecimal(Long.toUnsignedString(unsignedLots)))
-                .toPlainString();
+        return unsignedLots >= 0
+                ? instrument.lot().format(unsignedLots)
+                : instrument
+                        .lot()
+                        .size()
+                        .multiply(new BigDecimal(Long.toUnsignedString(unsignedLots)))
+                        .toPlainString();
     }
 }

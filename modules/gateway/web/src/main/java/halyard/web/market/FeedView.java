@@ -117,6 +117,15 @@ abstract class FeedView extends QuietClient {
         giveUp();
     }
 
+    /** For a view that another thread moves on. Returns whether a question still waits. */
+    final boolean poll() {
+        if (!waiting.isEmpty()) {
+            prepare();
+            answerWaiting();
+        }
+        return !waiting.isEmpty();
+    }
+
     final void answerWaiting() {
         while (!waiting.isEmpty() && !gaveUp && isWhole() && position() >= waiting.element().freshPosition) {
             Question question = takeFirst();

@@ -3,6 +3,10 @@ package halyard.web.market;
 import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.feed.FeedHub;
+import halyard.gateway.core.streams.Streams;
+import halyard.gateway.core.trades.InstrumentTrades;
+import halyard.gateway.core.trades.TradeBoard;
 import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
@@ -20,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 public final class MarketData {
     private static final int DEFAULT_LEVELS = 10;
     private static final int MAX_LEVELS = 1000;
+    private static final int MINUTES_A_DAY = 1440;
     private static final int MAX_BOOKS = 4096;
     /** Each new book costs a replica a snapshot. */
     private static final int STRANGERS_BOOKS_PER_SECOND = 10;
@@ -41,19 +47,22 @@ public final class MarketData {
     private final TextCore text;
     private final int shardCount;
     private final Loop loop;
+    private final TradeBoard trades;
     private final Map<Integer, BookView> books = new HashMap<>();
     private final Map<Integer, Tape> tapes = new HashMap<>();
     private final SharedBudget.Part budget;
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
     private @Nullable StatusDesk statuses;
+    private boolean tapesAreAsked;
     /** The latest for each core. */
     private final Map<GatewayCore, Listing> listings = new WeakHashMap<>();
 
-    public MarketData(TextCore text, int shardCount, Loop loop) {
+    public MarketData(TextCore text, FeedHub hub, Loop loop) {
         this.text = text;
         budget = text.core.context.limits().shared.partOf("orders in books", BookView.MAX_ORDERS_IN_ALL_BOOKS);
-        this.shardCount = shardCount;
+        shardCount = hub.shardCount;
+        trades = hub.trades;
         this.loop = loop;
     }
 
@@ -96,17 +105,31 @@ public final class MarketData {
 
     /** Throws {@link BadRequest} for what is wrong at first sight. */
     public void trades(Fields fields, Reply reply) {
-        int limit = (int) fields.number(Field.LIMIT, 1, Tape.TRADES_KEPT, Tape.TRADES_KEPT);
-        ask(fields, reply, (core, instrument) -> {
-            int shard = shardOf(instrument);
-            Tape outdated = tapes.get(shard);
-            if (outdated != null && !outdated.follows(instrument)) {
-                outdated.close();
-            }
-            Tape tape = tapes.computeIfAbsent(
-                    shard, absent -> new Tape(core, shard, instrumentsOf(shard, core), () -> tapes.remove(shard)));
-            tape.ask(reply, () -> tape.describe(instrument, limit));
-        });
+        int limit = (int) fields.number(Field.LIMIT, 1, InstrumentTrades.TRADES_KEPT, InstrumentTrades.TRADES_KEPT);
+        askTape(fields, reply, (tape, instrument) -> tape.trades(instrument, limit));
+    }
+
+    /** Likewise. */
+    public void ticker(Fields fields, Reply reply) {
+        askTape(fields, reply, Tape::ticker);
+    }
+
+    /** Likewise. */
+    public void candles(Fields fields, Reply reply) {
+        int minutes = (int) fields.number(Field.MINUTES, 1, MINUTES_A_DAY, 1);
+        int limit = (int) fields.number(Field.LIMIT, 1, MINUTES_A_DAY, MINUTES_A_DAY);
+        if (MINUTES_A_DAY % minutes != 0) {
+            throw new BadRequest("minutes must divide a day, as 1, 5, 15, 60 and 1440 do");
+        }
+        askTape(fields, reply, (tape, instrument) -> tape.candles(instrument, minutes, limit));
+    }
+
+    /** Returns its next deadline. */
+    public long work(long nowNs) {
+        if (tapesAreAsked) {
+            tapesAreAsked = List.copyOf(tapes.values()).stream().map(Tape::poll).reduce(false, Boolean::logicalOr);
+        }
+        return tapesAreAsked ? nowNs + Streams.POLL_NS : Long.MAX_VALUE;
     }
 
     /** Of one instrument, or of all. Throws {@link BadRequest} for what is wrong at first sight. */
@@ -124,6 +147,15 @@ public final class MarketData {
                 statuses = new StatusDesk(core, () -> statuses = null);
             }
             statuses.ask(instrument, reply);
+        });
+    }
+
+    private void askTape(Fields fields, Reply reply, BiFunction<Tape, Instrument, JsonOut> answer) {
+        ask(fields, reply, (core, instrument) -> {
+            Tape tape = tapes.computeIfAbsent(
+                    shardOf(instrument), shard -> new Tape(core, shard, trades, () -> tapes.remove(shard)));
+            tapesAreAsked = true;
+            tape.ask(reply, () -> answer.apply(tape, instrument));
         });
     }
 
@@ -155,13 +187,6 @@ public final class MarketData {
                     .end();
         }
         return out.end();
-    }
-
-    private int[] instrumentsOf(int shard, GatewayCore core) {
-        return core.instruments().all().stream()
-                .filter(instrument -> shardOf(instrument) == shard)
-                .mapToInt(Instrument::id)
-                .toArray();
     }
 
     private int shardOf(Instrument instrument) {

@@ -1,6 +1,7 @@
 package halyard.web.socket;
 
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.feed.Encodings;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -18,21 +19,11 @@ final class FeedMessages {
         Instrument byId(int id);
     }
 
-    /** Each core has an update of its own, whose versions count from 0. */
-    private @Nullable FeedUpdate encodedUpdate;
+    private FeedMessages() {}
 
-    private long encodedVersion;
-    private byte[] encoded = {};
-
-    /** Writes an update once for all of its subscribers. */
-    @SuppressWarnings("ReferenceEquality")
-    byte[] update(FeedUpdate update, Instrument instrument, int shard) {
-        if (update != encodedUpdate || update.version != encodedVersion) {
-            encodedUpdate = update;
-            encodedVersion = update.version;
-            encoded = encode(update, instrument, shard);
-        }
-        return encoded;
+    /** Writes an update for all of its subscribers. */
+    static byte[] update(FeedUpdate update, Instrument instrument, int shard) {
+        return update.keep(Encodings.Format.JSON, encode(update, instrument, shard));
     }
 
     static JsonOut snapshot(ViewPart part, Listing listing) {
@@ -89,24 +80,23 @@ final class FeedMessages {
         JsonOut out = JsonOut.of("update")
                 .text("instrument", instrument.symbol())
                 .integer("shard", shard)
-                .wide("position", update.position)
-                .integer("era", Era.of(update.epoch))
-                .integer("epoch", update.epoch)
-                .wide("sequence", update.sequence)
-                .wide("time_micros", update.timeMicros)
-                .flag("last", update.last)
+                .wide("position", update.position())
+                .integer("era", Era.of(update.epoch()))
+                .integer("epoch", update.epoch())
+                .wide("sequence", update.sequence())
+                .wide("time_micros", update.timeMicros())
+                .flag("last", update.isLast())
                 .array("events");
-        for (int i = 0; i < update.eventCount; i++) {
-            FeedUpdate.Event event = update.event(i);
+        for (int i = 0; i < update.eventCount(); i++) {
             out.object()
-                    .name("kind", event.kind)
-                    .wide("order_id", event.orderId)
-                    .name("side", event.side);
-            if (event.kind == FeedUpdate.Kind.ADD || event.kind == FeedUpdate.Kind.TRADE) {
-                out.decimal("price", instrument.tick(), event.price);
+                    .name("kind", update.kind(i))
+                    .wide("order_id", update.orderId(i))
+                    .name("side", update.side(i));
+            if (update.kind(i) == FeedUpdate.Kind.ADD || update.kind(i) == FeedUpdate.Kind.TRADE) {
+                out.decimal("price", instrument.tick(), update.price(i));
             }
-            if (event.kind != FeedUpdate.Kind.REMOVE) {
-                out.decimal("quantity", instrument.lot(), event.quantity);
+            if (update.kind(i) != FeedUpdate.Kind.REMOVE) {
+                out.decimal("quantity", instrument.lot(), update.quantity(i));
             }
             out.end();
         }

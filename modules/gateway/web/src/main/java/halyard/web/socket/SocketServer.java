@@ -5,9 +5,11 @@ import halyard.adapter.TextCore;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.pool.PoolThread;
 import halyard.web.WebServer;
+import halyard.web.WebThreads;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.orders.Chains;
+import halyard.web.viewers.Viewers;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -31,13 +33,17 @@ public final class SocketServer {
     final TextCore text;
     final MarketData market;
     final Chains chains;
-    final FeedMessages feed = new FeedMessages();
+    final WebThreads threads;
+    final Viewers viewers;
     final LogonOrder logonOrder = new LogonOrder();
     final int shardCount;
 
-    public SocketServer(Host host, PoolThread<WebServer> thread, TextCore text, MarketData market, Chains chains) {
+    public SocketServer(
+            Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market, Chains chains) {
         this.host = host;
-        this.thread = thread;
+        this.threads = threads;
+        this.viewers = viewers;
+        thread = threads.own();
         this.text = text;
         this.market = market;
         this.chains = chains;
@@ -46,7 +52,7 @@ public final class SocketServer {
 
     /** Returns false, having changed nothing, if the request is not a WebSocket's handshake. */
     @SuppressWarnings("FutureReturnValueIgnored") // A channel's failures also reach its pipeline.
-    public boolean upgrade(Peer peer, HttpRequest request) {
+    public boolean upgrade(Peer peer, HttpRequest request, boolean isViewer) {
         if (!request.headers().contains(HttpHeaderNames.SEC_WEBSOCKET_VERSION, "13", false) || peer.backlog() > 0) {
             return false;
         }
@@ -69,7 +75,10 @@ public final class SocketServer {
         } catch (WebSocketHandshakeException e) {
             return false;
         }
-        peer.speak(new SocketConnection(this, peer, decoder, LogonOrder.nextSerial()));
+        peer.speak(
+                isViewer
+                        ? new ViewerSocket(this, peer, decoder)
+                        : new SocketConnection(this, peer, decoder, LogonOrder.nextSerial()));
         return true;
     }
 

@@ -6,6 +6,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.feed.Encodings;
 import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
@@ -325,9 +326,14 @@ final class SocketSession implements Client {
 
     @Override
     public void onFeedUpdate(FeedUpdate update) {
-        Instrument instrument = listed(update.instrument);
+        byte[] encoded = update.encoded(Encodings.Format.JSON);
+        if (encoded != null) {
+            connection.send(encoded);
+            return;
+        }
+        Instrument instrument = listed(update.instrument());
         if (instrument != null) {
-            connection.send(server.feed.update(update, instrument, shardOf(instrument)));
+            connection.send(FeedMessages.update(update, instrument, shardOf(instrument)));
         }
     }
 

@@ -29,6 +29,14 @@ public final class Logins {
     private final AtomicInteger coresInTouch = new AtomicInteger();
     private volatile Keys keys = new Keys(0, 0, Map.of(), Map.of());
 
+    private boolean isOfFeedNode;
+
+    public static Logins ofFeedNode() {
+        var logins = new Logins();
+        logins.isOfFeedNode = true;
+        return logins;
+    }
+
     /** Until then no key logs on. The venue file's may have been revoked long ago. */
     public boolean areKnown() {
         return keys.number > 0;
@@ -45,7 +53,7 @@ public final class Logins {
 
     /** What an earlier login is now, or null if its key no longer opens its firm. */
     public @Nullable Login renew(Login earlier) {
-        if (earlier.equals(Login.PUBLIC)) {
+        if (earlier.equals(Login.PUBLIC) || earlier.equals(Login.FOLLOWER)) {
             return earlier;
         }
         int firm = earlier.firm().id();
@@ -82,6 +90,7 @@ public final class Logins {
         Map<Integer, Firm> firms = Firm.allIn(copy).stream().collect(Collectors.toMap(Firm::id, firm -> firm));
         Map<String, Login> byDigest = copy.validKeys()
                 .map(key -> new Login(Objects.requireNonNull(firms.get(key.firm())), key.digest(), key.role()))
+                .map(login -> isOfFeedNode ? login.atFeedNode() : login)
                 .collect(Collectors.toMap(Login::keyDigest, login -> login));
         Map<Integer, List<Login>> byFirm = byDigest.values().stream()
                 .collect(Collectors.groupingBy(login -> login.firm().id()));

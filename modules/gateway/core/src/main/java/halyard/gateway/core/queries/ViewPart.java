@@ -38,14 +38,23 @@ public final class ViewPart {
     /** Replaces the contents with as many of the encoded orders as are wanted and fit. */
     public void readOrders(ByteReader in, Predicate<OpenOrder> wanted) {
         clear();
-        while (in.hasMore() && orderCount < CAPACITY) {
-            if (orderCount == orders.size()) {
-                orders.add(new OpenOrder());
-            }
-            OpenOrder order = orders.get(orderCount);
+        while (in.hasMore() && !isFull()) {
+            OpenOrder order = addOrder();
             order.read(in);
-            orderCount += wanted.test(order) ? 1 : 0;
+            orderCount -= wanted.test(order) ? 0 : 1;
         }
+    }
+
+    public boolean isFull() {
+        return orderCount == CAPACITY;
+    }
+
+    /** For the caller to fill in. */
+    public OpenOrder addOrder() {
+        if (orderCount == orders.size()) {
+            orders.add(new OpenOrder());
+        }
+        return orders.get(orderCount++);
     }
 
     public void clear() {

@@ -295,7 +295,13 @@ public final class Session {
         }
         unsubscribe();
         client.onSubscribed(request);
-        subscription = new Subscription(this, request, core.shards, instruments, cursors, snapshot);
+        subscription = Subscription.of(core, this, request, instruments, cursors, snapshot);
+    }
+
+    /** Like {@link #subscribe}, for one shard. Updates without a trade may be left out. */
+    public void subscribeToTrades(Cursor cursor) {
+        unsubscribe();
+        subscription = Subscription.ofTrades(core, this, cursor);
     }
 
     /** Why {@link #subscribe} would refuse, or null. */

@@ -66,6 +66,9 @@ public final class Reader {
     @Nullable
     Consumer<StatusChange> watcher;
 
+    /** Of a whole feed: it can do without the updates that have no trade. */
+    boolean wantsOnlyTrades;
+
     boolean live;
     public boolean ended;
     /** It must leave its scan at the end of the block. */
@@ -111,7 +114,7 @@ public final class Reader {
             return new int[] {session.key};
         }
         return instruments == null
-                ? new int[] {Topic.EVERYTHING}
+                ? new int[] {wantsOnlyTrades ? Topic.TRADES : Topic.EVERYTHING}
                 : Arrays.stream(instruments).map(Topic::ofInstrument).toArray();
     }
 

@@ -33,7 +33,7 @@ public final class Scan {
     private final GroupReader group = new GroupReader();
     private final EventReader event = group.event;
     private final Consumer<Client> tellCut = client -> client.onCut(event);
-    private final FeedUpdate update;
+    private final UpdateBuilder builder = new UpdateBuilder();
     private final ShardRules rules;
     private final Observer observer;
 
@@ -47,8 +47,8 @@ public final class Scan {
     private @Nullable Place place;
 
     /** {@code onBackedUp} gets the readers that had to leave, with their places brought up to date. */
-    Scan(FeedUpdate update, ShardRules rules, Observer observer, Consumer<Reader> onBackedUp) {
-        this.update = update;
+    Scan(ShardRules rules, Observer observer, Consumer<Reader> onBackedUp) {
+
         this.rules = rules;
         this.observer = observer;
 
@@ -240,12 +240,17 @@ public final class Scan {
         if (filtered.isEmpty() && audience.wholeFeeds().isEmpty()) {
             return;
         }
-        PublicEvents.apply(event, update);
+        PublicEvents.apply(event, builder);
         if (event.endsStep || endsBlock) {
-            update.seal(event);
-            publish(audience.wholeFeeds());
-            publish(filtered);
-            update.eventCount = 0;
+            FeedUpdate update = builder.finish(
+                    event.position,
+                    event.epoch,
+                    event.timeMicros,
+                    event.action.instrument,
+                    event.result.sequence,
+                    event.endsStep);
+            publish(update, audience.wholeFeeds());
+            publish(update, filtered);
         }
     }
 
@@ -264,7 +269,7 @@ public final class Scan {
         }
     }
 
-    private void publish(List<Reader> readers) {
+    private void publish(FeedUpdate update, List<Reader> readers) {
         for (int i = 0; i < readers.size(); i++) {
             Reader reader = readers.get(i);
             if (reader.lacks(event.position, offset)) {

@@ -35,4 +35,11 @@ public final class Sequences {
         instruments.clear();
         sequences.clear();
     }
+
+    public Sequences copy() {
+        var copy = new Sequences();
+        copy.instruments.addAll(instruments);
+        copy.sequences.addAll(sequences);
+        return copy;
+    }
 }

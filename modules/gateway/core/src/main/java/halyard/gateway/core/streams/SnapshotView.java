@@ -1,6 +1,7 @@
 package halyard.gateway.core.streams;
 
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.feed.SnapshotStatuses;
 import halyard.gateway.core.queries.View;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.ByteReader;
@@ -12,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a subscriber one shard's books, and then starts its feed from that very position. */
 final class SnapshotView extends View {
-    private static final int STATUSES_A_PART = 512;
 
     private final Shard shard;
     private final Reader reader;
@@ -81,9 +81,8 @@ final class SnapshotView extends View {
 
     @Override
     public void onViewStatuses(List<InstrumentStatus> restricted) {
-        for (int from = 0; from < restricted.size() && !wantsNone(); from += STATUSES_A_PART) {
-            int to = Math.min(restricted.size(), from + STATUSES_A_PART);
-            reader.session.client.onSnapshotStatuses(shard.index, place.position(), restricted.subList(from, to));
+        if (!wantsNone()) {
+            SnapshotStatuses.send(reader.session.client, shard.index, place.position(), restricted);
         }
     }
 

@@ -61,7 +61,6 @@ public final class Streams {
             Queries queries,
             SessionRecords records,
             EventFilter eventFilter,
-            FeedUpdate update,
             ShardRules rules,
             Scan.Observer observer,
             Consumer<Action> onLateAck) {
@@ -69,13 +68,13 @@ public final class Streams {
         this.records = records;
         coverage = new Coverage(eventFilter);
         recent = new RecentHistory(context.settings().recentBytes());
-        live = new Scan(update, rules, observer, this::fallBehind);
+        live = new Scan(rules, observer, this::fallBehind);
         replays = new Replays(
                 clock,
                 queries,
                 live,
                 recent,
-                (ownObserver, onBackedUp) -> new Scan(update, rules, ownObserver, onBackedUp),
+                (ownObserver, onBackedUp) -> new Scan(rules, ownObserver, onBackedUp),
                 onLateAck,
                 loose::add);
     }
@@ -160,6 +159,11 @@ public final class Streams {
     /** Whether the reader has been sent exactly the whole groups that the live stream has read. */
     boolean isLevel(Reader reader) {
         return reader.live && !live.isInsideGroup() && reader.place().position() <= live.position();
+    }
+
+    /** Whether the reader has been sent nothing of the position after its own. */
+    boolean isBetweenGroups(Reader reader) {
+        return reader.live ? !live.isInsideGroup() : placeOf(reader).group() == null;
     }
 
     /** Whether the ack of the live stream's current action has gone to its session. */

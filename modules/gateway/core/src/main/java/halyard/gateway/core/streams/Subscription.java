@@ -1,63 +1,110 @@
 package halyard.gateway.core.streams;
 
+import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.feed.FeedLog;
+import halyard.gateway.core.feed.FeedRounds;
+import halyard.gateway.core.feed.LogReader;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** A session's public feed: a reader on each shard, perhaps after a snapshot. */
+/** A session's public feed. */
 public final class Subscription {
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     public final long request;
 
-    private final Shard[] shards;
-    private final Reader[] readers;
+    private final FeedRounds rounds;
+    /** The node's own reading fills its logs, or must not trail them. */
+    private final boolean isNodesOwn;
+
+    private final Int2ObjectHashMap<ShardSubscription> byShard = new Int2ObjectHashMap<>();
+    private final List<ShardSubscription> parts = new ArrayList<>();
+    private final FeedRounds.Subscriber subscriber;
+    private final List<SnapshotView> views = new ArrayList<>();
     private int ticks;
 
-    public Subscription(
-            Session session, long request, Shard[] shards, int[] instruments, List<Cursor> cursors, boolean snapshot) {
+    private Subscription(GatewayCore core, Session session, long request) {
         this.request = request;
-        this.shards = shards;
-        readers = new Reader[shards.length];
-        var snapshots = new ArrayList<SnapshotView>();
-        for (Shard shard : shards) {
+        rounds = core.feeds;
+        isNodesOwn = session.login.equals(Login.PUBLIC);
+        subscriber = new FeedRounds.Subscriber(core.shards.length);
+        rounds.countSubscriptions(isNodesOwn ? 0 : 1);
+    }
+
+    public static Subscription of(
+            GatewayCore core,
+            Session session,
+            long request,
+            int[] instruments,
+            List<Cursor> cursors,
+            boolean snapshot) {
+        var whole = new Subscription(core, session, request);
+        for (Shard shard : core.shards) {
             int[] chosen = Arrays.stream(instruments)
-                    .filter(instrument -> Sharding.shardOf(instrument, shards.length) == shard.index)
+                    .filter(instrument -> Sharding.shardOf(instrument, core.shards.length) == shard.index)
                     .distinct()
                     .toArray();
+            ShardSubscription part = whole.add(session, shard, instruments.length == 0 ? null : chosen);
             Cursor cursor = Cursor.find(cursors, shard.index);
-            Reader reader = Reader.ofFeed(session, shard.index, instruments.length == 0 ? null : chosen, cursor);
-            readers[shard.index] = reader;
             if (snapshot && cursor == null) {
-                var view = new SnapshotView(shard, reader, snapshots);
-                snapshots.add(view);
-                view.start();
+                part.startWithSnapshot();
             } else {
-                shard.cursors.admit(reader, cursor);
+                part.start(cursor);
             }
         }
+        return whole;
+    }
+
+    public static Subscription ofTrades(GatewayCore core, Session session, Cursor cursor) {
+        var whole = new Subscription(core, session, 0);
+        whole.add(session, core.shards[cursor.shard()], null).startWithOnlyTrades(cursor);
+        return whole;
     }
 
     public long position(int shard) {
-        return shards[shard].streams.positionOf(readers[shard]);
+        ShardSubscription part = byShard.get(shard);
+        return part == null ? Session.NO_POSITION : part.position();
     }
 
     public void tick() {
+        parts.forEach(ShardSubscription::moveToLogIfPossible);
         if (++ticks % TICKS_PER_HEARTBEAT == 0) {
-            for (Shard shard : shards) {
-                if (shard.streams.isLevel(readers[shard.index])) {
-                    shard.sequences.sendIdle(readers[shard.index]);
-                }
-            }
+            parts.forEach(ShardSubscription::sendIdle);
         }
     }
 
     public void end() {
-        for (Shard shard : shards) {
-            shard.streams.remove(readers[shard.index]);
-        }
+        parts.forEach(ShardSubscription::end);
+        rounds.countSubscriptions(isNodesOwn ? 0 : -1);
+    }
+
+    @Nullable
+    FeedLog logOf(Shard shard) {
+        return isNodesOwn ? null : rounds.logOf(shard);
+    }
+
+    void serve(Shard shard, LogReader reader) {
+        rounds.add(subscriber, shard.index, reader);
+    }
+
+    SnapshotView startView(Shard shard, Reader reader) {
+        var view = new SnapshotView(shard, reader, views);
+        views.add(view);
+        view.start();
+        return view;
+    }
+
+    private ShardSubscription add(Session session, Shard shard, int @Nullable [] instruments) {
+        var part = new ShardSubscription(this, session, shard, instruments);
+        byShard.put(shard.index, part);
+        parts.add(part);
+        return part;
     }
 }

@@ -1,0 +1,76 @@
+package halyard.gateway.core.trades;
+
+import halyard.gateway.core.feed.Renderings;
+import halyard.orders.CallKind;
+import halyard.orders.TradeId;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All that a node knows of an instrument's trades at one moment.
+ *
+ * @param position of the last change to it, or 0 if it was read from a file
+ * @param earlierMinutes those with trades, oldest first
+ * @param minute that of the last trade
+ * @param day likewise, from midnight UTC
+ */
+public record TradeSummary(
+        long position,
+        @Nullable TapeEntry newest,
+        List<Candle> earlierMinutes,
+        @Nullable Candle minute,
+        @Nullable Candle day,
+        Map<CallKind, Long> officialPrices,
+        Renderings renderings) {
+
+    /** Every trade and bust from one sequence number to the summary's, oldest first. */
+    public record Stretch(long firstSequence, List<TapeEntry> entries) {}
+
+    static TradeSummary empty() {
+        return new TradeSummary(0, null, List.of(), null, null, Map.of(), new Renderings());
+    }
+
+    /** Of the last trade or bust, or 0. */
+    public long sequence() {
+        return newest == null ? 0 : newest.sequence;
+    }
+
+    public List<Candle> minutes() {
+        return Stream.concat(earlierMinutes.stream(), Stream.ofNullable(minute)).toList();
+    }
+
+    /** What came after a sequence number, as far back as that is still held. */
+    public Stretch after(long sequence) {
+        List<TapeEntry> held =
+                newestFirst().takeWhile(entry -> entry.sequence > sequence).toList();
+        long first = 1 + (held.isEmpty() ? sequence : Math.max(sequence, held.get(held.size() - 1).olderSequence));
+        var entries = new ArrayList<>(held);
+        entries.removeIf(entry -> entry.sequence < first);
+        Collections.reverse(entries);
+        return new Stretch(first, entries);
+    }
+
+    /** Those that stand, newest first. */
+    public List<TapeEntry> latestTrades(int limit) {
+        var busted = new HashSet<TradeId>();
+        var trades = new ArrayList<TapeEntry>();
+        for (TapeEntry entry = newest; entry != null && trades.size() < limit; entry = entry.older) {
+            if (entry.isBust()) {
+                busted.add(entry.trade);
+            } else if (!busted.contains(entry.trade)) {
+                trades.add(entry);
+            }
+        }
+        return trades;
+    }
+
+    Stream<TapeEntry> newestFirst() {
+        return Stream.iterate(newest, Objects::nonNull, entry -> entry.older);
+    }
+}

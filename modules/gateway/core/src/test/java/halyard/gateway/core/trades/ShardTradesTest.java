@@ -1,0 +1,116 @@
+package halyard.gateway.core.trades;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.core.feed.FeedHub;
+import halyard.gateway.core.feed.FeedSettings;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.UpdateBuilder;
+import halyard.orders.CallKind;
+import halyard.orders.FeedNotice;
+import halyard.orders.Side;
+import halyard.orders.TradeId;
+import halyard.runtime.Loop;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ShardTradesTest {
+    private static final long MINUTE = Candle.MINUTE_MICROS;
+
+    private final Loop loop = new FakeWorld(1).newLoop("keeper", 0);
+    private final UpdateBuilder builder = new UpdateBuilder();
+    private FeedHub hub = new FeedHub(FeedSettings.TINY, 1);
+    private ShardTrades trades = new ShardTrades(hub, loop, 0);
+
+    ShardTradesTest() {
+        trades.begin(0, 0);
+        trades.advance(0, 0, 1);
+    }
+
+    @Test
+    void aBustLeavesTheTapeAndTheVolumeOfItsOwnMinute() {
+        trade(1, 5, true, 10, 14, 9);
+        trade(2, 61 * MINUTE, true, 11);
+        var bust = new FeedNotice(3, 1, 62 * MINUTE, 1, 3, new FeedNotice.Bust(new TradeId(1, 1, 1), 14, 2));
+        trades.onNotice(bust);
+        trades.onNotice(bust);
+
+        assertThat(summary().minutes())
+                .containsExactly(
+                        new Candle(0, 1, 3, 10, 14, 9, 9, 4, 2), new Candle(61 * MINUTE, 2, 2, 11, 11, 11, 11, 2, 1));
+        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 3, 10, 14, 9, 11, 6, 3));
+        assertThat(summary().latestTrades(9))
+                .extracting(entry -> entry.trade.toString())
+                .containsExactly("1-2-0", "1-1-2", "1-1-0");
+    }
+
+    @Test
+    void updatesThatComeAgainAfterABreakCountOnce() {
+        trade(1, 0, true, 10);
+        trade(2, 0, false, 11);
+        trades.begin(2, 0);
+        trade(1, 0, true, 10);
+        trade(2, 0, false, 11);
+        trade(2, 0, true, 12);
+
+        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 2, 10, 12, 10, 12, 6, 3));
+        assertThat(summary().after(1).entries())
+                .extracting(entry -> entry.trade.toString())
+                .containsExactly("1-2-0", "1-2-1");
+    }
+
+    @Test
+    void aStretchBeginsAfterASequenceNumberWhoseTradesArePartlyGone() {
+        trade(4, 0, true, 10, 10);
+        trade(7, 0, true, LongStream.range(1, InstrumentTrades.TRADES_KEPT).toArray());
+
+        assertThat(summary().after(0).firstSequence()).isEqualTo(5);
+        assertThat(summary().after(0).entries()).hasSize(InstrumentTrades.TRADES_KEPT - 1);
+    }
+
+    @Test
+    void candlesGoOnAfterARestartAndADamagedFileIsRefused(@TempDir Path folder) throws IOException {
+        var file = new TradeFile(folder.resolve("node/candles"), 7);
+        trade(1, 0, true, 10);
+        trade(2, MINUTE, true, 12);
+        trades.onNotice(new FeedNotice(2, 1, MINUTE, 1, 2, new FeedNotice.OfficialPrice(CallKind.OPENING, 12, 2)));
+        trades.advance(2, 0, 1);
+        file.write(List.of(trades.save().orElseThrow()));
+
+        hub = new FeedHub(FeedSettings.TINY, 1);
+        trades = new ShardTrades(hub, loop, 0);
+        trades.restore(file.read().get(0));
+        assertThat(trades.begin(9_000_000, 0)).isEqualTo(new Cursor(0, 2, 0));
+        trade(3, MINUTE, true, 11);
+        assertThat(summary().minutes())
+                .containsExactly(
+                        new Candle(0, 1, 1, 10, 10, 10, 10, 2, 1), new Candle(MINUTE, 2, 3, 12, 12, 11, 11, 4, 2));
+        assertThat(summary().officialPrices()).isEqualTo(Map.of(CallKind.OPENING, 12L));
+        assertThat(summary().latestTrades(9)).hasSize(3);
+
+        assertThatThrownBy(new TradeFile(file.path(), 8)::read).hasMessageContaining("another venue");
+        byte[] bytes = Files.readAllBytes(file.path());
+        bytes[40]++;
+        Files.write(file.path(), bytes);
+        assertThatThrownBy(file::read).hasMessageContaining("damaged");
+    }
+
+    private void trade(long sequence, long timeMicros, boolean isLast, long... prices) {
+        for (long price : prices) {
+            builder.trade(1, Side.SELL, price, 2);
+        }
+        trades.onUpdate(builder.finish(sequence, 1, timeMicros, 1, sequence, isLast));
+    }
+
+    private TradeSummary summary() {
+        return hub.trades.of(1).summary();
+    }
+}

@@ -1,0 +1,27 @@
+package halyard.web;
+
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.pool.PoolThread;
+import halyard.gateway.pool.WorkerPool;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which thread serves a connection.
+ *
+ * @param feeds the pool that takes no orders, or null on one of its own threads
+ */
+public record WebThreads(
+        PoolThread<WebServer> own, @Nullable WorkerPool<WebServer> feeds) {
+    public boolean isFeedThread() {
+        return feeds == null;
+    }
+
+    public PoolThread<WebServer> forOrders(Login login) {
+        return isFeedThread() ? own : own.workerOfFirm(login);
+    }
+
+    public PoolThread<WebServer> forMarketData() {
+        return feeds == null ? own : Objects.requireNonNullElse(feeds.nextWorker(), own);
+    }
+}

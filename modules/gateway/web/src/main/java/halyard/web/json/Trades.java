@@ -1,0 +1,68 @@
+package halyard.web.json;
+
+import halyard.gateway.core.trades.Candle;
+import halyard.gateway.core.trades.TapeEntry;
+import halyard.gateway.core.trades.TradeSummary;
+import halyard.orders.CallKind;
+import halyard.venue.Instrument;
+import halyard.venue.Step;
+import java.util.List;
+
+/** Writes an instrument's public trades, ticker and candles. */
+public final class Trades {
+    private Trades() {}
+
+    public static JsonOut list(JsonOut out, String name, Instrument instrument, List<TapeEntry> entries) {
+        out.array(name);
+        for (TapeEntry entry : entries) {
+            out.object()
+                    .text("trade_id", entry.trade.toString())
+                    .wide("sequence", entry.trade.sequence())
+                    .integer("fill_index", entry.trade.fillIndex())
+                    .wide("time_micros", entry.timeMicros)
+                    .decimal("price", instrument.tick(), entry.price)
+                    .decimal("quantity", instrument.lot(), entry.quantity)
+                    .name("taker_side", entry.takerSide)
+                    .end();
+        }
+        return out.end();
+    }
+
+    public static JsonOut ticker(JsonOut out, Instrument instrument, TradeSummary summary, long sinceMicros) {
+        Candle day = summary.day();
+        out.wide("since_micros", sinceMicros)
+                .text("last_price", Notices.price(instrument, day == null ? 0 : day.close()));
+        for (CallKind kind : CallKind.values()) {
+            out.text(
+                    Names.of(kind) + "_price",
+                    Notices.price(instrument, summary.officialPrices().getOrDefault(kind, 0L)));
+        }
+        return day == null ? out.text("day", null) : candle(out.object("day"), instrument, day);
+    }
+
+    /** The latest {@code limit}, oldest first. */
+    public static JsonOut candles(
+            JsonOut out, Instrument instrument, List<Candle> candles, long sinceMicros, int limit) {
+        List<Candle> latest = candles.subList(Math.max(0, candles.size() - limit), candles.size());
+        out.wide("since_micros", latest.size() < candles.size() ? latest.get(0).startMicros() : sinceMicros)
+                .array("candles");
+        latest.forEach(candle -> candle(out.object(), instrument, candle));
+        return out.end();
+    }
+
+    private static JsonOut candle(JsonOut out, Instrument instrument, Candle candle) {
+        Step tick = instrument.tick();
+        return out.wide("start_micros", candle.startMicros())
+                .decimal("open", tick, candle.open())
+                .decimal("high", tick, candle.high())
+                .decimal("low", tick, candle.low())
+                .decimal("close", tick, candle.close())
+                .text(
+                        "volume",
+                        candle.volume() == Candle.TOO_LARGE
+                                ? null
+                                : instrument.lot().format(candle.volume()))
+                .wide("trades", candle.trades())
+                .end();
+    }
+}

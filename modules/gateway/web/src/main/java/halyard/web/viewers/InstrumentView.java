@@ -1,0 +1,132 @@
+package halyard.web.viewers;
+
+import halyard.gateway.core.feed.BookEdition;
+import halyard.gateway.core.feed.FeedHub;
+import halyard.gateway.core.feed.WatchedBooks;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.trades.InstrumentTrades;
+import halyard.gateway.core.trades.TradeSummary;
+import halyard.orders.Sharding;
+import halyard.venue.Instrument;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** What one viewer has been sent of one instrument. Viewers who stand at the same sequence number share each message. */
+final class InstrumentView {
+    private static final int FIRST_CANDLES = 120;
+    private static final int CHANNELS = Channel.values().length;
+
+    final int shard;
+
+    private final FeedHub hub;
+    private final Instrument instrument;
+    private final WatchedBooks.@Nullable Watched book;
+    private final InstrumentTrades trades;
+    /** By channel: the last that was covered, or -1 before the first message. */
+    private final long[] sequences = new long[CHANNELS];
+
+    /** By channel, for those that may stay the same while the sequence number moves, or change while it stands. */
+    private final @Nullable Object[] contents = new Object[CHANNELS];
+
+    InstrumentView(FeedHub hub, Instrument instrument, Watch watch) {
+        this.hub = hub;
+        this.instrument = instrument;
+        shard = Sharding.shardOf(instrument.id(), hub.shardCount);
+        book = watch.needsBooks() ? hub.watched.watch(instrument.id(), watch.levels()) : null;
+        trades = hub.trades.of(instrument.id());
+        Arrays.fill(sequences, -1);
+    }
+
+    /** False while the node lacks the book, or still reads past trades. */
+    boolean has(Channel channel) {
+        return channel.needsBook()
+                ? book != null && book.edition() != null
+                : hub.trades.position(shard) != Session.NO_POSITION;
+    }
+
+    /** Null if there is nothing new. */
+    byte @Nullable [] next(Channel channel, int levels) {
+        if (!channel.needsBook()) {
+            return has(channel) ? nextOfTrades(channel, trades.summary()) : null;
+        }
+        BookEdition edition = book == null ? null : book.edition();
+        return edition == null || edition.levels() < levels
+                ? null
+                : nextOfBook(channel, edition, channel == Channel.DEPTH ? levels : 1);
+    }
+
+    void close() {
+        if (book != null) {
+            hub.watched.unwatch(book);
+        }
+    }
+
+    private byte @Nullable [] nextOfBook(Channel channel, BookEdition edition, int levels) {
+        Object content = switch (channel) {
+            case TOP ->
+                List.of(
+                        edition.bids().stream().findFirst(),
+                        edition.asks().stream().findFirst());
+            case STATUS ->
+                List.of(edition.status().state(), edition.status().phase(), Optional.ofNullable(edition.indicative()));
+            default -> null;
+        };
+        long first = advance(channel, edition.sequence(), content);
+        if (first == 0) {
+            return null;
+        }
+        int form = levels * CHANNELS + channel.ordinal();
+        byte[] shared = edition.renderings().find(form, first);
+        return shared != null
+                ? shared
+                : edition.renderings()
+                        .keep(form, first, ViewerMessages.ofBook(channel, instrument, first, edition, levels));
+    }
+
+    private byte @Nullable [] nextOfTrades(Channel channel, TradeSummary summary) {
+        long first = advance(
+                channel,
+                summary.sequence(),
+                channel == Channel.TICKER ? List.of(summary.sequence(), summary.officialPrices()) : null);
+        if (first == 0) {
+            return null;
+        }
+        byte[] shared = summary.renderings().find(channel.ordinal(), first);
+        return shared != null
+                ? shared
+                : summary.renderings()
+                        .keep(
+                                channel.ordinal(),
+                                first,
+                                switch (channel) {
+                                    case TRADES -> ViewerMessages.trades(instrument, first, summary);
+                                    case TICKER ->
+                                        ViewerMessages.ticker(
+                                                instrument,
+                                                first,
+                                                summary,
+                                                hub.trades.origin(shard).timeMicros());
+                                    default ->
+                                        ViewerMessages.candles(
+                                                instrument,
+                                                first,
+                                                summary,
+                                                hub.trades.sinceMicros(shard, summary),
+                                                first == 1 ? FIRST_CANDLES : Integer.MAX_VALUE);
+                                });
+    }
+
+    /** Returns the first sequence number that a message must cover, or 0 if none is due. */
+    private long advance(Channel channel, long sequence, @Nullable Object content) {
+        long covered = sequences[channel.ordinal()];
+        if (sequence < covered
+                || (content == null ? sequence == covered : content.equals(contents[channel.ordinal()]))) {
+            return 0;
+        }
+        sequences[channel.ordinal()] = sequence;
+        contents[channel.ordinal()] = content;
+        return Math.max(0, covered) + 1;
+    }
+}
