@@ -58,6 +58,23 @@ Seven changes were then switched at random every 150 ms, in three runs of 28 s. 
 
 So on this disk the number of requests counts, and their size and timing don't.
 
+## Why the sequencer is late
+
+It waits for a core. For 6% of its time it was in a poll that found nothing, lasted over 0.7 ms and used almost no CPU. These were switched every 300 ms in one run of 70 s, with half a core withheld by the host.
+Cells are the effect on the p50 / p99, in per cent, with standard errors of up to 3 and 9.
+
+| change | append until seen synced | stamp until final |
+| --- | --- | --- |
+| it doesn't yield while it polls | −4 / −3 | −1 / +3 |
+| it sleeps, and never polls | +4 / −1 | +3 / +1 |
+| the four near sequencers share four cores, which all other threads keep off | −10 / −45 | −11 / −34 |
+| the same, each pinned to one of them | −11 / −46 | −12 / −34 |
+
+That is the largest gain on this page, but **it is not in the product.** A second run timed whole acks, while the host withheld three cores, and had only −4 / −4.
+It also needs every process on the machine to agree, and two clusters would collide. It should be timed again, from the client, on a calm host.
+
+The commit "Keep the two experiments on a sync's time" has the switches of both tables.
+
 ## A device for the journal
 
 | option | verdict |

@@ -189,3 +189,25 @@ So on an idle machine this scene doesn't tell the two apart, and on a crowded on
 Pages of ranges were made on first use, but a first spike uses all of them at once. On a virtual machine whose host backs fresh memory slowly, every indexer spent seconds in page faults.
 With 50 sessions going straight to 400,000 a second on a new venue, the p99 after 4 s of warm-up was 95 to 2,007 ms in six runs with various pool settings. A second load on one of those venues had 15 ms.
 We first blamed the gateways' new threads. Taking the pages at the start gave 13 to 14 ms in three runs. A process with little direct memory still takes them on use.
+
+## Runs from the tail's tables
+
+In 0.2.0, reading the log again and raising the marks took 253 of the indexer's 409 ns. So the plan was to make runs from the tables in memory. A profile on a spike's real events ended it:
+
+| part | share |
+| --- | ---: |
+| the ranges | 58% |
+| decoding events | 18% |
+| the filter; sorting; writing the run | 6%; 4%; 3% |
+| hashing; reading the files | 3%; 3% |
+
+The ranges need each whole ID, in the log's order, and a table has neither that nor 19 of a hash's bits. So the IDs would still be read, unless the matcher copied them, and that is the thread with no time to spare.
+Two smaller changes were made. Each figure is the median of 12 passes over 2 million actions, taken in turns on a crowded machine.
+
+| | the thread's ns an action | range |
+| --- | ---: | --- |
+| before | 872 | 783 to 1,002 |
+| a pool is found once, and loaded in tighter loops | 845 | 751 to 993 |
+| **and an action that has filled and reserved nothing is only skimmed** | 755 | 600 to 888 |
+
+The first is within the noise. What remains is mostly the ranges. A run's 690,000 IDs belonged to 143,000 accounts, so folding each account's IDs into one span first might save much of it. That was not tried.

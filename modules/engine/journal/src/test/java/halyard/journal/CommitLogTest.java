@@ -112,6 +112,21 @@ class CommitLogTest {
     }
 
     @Test
+    void aBatchThatIsSyncedAtLeisurePassesTheLogByAndSurvivesAPowerCut() {
+        var node = new Node(1);
+        TestJournal own = node.any();
+        byte[] log = TestJournal.read(node.disk, CommitLog.NAME);
+        own.atLeisure = true;
+
+        own.append(1, 100);
+        own.sync();
+
+        assertThat(TestJournal.read(node.disk, CommitLog.NAME)).isEqualTo(log);
+        node.restart();
+        assertThat(own.journal.end()).isEqualTo(100);
+    }
+
+    @Test
     void aNoteOfProgressSendsNoBatchPastTheLog() {
         var node = new Node(1);
         TestJournal own = node.any();

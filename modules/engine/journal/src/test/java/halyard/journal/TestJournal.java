@@ -29,6 +29,7 @@ final class TestJournal {
     FakeLoop loop;
     Journal journal;
     Anchor checkpoint = Anchor.ORIGIN;
+    boolean atLeisure;
 
     private final Disk disk;
     private final Supplier<CommitLog> log;
@@ -175,7 +176,11 @@ final class TestJournal {
     private Journal open() {
         var opened = new Journal(loop, disk, log.get(), SETTINGS, identity, checkpoint);
         loop.start(unused -> nowNs -> {
-            opened.sync();
+            if (atLeisure) {
+                opened.syncAtLeisure();
+            } else {
+                opened.sync();
+            }
             return Math.min(opened.work(nowNs, checkpoint.offset()), nowNs + 20 * MS);
         });
         return opened;
