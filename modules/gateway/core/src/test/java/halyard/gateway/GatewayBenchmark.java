@@ -83,7 +83,6 @@ final class GatewayBenchmark implements Loop {
     private final CreditEncoder release = new CreditEncoder();
     private final UnsafeBuffer releaseFrame = new UnsafeBuffer(ByteBuffer.allocateDirect(128));
     private final UnsafeBuffer frame = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
-    private final UnsafeBuffer ownEvents = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer sent = new UnsafeBuffer(ByteBuffer.allocateDirect(1 << 20));
     private final UnsafeBuffer id = new UnsafeBuffer(new byte[32]);
     private final UnsafeBuffer[] submits = new UnsafeBuffer[BATCH];
@@ -174,12 +173,11 @@ final class GatewayBenchmark implements Loop {
         takeTurns();
         // The first version had no topics, and the second has all of these.
         echoFilter(2);
-        // With that, the later workers have reached the shared stream.
+        // With that, they have reached the shared stream.
         hearOnChannel(events.wrapAndApplyHeader(frame, 0, shardHeader)
                 .historyOffset(0)
                 .putBlocks(blocks, 0, 0)
                 .limit());
-        new OnChannelEncoder().wrapAndApplyHeader(ownEvents, 0, shardHeader).channel(1);
         Arrays.setAll(submits, i -> new UnsafeBuffer(ByteBuffer.allocateDirect(128)));
         id.putStringWithoutLengthAscii(0, "a-");
         result.change = BookChange.ADDED;
@@ -207,7 +205,6 @@ final class GatewayBenchmark implements Loop {
         for (int turn = 0; turn < turns; turn++) {
             long first = actions;
             int eventsLength = prepareTurn();
-            ownEvents.putBytes(ChannelLink.PREFIX_LENGTH, frame, 0, eventsLength);
             long start = System.nanoTime();
             for (int i = 0; i < BATCH; i++) {
                 sessions.get((int) ((first + i) % sessions.size())).hear(submits[i], submitLengths[i]);
@@ -217,10 +214,7 @@ final class GatewayBenchmark implements Loop {
                 takeTurns();
             }
             releaseThrough(actions);
-            replicas.get(0).hear(ownEvents, ChannelLink.PREFIX_LENGTH + eventsLength);
-            if (workers.size() > 1) {
-                replicas.get(0).hear(frame, eventsLength);
-            }
+            replicas.get(0).hear(frame, eventsLength);
             takeTurns();
             nanos += System.nanoTime() - start;
         }

@@ -37,7 +37,7 @@ final class CarriedChannel {
     void open(Link socket, int given, SharedStream shared, CreditPool orders, CreditPool urgent) {
         number = given;
         requests.use(new ChannelLink(socket, number));
-        stream = new WorkerStream(this, shared, !worker.runsUplink);
+        stream = new WorkerStream(this, shared, worker.sharesEvents);
         worker.post(() -> workersEnd.onOpen(orders, urgent));
     }
 

@@ -28,7 +28,7 @@ public final class Uplink {
     public final GatewaySettings settings;
 
     private final int threadCount;
-    private final boolean hasTrunks;
+    final boolean isOfOneCore;
     private final SharedDefinitions definitions = new SharedDefinitions();
     private final List<UplinkThread> threads = new ArrayList<>();
 
@@ -37,20 +37,20 @@ public final class Uplink {
      * their work in its own turns.
      */
     public Uplink(Venue venue, Site site, GatewaySettings settings, int threadCount) {
-        this(venue, site, settings, threadCount, true);
+        this(venue, site, settings, threadCount, false);
     }
 
-    private Uplink(Venue venue, Site site, GatewaySettings settings, int threadCount, boolean hasTrunks) {
+    private Uplink(Venue venue, Site site, GatewaySettings settings, int threadCount, boolean isOfOneCore) {
         this.venue = venue;
         this.site = site;
         this.settings = settings;
         this.threadCount = threadCount;
-        this.hasTrunks = hasTrunks;
+        this.isOfOneCore = isOfOneCore;
     }
 
     /** For a core by itself. Each replica gets a plain connection. */
     public static Uplink ofOneCore(Venue venue, Site site, GatewaySettings settings) {
-        return new Uplink(venue, site, settings, 0, false);
+        return new Uplink(venue, site, settings, 0, true);
     }
 
     /** For a gateway with so many workers in each pool. Threads of its own cost each ack two hops, so only a large one has any. */
@@ -101,7 +101,7 @@ public final class Uplink {
 
     private Duty addThread(Loop loop, List<Integer> shards) {
         Trunks trunks = venue.waysOfGateway(site).on(loop);
-        var thread = new UplinkThread(this, hasTrunks ? trunks : loop, shards);
+        var thread = new UplinkThread(this, isOfOneCore ? loop : trunks, shards);
         threads.add(thread);
         return trunks.around(thread);
     }

@@ -37,7 +37,7 @@ final class UplinkThread implements Duty {
 
     /** From any thread. */
     WorkerMailboxes addWorker(boolean runsUplink) {
-        var worker = new WorkerMailboxes(clock, uplink.settings, runsUplink);
+        var worker = new WorkerMailboxes(clock, uplink.settings, !runsUplink || uplink.isOfOneCore);
         workers.add(worker);
         return worker;
     }

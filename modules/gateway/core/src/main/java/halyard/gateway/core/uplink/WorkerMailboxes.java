@@ -23,7 +23,7 @@ final class WorkerMailboxes {
     /** The worker writes it. */
     final AtomicLong newsBytesRead = new AtomicLong();
 
-    final boolean runsUplink;
+    final boolean sharesEvents;
 
     private final AwakeClock clock;
     private final long maxUnreadBytes;
@@ -33,8 +33,8 @@ final class WorkerMailboxes {
     private boolean hasNews;
     private boolean isWorthWaking;
 
-    WorkerMailboxes(AwakeClock clock, GatewaySettings settings, boolean runsUplink) {
-        this.runsUplink = runsUplink;
+    WorkerMailboxes(AwakeClock clock, GatewaySettings settings, boolean sharesEvents) {
+        this.sharesEvents = sharesEvents;
         this.clock = clock;
         maxUnreadBytes = (long) UNREAD_REPLICA_BACKLOGS * settings.replicaBacklogBytes();
     }

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The live events of one worker's channel. After its Follow the replica sends them on the channel itself, from wherever the
  * worker is. Once they have reached the {@link SharedStream}, they are cut from that one. The worker can't tell the two apart.
- * The worker that runs the uplink never shares: a replica cuts without reading the events, and the uplink would have to.
+ * A worker that runs the uplink for others never shares: a replica cuts without reading the events, and the uplink would have to.
  */
 final class WorkerStream {
     private static final int BLOCKS_AT =
