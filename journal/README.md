@@ -61,6 +61,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
 | [caveats](caveats.md) | Where the manual promised less than the brief, and what became of each place. |
 | [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. |
+| [feed nodes](feed-nodes.md) | One log of the public feed for all of a node's threads, rounds of writes, and streams for people. |
 | [simulator](simulator.md) | What the simulator watches, what it found, and the mutants. |
 | [text-simulator](text-simulator.md) | How FIX, HTTP and WebSocket came into the simulator, and what that found. |
 | [check](check.md) | Recording and checking what clients saw. |

@@ -392,3 +392,5 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Each FIX load had 32 to 64 disconnects](fix-load-leaves-west.md)
 - [A WebSocket cancel with `deadline_ns` was called invalid](ws-cancel-with-deadline-refused.md)
 - [A scenario met a target on a stretch in which nothing was sent](empty-window-meets-target.md)
+- [The feed would have shown parked stops and reserves](feed-shows-hidden-orders.md)
+- [The console showed two primaries, and didn't fit a phone](console-shows-two-primaries.md)

@@ -1,0 +1,28 @@
+# Feed nodes
+
+## The problem
+
+Subscribers shared the gateways that take orders. At 400,000 actions a second, 5,000 of them were 12 s behind, and took the orders' p99 to 264 ms. Each snapshot was a replica's scan. A subscriber that fell behind, or moved,
+went to a catch-up that was ten times slower than the live stream, so it never came back. A web page had to poll.
+
+## The limit
+
+A write to a loopback socket costs about 10 µs, and copying an update into it about 40 ns. So 5,000 subscribers of 540 updates a second cost 0.1 of a core in copies, and 2.5 cores in writes if each gets one every 20 ms.
+100,000 viewers at 10 writes a second need 10 cores whatever is done. The design is about making few writes, and doing nothing else for each subscriber.
+
+## The design
+
+[Architecture](../docs/architecture.md#the-public-feed) describes it. These options were weighed on paper, and only the chosen ones were built.
+
+| question | options | why |
+| --- | --- | --- |
+| What is a feed node? | A new server; **a gateway's process with no order workers.** | Keys, TLS, limits, eras and cursors are then written once. |
+| Who decodes? | Each worker; **one keeper, into a log that all read.** | With thousands of subscribers every worker wants every instrument, so each would have decoded, encoded and kept the whole feed. |
+| Push or pull? | Lists of subscribers by instrument, and a catch-up for those who fall out; **a subscriber is a place in the log, and a round visits each.** | Live, behind and stalled are one case, and a round fills and sends one buffer at a time. Chains by instrument make a visit cost only the subscriber's own updates. |
+| The log | A ring; **chunks that never change, left to the collector.** | No reader can be overwritten, so none is waited for or checked twice. The price is garbage: about 80 MB a second at the peak. |
+| Encoding | Every format as it comes; **by the first thread that needs it.** | JSON for an instrument that nobody follows would be the keeper's largest cost. A race may encode one twice. |
+| Rounds | As fast as possible; **0.7 ms times the root of the last one's writes, up to 20 ms.** | Unspaced, any crowd takes all of its threads' time. The constants were not tuned. |
+| When to keep the books? | Always; **on demand.** | An idle node would take the whole feed from its replicas for nothing. The old path serves the first subscribers, and has to stay for old cursors anyway. |
+| Candles | In the engine; read from the history when asked; **a topic of only the trades, and a file.** | A day of them is 140 MB in every checkpoint, and a day's history is 3 billion events. |
+| Depth | Changed levels; **whole, every 100 ms.** | A viewer that missed one needs no repair, and all that stand at one sequence number share the bytes. |
+| Following another node | As a client with a key; **as a member, with no cursor.** | There is no secret to hand out. When the link fails the node loads its books again, and the replicas serve its subscribers meanwhile. |
