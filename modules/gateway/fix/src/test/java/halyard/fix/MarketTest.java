@@ -191,6 +191,21 @@ class MarketTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aBustHasTheQuantitiesThatAnotherSessionsReplaceLeft() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(NORTH)) {
+            owner.ask(order("a", 8, symbol, "buy", "9", "5"));
+            other.ask(order("s", 9, symbol, "sell", "1", "5"));
+            other.next();
+            owner.next().has("150=F|151=8.0");
+            other.ask("35=G|11=b|41=a|38=4|44=5|40=2|1=8|55=" + symbol).has("150=5");
+            desk().bust(idOf(symbol), 2, 0);
+            owner.next().has("150=H|11=b|38=3.0|14=0.0|151=3.0");
+        }
+    }
+
     private MarketDesk desk() {
         return new MarketDesk(venue().operator());
     }

@@ -7,7 +7,6 @@ import halyard.orders.ClientId;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import java.util.List;
-import org.agrona.collections.MutableLong;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator does to single orders, trades and instruments. Each is safe to repeat. Failures are {@link ClusterException}s. */
@@ -39,15 +38,7 @@ public record MarketDesk(VenueOperator operator) {
         ShardHistory history = historyOf(instrument);
         MarketControl.Bust trade = history.findTrade(instrument, sequence, index)
                 .orElseThrow(() -> new ClusterException("there is no such trade; 'halyard journal trades' lists them"));
-        long before = history.end();
-        operator.journal(List.of(trade));
-        var position = new MutableLong();
-        return history.find(before + 1, history.end(), event -> {
-                    if (event.kind == EventKind.CONTROL && trade.equals(event.control)) {
-                        position.set(event.position);
-                    }
-                    return event.position == position.get() ? outcomeOf(trade, event) : null;
-                })
+        return history.journalAndRead(trade, event -> outcomeOf(trade, event))
                 .orElseThrow(() -> new ClusterException("the shard declined the bust"));
     }
 
@@ -64,6 +55,8 @@ public record MarketDesk(VenueOperator operator) {
     }
 
     private ShardHistory historyOf(int instrument) {
+        operator.rules(
+                operator.shardOf(instrument)); // It throws if the venue file means another instrument by this ID.
         return new ShardHistory(operator.shard(operator.shardOf(instrument)));
     }
 }

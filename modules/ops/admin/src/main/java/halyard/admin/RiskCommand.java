@@ -56,12 +56,12 @@ public final class RiskCommand {
             }
             Instrument instrument = symbol == null ? null : operator.instrument(symbol);
             MarketControl.RiskLimit limit = limitIn(instrument == null ? Step.ONE : instrument.lot());
-            operator.journal(List.of(new MarketControl.LimitRisk(
+            operator.restrict(new MarketControl.LimitRisk(
                     Authority.OPERATOR,
                     firm.id(),
                     account == null ? MarketControl.EVERY : account,
                     instrument == null ? MarketControl.EVERY : instrument.id(),
-                    limit)));
+                    limit));
             out.println(limit == null ? "The limit is removed." : "The limit is set.");
         }
     }
@@ -111,7 +111,7 @@ public final class RiskCommand {
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             Firm firm = ownerOf(account, operator);
-            operator.journal(List.of(new MarketControl.BlockAccount(Authority.OPERATOR, firm.id(), account, blocked)));
+            operator.restrict(new MarketControl.BlockAccount(Authority.OPERATOR, firm.id(), account, blocked));
             out.println("Account " + account + " of " + firm.name()
                     + (blocked ? " is blocked." : " is no longer blocked by the operator."));
         }

@@ -5,6 +5,7 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.MarketControl;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -45,6 +46,19 @@ record ShardHistory(ShardRules shard) {
                         offset.set(page.offset() + blocks.capacity());
                     }
                 });
+    }
+
+    /** Journals a control, and gives the reader the events of its group. */
+    <T> Optional<T> journalAndRead(MarketControl control, Function<EventReader, @Nullable T> reader) {
+        long before = end();
+        shard.journal(List.of(control));
+        var position = new MutableLong();
+        return find(before + 1, end(), event -> {
+            if (event.kind == EventKind.CONTROL && control.equals(event.control)) {
+                position.set(event.position);
+            }
+            return event.position == position.get() ? reader.apply(event) : null;
+        });
     }
 
     /** An instrument's sequence numbers rise with the position, so this halves the range until it has the trade's step. */

@@ -3,6 +3,7 @@ package halyard.admin;
 import halyard.orders.Directory;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
+import halyard.orders.Notice;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
@@ -274,6 +275,23 @@ public final class VenueOperator {
 
     /** Returns once every shard concerned has made them final. */
     public void journal(List<? extends MarketControl> controls) {
+        giveToShards(controls, ShardRules::journal);
+    }
+
+    /** The same for a limit or a block, which a shard declines if it has no room. */
+    void restrict(MarketControl control) {
+        giveToShards(List.of(control), (shard, controls) -> {
+            if (new ShardHistory(shard)
+                    .journalAndRead(
+                            control, event -> event.control instanceof Notice.Declined declined ? declined : null)
+                    .isPresent()) {
+                throw new ClusterException("shard " + shard.shard() + " has all the limits or blocks that it takes");
+            }
+        });
+    }
+
+    private void giveToShards(
+            List<? extends MarketControl> controls, BiConsumer<ShardRules, List<MarketControl>> giver) {
         Map<Integer, List<MarketControl>> byShard = new TreeMap<>();
         for (MarketControl control : controls) {
             int instrument = control instanceof MarketControl.OfInstrument named
@@ -285,7 +303,7 @@ public final class VenueOperator {
         }
         changeShards(byShard.keySet(), shard -> {
             rules(shard); // It throws if the venue file means other instruments by these IDs.
-            shard(shard).journal(byShard.getOrDefault(shard, List.of()));
+            giver.accept(shard(shard), byShard.getOrDefault(shard, List.of()));
         });
     }
 

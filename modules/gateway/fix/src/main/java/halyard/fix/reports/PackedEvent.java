@@ -6,7 +6,6 @@ import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
-import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.StepKind;
 import java.util.List;
@@ -22,8 +21,7 @@ public final class PackedEvent {
     private final CancelCause cancelCause;
     private final StepKind stepKind;
     private final EventKind kind;
-    private final @Nullable Control control;
-    private final long sequence;
+    private final @Nullable EventReader bust;
     private final boolean isByVenue;
     private final int epoch;
     private final long timeMicros;
@@ -31,8 +29,7 @@ public final class PackedEvent {
 
     PackedEvent(EventReader event) {
         kind = event.kind;
-        control = kind == EventKind.BUST ? event.control : null;
-        sequence = event.result.sequence;
+        bust = kind == EventKind.BUST ? event.copyOfBust() : null;
         cancelCause = event.cancelCause;
         stepKind = event.stepKind;
         isByVenue = event.action.isByVenue();
@@ -45,15 +42,12 @@ public final class PackedEvent {
     }
 
     public EventReader unpack() {
+        if (bust != null) {
+            return bust;
+        }
         var event = new EventReader();
         event.kind = kind;
-        event.control = control;
-        if (kind == EventKind.BUST) {
-            event.action.instrument = instrument;
-            event.result.begin(sequence);
-        } else {
-            readStep(event);
-        }
+        readStep(event);
         event.cancelCause = cancelCause;
         event.stepKind = stepKind;
         event.position = position;

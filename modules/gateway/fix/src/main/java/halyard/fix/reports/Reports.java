@@ -18,7 +18,6 @@ import halyard.orders.Side;
 import halyard.orders.StepKind;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -182,12 +181,7 @@ public final class Reports {
         Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, own.orderId), orders.open(name));
         if (known != null && known.since < event.position) {
             known.undoFill(event.bust().price(), event.bust().quantity());
-            // The session's reports don't show whether another session has cancelled it.
-            boolean hasEnded = queried != null
-                    && queried.id == known.id
-                    && queried.status == Order.CANCELLED
-                    && queried.filled == known.filled;
-            writer.bust(event, hasEnded ? Objects.requireNonNull(queried) : known, own);
+            writer.bust(event, queried != null && isOutdated(known, queried) ? queried : known, own);
             return;
         }
         if (known != null) {
@@ -196,6 +190,14 @@ public final class Reports {
         var order = new Order(name, own.orderId, own.side, event.position);
         order.status = Order.CALCULATED;
         writer.bust(event, queried != null && queried.id == own.orderId ? queried : order, own);
+    }
+
+    /** A session's reports don't show another's cancel or amendment. In a replay, an amendment may be one that is still to come. */
+    private boolean isOutdated(Order known, Order present) {
+        boolean isAmended = writer.delivery == ReportWriter.Delivery.FIRST && !present.latestId.equals(known.latestId);
+        return present.id == known.id
+                && present.filled == known.filled
+                && (present.status == Order.CANCELLED || isAmended);
     }
 
     private void onVenueCancel(EventReader event, Order order) {
