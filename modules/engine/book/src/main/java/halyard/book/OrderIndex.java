@@ -6,11 +6,12 @@ import halyard.orders.ClientId;
 import halyard.orders.Side;
 
 /**
- * Finds a resting order by its account, instrument and client ID. It grows by linear hashing, splitting one bucket at a
+ * Finds a resting order by its account, instrument and client ID. It grows by linear hashing, splitting a few buckets at a
  * time, so there is never a whole table to rehash.
  */
 final class OrderIndex {
     private static final int BUCKETS_PER_ORDER = 2;
+    private static final int SPLITS_AT_ONCE = 64;
     private static final Side[] SIDES = Side.values();
 
     /** A quote is filed under its side, since both sides have one ID. */
@@ -27,6 +28,9 @@ final class OrderIndex {
     private int roundSize = 2;
 
     private int size;
+
+    @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
+    private long loaded;
 
     // What the last search found and where its number lies, until the index changes. It spares a cancel a second
     // search.
@@ -105,7 +109,10 @@ final class OrderIndex {
 
     void makeRoomFor(int orderCount) {
         while (bucketCount < orderCount * BUCKETS_PER_ORDER) {
-            splitOneBucket();
+            loaded = loadNextToSplit();
+            for (int i = 0; i < SPLITS_AT_ONCE; i++) {
+                splitOneBucket();
+            }
         }
     }
 
@@ -142,6 +149,23 @@ final class OrderIndex {
 
     private boolean hasOrderId(int order, long orderId) {
         return orderId == 0 || Order.orderId(orders.at(order)) == orderId;
+    }
+
+    /** Loads the first two orders of each bucket, so that their cache misses overlap. */
+    private long loadNextToSplit() {
+        int first = bucketCount - roundSize;
+        int end = Math.min(roundSize, first + SPLITS_AT_ONCE);
+        long origins = orders.origins();
+        long sum = 0;
+        for (int bucket = first; bucket < end; bucket++) {
+            long at = Slab.at(origins, head(placeOf(bucket)));
+            sum += Order.chain(at) + Order.priority(at);
+        }
+        for (int bucket = first; bucket < end; bucket++) {
+            long at = Slab.at(origins, Order.chain(Slab.at(origins, head(placeOf(bucket)))));
+            sum += Order.chain(at) + Order.priority(at);
+        }
+        return sum;
     }
 
     private void splitOneBucket() {

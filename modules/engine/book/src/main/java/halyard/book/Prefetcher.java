@@ -23,6 +23,10 @@ final class Prefetcher {
     private static final int LADDER = 3;
     private static final int RANK = 4;
     private static final int SCOPE = 5;
+
+    /** In the first rows of new orders: a list of the rows that are searching for their level. */
+    private static final int SEARCHER = SCOPE;
+
     private static final int ORDER = 6;
     private static final int NODE = 7;
     private static final long ROW = 8 * Long.BYTES;
@@ -45,8 +49,9 @@ final class Prefetcher {
         long orders = resting.table().origins();
         long nodes = resting.ladders().origins();
         loaded = loadHeads(firstRow, amendments, end)
-                + loadOrdersAndForks(firstRow, amendments, end, orders, nodes)
+                + loadOrders(amendments, end, orders)
                 + loadNeighbours(amendments, end, orders, resting.table().annexOrigins())
+                + searchFromRoots(firstRow, loadForks(firstRow, amendments, nodes), nodes)
                 + loadLevels(firstRow, amendments, end, orders, nodes);
     }
 
@@ -95,7 +100,7 @@ final class Prefetcher {
         return sum;
     }
 
-    private static long loadOrdersAndForks(long first, long amendments, long end, long orders, long nodes) {
+    private static long loadOrders(long amendments, long end, long orders) {
         long sum = 0;
         for (long row = amendments; row < end; row += ROW) {
             long at = Slab.at(orders, (int) Memory.get(row, ORDER));
@@ -104,12 +109,45 @@ final class Prefetcher {
             Memory.set(row, ORDER, pick(isNamed, Memory.get(row, ORDER), Order.chain(at)));
             sum += Order.priority(at);
         }
+        return sum;
+    }
+
+    /** Lists the new orders whose shortcut fails, and returns the list's end. */
+    private static long loadForks(long first, long amendments, long nodes) {
+        long listEnd = first;
         for (long row = first; row < amendments; row += ROW) {
             long fork = Slab.at(nodes, (int) Memory.get(row, NODE));
-            Memory.set(row, NODE, Node.child(fork, Node.lastDigit(Memory.get(row, RANK))));
-            sum += Node.rank(fork);
+            long rank = Memory.get(row, RANK);
+            long fits = same(Node.rank(fork) >>> Node.DIGIT_BITS, rank >>> Node.DIGIT_BITS);
+            Memory.set(
+                    row,
+                    NODE,
+                    pick(fits, Node.child(fork, Node.lastDigit(rank)), Ladder.root(Memory.get(row, LADDER))));
+            Memory.set(listEnd, SEARCHER, row);
+            listEnd += ROW & ~fits;
         }
-        return sum;
+        return listEnd;
+    }
+
+    /** Each search ends at a level or at none. Returns the number of rounds. */
+    private static long searchFromRoots(long first, long listEnd, long nodes) {
+        long rounds = 0;
+        for (long end = listEnd; end > first; rounds++) {
+            long kept = first;
+            for (long entry = first; entry < end; entry += ROW) {
+                long row = Memory.get(entry, SEARCHER);
+                long node = Slab.at(nodes, (int) Memory.get(row, NODE));
+                long rank = Memory.get(row, RANK);
+                long isLevel = same(Node.span(node), 0);
+                long covers = same((Node.rank(node) ^ rank) >>> Node.span(node), 0);
+                long child = Node.child(node, Node.digit(node, rank & ~isLevel)) & covers & ~isLevel;
+                Memory.set(row, NODE, pick(isLevel, Memory.get(row, NODE), child));
+                Memory.set(kept, SEARCHER, row);
+                kept += ROW & ~same(child, 0);
+            }
+            end = kept;
+        }
+        return rounds;
     }
 
     /** Loads a named order's annex, and the orders beside it in its queue and in its session's list. */
