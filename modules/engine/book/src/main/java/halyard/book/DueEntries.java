@@ -16,7 +16,7 @@ final class DueEntries {
     private static final int MAX_ENTRIES = 512;
 
     /** Of books that may uncross or expire. When thousands open at once, other actions are matched in between. */
-    private static final int MAX_ORDERS = 1 << 17;
+    private static final int MAX_ORDERS = 1 << 15;
 
     private final RestingOrders resting;
     private final Phases phases;

@@ -58,7 +58,7 @@ class MarketBoundsTest {
             books.apply(
                     new MarketControl.StartCall(instrument, CallKind.OPENING, 0, TradingState.OPEN, true), 1, IGNORE);
             books.apply(new MarketControl.DrawEnd(instrument, 1, 0), 1, IGNORE);
-            for (int i = 0; i < 50_000; i++) {
+            for (int i = 0; i < 12_500; i++) {
                 order(1, instrument, Side.values()[i % 2]);
             }
         }

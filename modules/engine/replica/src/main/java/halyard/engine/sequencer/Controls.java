@@ -23,9 +23,6 @@ public final class Controls {
     private static final int MAX_COMMANDS = 64;
     private static final int SETTINGS_A_TURN = 256;
 
-    /** Each may take long to match. When thousands are asked for at once, other actions are matched in between. */
-    private static final int UNCROSSES_IN_FLIGHT = 128;
-
     private static final long RETRY_NS = 1_000_000;
 
     private static final class Command {
@@ -71,13 +68,13 @@ public final class Controls {
     private final FirmRequests firmRequests;
 
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
+    private final UncrossPace uncrosses = new UncrossPace();
     /** The epoch that the commands belong to, or 0. */
     private int epoch;
 
     /** Once the matcher is here, its rules are those of the whole journal. */
     private long rulesEnd;
 
-    private int unmatchedUncrosses;
     private boolean isCheckingSeed;
 
     public Controls(
@@ -218,7 +215,9 @@ public final class Controls {
     /** In order, but none waits for the one before to be final: through West, a full queue would outlast its callers. */
     private long serveCommands(long nowNs) {
         int budget = SETTINGS_A_TURN;
-        unmatchedUncrosses = matcher.offset() < rulesEnd ? unmatchedUncrosses : 0;
+        if (matcher.offset() >= rulesEnd) {
+            uncrosses.onAllMatched(matcher.progress.venueWork);
+        }
         for (Command command : commands) {
             if (command.rulesHash.isPresent()) {
                 check(command);
@@ -229,7 +228,9 @@ public final class Controls {
                 command.line = "";
             }
             while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
-                unmatchedUncrosses += command.left.getFirst() instanceof MarketControl.Uncross ? 1 : 0;
+                if (command.left.getFirst() instanceof MarketControl.Uncross) {
+                    uncrosses.onJournaled();
+                }
                 command.lastBatch = sequencer.append(command.left.removeFirst(), MarketControl.MAX_ENCODED_LENGTH);
                 rulesEnd = sequencer.end();
             }
@@ -263,7 +264,7 @@ public final class Controls {
     private boolean hasRoomFor(Control entry) {
         return sequencer.hasRoom(true, MarketControl.MAX_ENCODED_LENGTH)
                 && sequencer.sweepRoom().admits(entry)
-                && unmatchedUncrosses < UNCROSSES_IN_FLIGHT;
+                && uncrosses.hasRoom();
     }
 
     private void requireValid(Control control) {
