@@ -27,6 +27,9 @@ final class Prefetcher {
     /** In the first rows of new orders: a list of the rows that are searching for their level. */
     private static final int SEARCHER = SCOPE;
 
+    /** Likewise, once the heads are loaded: a list of what the orders that cross will meet. */
+    private static final int MAKER = BUCKET;
+
     private static final int ORDER = 6;
     private static final int NODE = 7;
     private static final long ROW = 8 * Long.BYTES;
@@ -52,7 +55,8 @@ final class Prefetcher {
                 + loadOrders(amendments, end, orders)
                 + loadNeighbours(amendments, end, orders, resting.table().annexOrigins())
                 + searchFromRoots(firstRow, loadForks(firstRow, amendments, nodes), nodes)
-                + loadLevels(firstRow, amendments, end, orders, nodes);
+                + loadLevels(firstRow, amendments, end, orders, nodes)
+                + loadMakers(firstRow, listBestLevelsMet(firstRow, amendments), orders, nodes);
     }
 
     /** Returns the end of the new orders' rows. */
@@ -178,6 +182,35 @@ final class Prefetcher {
             sum += touch(nodes, (int) Memory.get(row, NODE));
         }
         return sum;
+    }
+
+    /** Returns the list's end. */
+    private static long listBestLevelsMet(long first, long amendments) {
+        long listEnd = first;
+        for (long row = first; row < amendments; row += ROW) {
+            long ladder = Memory.get(row, LADDER);
+            long makers = Book.opposite(ladder);
+            long limit = Ladder.rankOf(makers, Ladder.rankOf(ladder, Memory.get(row, RANK)));
+            Memory.set(listEnd, MAKER, Ladder.best(makers));
+            Memory.set(listEnd, BOOK, Memory.get(row, BOOK));
+            listEnd += ROW & ~((limit - Ladder.bestRank(makers)) >> (Long.SIZE - 1));
+        }
+        return listEnd;
+    }
+
+    /** Loads each level's first order and what its end touches, and the book's prices. */
+    private long loadMakers(long first, long end, long orders, long nodes) {
+        long sum = 0;
+        for (long entry = first; entry < end; entry += ROW) {
+            Memory.set(entry, ORDER, Node.head(Slab.at(nodes, (int) Memory.get(entry, MAKER))));
+            sum += Book.lastPrice(Memory.get(entry, BOOK));
+        }
+        for (long entry = first; entry < end; entry += ROW) {
+            long at = Slab.at(orders, (int) Memory.get(entry, ORDER));
+            sum += Order.next(at) + Order.priority(at);
+            sum += touch(nodes, Node.parent(Slab.at(nodes, (int) Memory.get(entry, MAKER))));
+        }
+        return sum + loadNeighbours(first, end, orders, resting.table().annexOrigins());
     }
 
     private static long touch(long origins, int record) {
