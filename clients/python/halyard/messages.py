@@ -75,6 +75,7 @@ class Fill:
     maker: bool
     shard: int = 0
     position: int = 0
+    trade_id: str = ""
 
 
 @dataclass(frozen=True)
@@ -145,6 +146,7 @@ class Bust:
     maker: bool
     shard: int
     position: int
+    trade_id: str
 
 
 @dataclass(frozen=True)
@@ -287,6 +289,7 @@ class Event:
     side: Side
     price: Decimal | None
     quantity: Decimal | None
+    trade_id: str | None = None
 
 
 @dataclass(frozen=True)

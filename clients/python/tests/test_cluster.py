@@ -1,4 +1,4 @@
-"""The client and the example against real nodes. Tests run in the order of their names; the last kills North."""
+"""The client and the examples against real nodes. Tests run in the order of their names; the last kills North."""
 
 import asyncio
 import os
@@ -28,6 +28,7 @@ from halyard import (
 from halyard.websocket import WebSocket
 
 from .cluster import ROOT, Cluster
+from .postgres import Database, Loader, postgres
 
 RIVAL_ACCOUNT = 225_001
 
@@ -160,7 +161,10 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual(cancels, [("goes", "end_of_day")])
             self.assertEqual([order.client_id for order in await own.open_orders(1, "I0009")], ["stays"])
 
-    async def test_the_market_maker_quotes_through_the_loss_of_its_site(self) -> None:
+    async def test_the_market_maker_and_the_loader_go_on_through_the_loss_of_their_site(self) -> None:
+        database = self.enterContext(postgres())
+        self.cluster.run("key add", "firm-3", "--role", "clearing", "--out", str(self.cluster.folder / "clearing.key"))
+        loader = self.start_loader(database)
         maker = await self.start_market_maker()
         fills: list[Ack | Fill] = []
         feed: list[Snapshot | Update] = []
@@ -180,6 +184,15 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
 
             async with asyncio.timeout(120):
                 await trade(10)
+                loader.kill()
+                await trade(2)
+                # Its second death comes between the rows and their cursor.
+                with database.transaction():
+                    database.execute("lock trade_cursor in share mode")
+                    loader = await asyncio.to_thread(self.start_loader, database)
+                    await until(lambda: bool(loader.rows("select pid from pg_locks where not granted")))
+                    loader.kill()
+                loader = await asyncio.to_thread(self.start_loader, database)
                 kill = asyncio.create_task(asyncio.to_thread(self.cluster.run, "fault", "kill", "north"))
                 while not kill.done():
                     await trade(2)
@@ -199,6 +212,23 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((depth.bids, depth.asks), ((), ()))
         sequences = [update.sequence for update in feed if isinstance(update, Update)]
         self.assertEqual(sequences, list(range(sequences[0], depth.sequence + 1)))
+
+        await until(lambda: (taken[-1].trade_id,) in loader.rows("select trade_id from trade_events"))
+        columns = "select type, trade_id, quantity, buyer_firm, buyer_account, seller_account from trade_events"
+        parties = {"buy": ("firm-2", RIVAL_ACCOUNT, 9), "sell": ("firm-1", 9, RIVAL_ACCOUNT)}
+        self.assertCountEqual(
+            loader.rows(columns + " where instrument = 'I0001'"),
+            [("trade", fill.trade_id, fill.quantity, *parties[fill.side]) for fill in taken],
+        )
+        public = [event.trade_id for update in feed if isinstance(update, Update) for event in update.events]
+        self.assertEqual(list(filter(None, public)), [fill.trade_id for fill in taken])
+
+    def start_loader(self, database: Database) -> Loader:
+        key = (self.cluster.folder / "clearing.key").read_text()
+        loader = Loader(database, key, "--ca-file", str(self.cluster.ca_file), *self.cluster.gateways)
+        self.addCleanup(loader.kill)
+        loader.await_line(f"following {self.cluster.gateways[0]}")
+        return loader
 
     async def start_market_maker(self) -> asyncio.subprocess.Process:
         folder = ROOT / "clients" / "python"

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.orders.Side;
+import halyard.orders.TradeId;
 
 /**
  * An operator has undone the {@link Execution} with this {@code tradeSequence}, fill index and maker flag. The order's filled quantity
@@ -24,7 +25,8 @@ public record Bust(
         long sequence,
         long timeMicros,
         int shard,
-        long position) {
+        long position,
+        TradeId tradeId) {
     static Bust of(BustReportDecoder in, Listing listing) {
         return new Bust(
                 in.account(),
@@ -41,6 +43,7 @@ public record Bust(
                 in.sequence(),
                 in.timeMicros(),
                 in.shard(),
-                in.position());
+                in.position(),
+                new TradeId(in.instrument(), in.tradeSequence(), in.fillIndex()));
     }
 }

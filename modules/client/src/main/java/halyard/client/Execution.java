@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.orders.Sharding;
 import halyard.orders.Side;
+import halyard.orders.TradeId;
 
 /**
  * One order's side of a final trade. Within an instrument, the sequence, the fill index and the maker flag name it.
@@ -24,7 +25,8 @@ public record Execution(
         int fillIndex,
         long timeMicros,
         int shard,
-        long position) {
+        long position,
+        TradeId tradeId) {
 
     static Execution of(FillReport fill, Listing listing) {
         return of(
@@ -50,6 +52,7 @@ public record Execution(
                 fill.fillIndex,
                 fill.timeMicros,
                 shard,
-                fill.position);
+                fill.position,
+                fill.tradeId());
     }
 }

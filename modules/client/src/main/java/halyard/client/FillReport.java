@@ -3,6 +3,7 @@ package halyard.client;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
+import halyard.orders.TradeId;
 
 /** One order's side of a trade. Reused: valid only during the callback. */
 public final class FillReport {
@@ -31,6 +32,10 @@ public final class FillReport {
 
     public boolean maker;
     public boolean repeat;
+
+    public TradeId tradeId() {
+        return new TradeId(instrument, sequence, fillIndex);
+    }
 
     void read(FillReportDecoder in) {
         position = in.position();

@@ -8,6 +8,7 @@ public enum KeyRole {
     TRADING,
     READ_ONLY,
     MARKET_DATA,
+    /** It may read the orders and trades of every firm. */
     CLEARING;
 
     /** In any letter case. */

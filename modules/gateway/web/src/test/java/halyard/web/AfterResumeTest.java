@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.venue.VenueFolder;
+import java.io.IOException;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
@@ -53,6 +54,25 @@ class AfterResumeTest extends VenueTest {
 
         assertThat(message.at("/cuts/0/resume_position").asText()).isEqualTo("1");
         assertThat(message.at("/cuts/0/resume_era").asInt()).isEqualTo(1);
+    }
+
+    @Test
+    void aClearingStreamIsToldOfTheCutWhetherOrNotItHadReadPastIt() throws IOException {
+        Caller clearing = ClearingReader.addKey(venue);
+        String prefix = "/v1/clearing/trades?cursor=trades_" + venue.venue().id() + "_";
+        JsonNode past = clearing.get(prefix + "0.99999.1-0.0.0").body();
+        JsonNode before = clearing.get(prefix + "0.1.0-0.0.0").body();
+
+        JsonNode position = north.get("/v1/cuts").ok().at("/cuts/0/position");
+        assertThat(past.get("cuts").findValues("position")).containsExactly(position);
+        assertThat(before.get("cuts").findValues("position")).containsExactly(position);
+        assertThat(ClearingReader.readAll(
+                        north.address(), "trades?cursor=" + past.get("cursor").asText()))
+                .isEmpty();
+        assertThat(ClearingReader.readAll(
+                        north.address(), "trades?cursor=" + before.get("cursor").asText()))
+                .hasSize(1)
+                .isEqualTo(ClearingReader.readAll(south.address(), "trades"));
     }
 
     @Test

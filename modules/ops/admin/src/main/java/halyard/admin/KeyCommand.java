@@ -55,7 +55,8 @@ public final class KeyCommand {
         @Option(
                 names = "--role",
                 paramLabel = "R",
-                description = "Of a firm's key: trading (the default), read-only, market-data or clearing.")
+                description =
+                        "Of a firm's key: trading (the default), read-only, market-data, or clearing, which reads ALL firms' orders and trades.")
         String roleName = KeyRole.TRADING.toString();
 
         @Override

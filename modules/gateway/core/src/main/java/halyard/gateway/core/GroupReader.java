@@ -71,6 +71,11 @@ public final class GroupReader {
                 : null;
     }
 
+    /** Of the current fill among its step's, from 0. */
+    public int fillIndex() {
+        return fillsRead - 1;
+    }
+
     /** The current fill as the incoming order sees it. Valid until {@link #maker} is called. */
     public OwnFill taker() {
         Action action = event.action;
@@ -82,7 +87,7 @@ public final class GroupReader {
         own.orderName = action.hasRef() ? action.refId : action.clientId;
         own.openQuantity = takerOpenQuantity;
         own.filledQuantity = takerFilledQuantity;
-        own.index = fillsRead - 1;
+        own.index = fillIndex();
         own.reportNumber = event.reportNumber;
         return own;
     }
@@ -106,7 +111,7 @@ public final class GroupReader {
         own.orderName = fill.makerId;
         own.openQuantity = fill.makerOpenQuantity;
         own.filledQuantity = fill.makerFilledQuantity;
-        own.index = fillsRead - 1;
+        own.index = fillIndex();
         own.reportNumber = event.makerReportNumber;
         return own;
     }

@@ -38,7 +38,9 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
@@ -64,6 +66,7 @@ public final class Api {
     private final SocketServer sockets;
     private final SharedSessions sessions;
     private final FillPage.Shared fillPages;
+    private final Set<ClearingStream> clearingStreams = new HashSet<>();
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
@@ -97,7 +100,7 @@ public final class Api {
     }
 
     PoolThread<WebServer> threadFor(HttpRequest request, @Nullable Login login) {
-        if (request.uri().startsWith(Route.MARKET.path)) {
+        if (request.uri().startsWith(Route.MARKET.path) || request.uri().startsWith(Route.CLEARING)) {
             return threads.forMarketData();
         }
         return login == null ? thread : threads.forOrders(login);
@@ -199,6 +202,8 @@ public final class Api {
             case RISK ->
                 onCore(exchange, (core, login) -> callRisk(exchange, Risk.question(fields, core), core, login));
             case FILLS -> onCore(exchange, (core, login) -> FillPage.start(fillPages, exchange, fields, core, login));
+            case CLEARING_TRADES, CLEARING_ORDERS ->
+                onCore(exchange, (core, login) -> ClearingStream.start(clearingStreams, exchange, fields, core, login));
             case VENUE -> {
                 fields.requireAllRead();
                 onCore(exchange, (core, login) -> exchange.answer(describeVenue(core, login)));

@@ -7,12 +7,7 @@ import halyard.web.socket.Closing;
 import halyard.web.viewers.Viewer;
 import halyard.web.viewers.Viewers;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.codec.http.DefaultHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 final class EventStream implements Peer.Protocol, Viewer.Output {
     private static final byte[] DATA = "data: ".getBytes(StandardCharsets.US_ASCII);
     private static final byte[] END = {'\n', '\n'};
-    private static final int HEAD_BYTES = 256;
 
     private final Peer peer;
     private @Nullable Viewer viewer;
@@ -35,15 +29,8 @@ final class EventStream implements Peer.Protocol, Viewer.Output {
         var stream = new EventStream(exchange.peer());
         stream.viewer = viewers.add(request, stream, isAllowed);
         stream.peer.speak(stream);
-        exchange.headers
-                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.TEXT_EVENT_STREAM)
-                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
-        stream.peer.write(
-                new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, exchange.headers), HEAD_BYTES);
-        if (!stream.peer.isOpen() || exchange.request.method().equals(HttpMethod.HEAD)) {
+        if (!exchange.beginEndlessAnswer(HttpHeaderValues.TEXT_EVENT_STREAM)) {
             stream.onClosed();
-            stream.peer.close();
         }
     }
 

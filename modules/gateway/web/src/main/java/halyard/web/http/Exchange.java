@@ -12,13 +12,17 @@ import halyard.web.json.Reports;
 import halyard.web.net.Peer;
 import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer. The first answer counts. */
@@ -28,6 +32,7 @@ final class Exchange implements Reply {
             DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
     private static final int OWN_BYTES = 768;
+    private static final int HEAD_BYTES = 256;
 
     final HttpConnection connection;
     /** Its line alone. The headers could be most of what a long pipeline keeps. */
@@ -120,6 +125,18 @@ final class Exchange implements Reply {
                 onAnswered.run();
             }
         }
+    }
+
+    /** Sends the head of an answer that lasts as long as the connection. Returns false if that has closed, as it does after a HEAD. */
+    boolean beginEndlessAnswer(CharSequence contentType) {
+        headers.add(HttpHeaderNames.CONTENT_TYPE, contentType)
+                .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
+                .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+        peer().write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers), HEAD_BYTES);
+        if (request.method().equals(HttpMethod.HEAD)) {
+            peer().close();
+        }
+        return peer().isOpen();
     }
 
     /** The header counts whole seconds, and 0 would invite a loop without a pause. */

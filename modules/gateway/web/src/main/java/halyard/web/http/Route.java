@@ -24,6 +24,8 @@ enum Route {
     OPEN_ORDERS("/v1/orders", null),
     ORDER_STATUS("/v1/orders/status", null),
     FILLS("/v1/fills", null),
+    CLEARING_TRADES(Route.CLEARING + "trades", null),
+    CLEARING_ORDERS(Route.CLEARING + "orders", null),
     VENUE("/v1/venue", null),
     STREAM("/v1/stream", null),
     INSTRUMENTS("/v1/instruments", null),
@@ -35,6 +37,8 @@ enum Route {
     CANDLES("/v1/candles", null),
     CUTS("/v1/cuts", null),
     OPENAPI("/openapi.json", null);
+
+    static final String CLEARING = "/v1/clearing/";
 
     private static final List<Route> ALL = List.of(values());
 
@@ -101,6 +105,9 @@ enum Route {
     String barTo(Login login) {
         if (isAction()) {
             return login.barToTrading();
+        }
+        if (path.startsWith(CLEARING)) {
+            return login.barToClearing();
         }
         return isPublic() || this == VENUE ? null : login.barToReading();
     }

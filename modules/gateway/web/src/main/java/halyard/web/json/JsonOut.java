@@ -86,6 +86,15 @@ public final class JsonOut {
         return step.equals(Step.ONE) ? wide(name, count) : text(name, step.format(count));
     }
 
+    /** Writes what {@link halyard.orders.TradeId} does, without garbage. */
+    public JsonOut tradeId(int instrument, long sequence, int fillIndex) {
+        int end = NumberOutput.outputInt(instrument, scratch, 0);
+        scratch[end] = '-';
+        end = NumberOutput.outputLong(sequence, scratch, end + 1);
+        scratch[end] = '-';
+        return field("trade_id").writeScratch(NumberOutput.outputInt(fillIndex, scratch, end + 1));
+    }
+
     public JsonOut flag(String name, boolean value) {
         return field(name).write(() -> json.writeBoolean(value));
     }

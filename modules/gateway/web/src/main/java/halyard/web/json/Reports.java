@@ -63,7 +63,8 @@ public final class Reports {
 
     /** The part of a fill that its ack doesn't tell. */
     public static JsonOut trade(JsonOut out, EventReader event, OwnFill own, Instrument instrument) {
-        return out.integer("fill_index", own.index)
+        return out.tradeId(instrument.id(), event.result.sequence, own.index)
+                .integer("fill_index", own.index)
                 .name("side", own.side)
                 .decimal("price", instrument.tick(), event.fill.price)
                 .decimal("quantity", instrument.lot(), event.fill.quantity)

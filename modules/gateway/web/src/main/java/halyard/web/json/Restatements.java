@@ -10,7 +10,6 @@ import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
-import halyard.orders.TradeId;
 import halyard.venue.Instrument;
 
 /**
@@ -71,7 +70,7 @@ public final class Restatements {
                 .integer("account", own.account)
                 .id("client_id", own.orderName)
                 .wide("order_id", own.orderId)
-                .text("trade_id", new TradeId(trade.instrument(), trade.sequence(), trade.index()).toString())
+                .tradeId(trade.instrument(), trade.sequence(), trade.index())
                 .wide("trade_sequence", trade.sequence())
                 .integer("fill_index", trade.index())
                 .name("side", own.side)

@@ -1,5 +1,6 @@
 package halyard.web.socket;
 
+import halyard.gateway.core.session.EndCause;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 
 /** Why a gateway closes a WebSocket. */
@@ -11,6 +12,16 @@ public enum Closing {
     SILENT,
     SUPERSEDED,
     UNAVAILABLE;
+
+    public static Closing of(EndCause cause) {
+        return switch (cause) {
+            case TOO_SLOW -> TOO_SLOW;
+            case SUPERSEDED -> SUPERSEDED;
+            case BAD_CURSOR -> BAD_CURSOR;
+            case REVOKED -> BAD_KEY;
+            case OUTDATED, UNAVAILABLE -> UNAVAILABLE;
+        };
+    }
 
     WebSocketCloseStatus status() {
         return switch (this) {

@@ -95,6 +95,9 @@ final class FeedMessages {
             if (update.kind(i) == FeedUpdate.Kind.ADD || update.kind(i) == FeedUpdate.Kind.TRADE) {
                 out.decimal("price", instrument.tick(), update.price(i));
             }
+            if (update.kind(i) == FeedUpdate.Kind.TRADE) {
+                out.tradeId(instrument.id(), update.sequence(), update.fillIndex(i));
+            }
             if (update.kind(i) != FeedUpdate.Kind.REMOVE) {
                 out.decimal("quantity", instrument.lot(), update.quantity(i));
             }

@@ -364,13 +364,7 @@ final class SocketSession implements Client {
             connection.refuseCursors(reason, Rewind.ofEach(logonCursors, core));
             return;
         }
-        Closing closing = switch (cause) {
-            case TOO_SLOW -> Closing.TOO_SLOW;
-            case SUPERSEDED -> Closing.SUPERSEDED;
-            case REVOKED -> Closing.BAD_KEY;
-            default -> Closing.UNAVAILABLE;
-        };
-        connection.close(closing, reason);
+        connection.close(Closing.of(cause), reason);
     }
 
     private void dispatch(String type, long request, Fields fields, Deadline deadline) {

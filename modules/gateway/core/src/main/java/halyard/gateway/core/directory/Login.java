@@ -34,6 +34,11 @@ public record Login(Firm firm, String keyDigest, KeyRole role, boolean isAtFeedN
         return role.readsOrders() ? null : holder() + " can't read the firm's orders or fills";
     }
 
+    /** Why it may not read all firms' orders and trades, or null. */
+    public @Nullable String barToClearing() {
+        return role == KeyRole.CLEARING ? null : holder() + " can't read the clearing streams";
+    }
+
     /** Why it may not log on with that number, or null. A logon ends the session's other connection. */
     public @Nullable String barToSession(int number) {
         return number == 0 || role.trades() ? null : holder() + " can log on only as session 0";

@@ -1,6 +1,7 @@
 package halyard.gateway.core.session;
 
 import halyard.events.EventReader;
+import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -76,6 +77,9 @@ public interface Client {
 
     /** The report of {@code event.bust()}, for one party to the trade. */
     default void onBust(EventReader event, OwnFill own) {}
+
+    /** After {@link Session#copyVenue}: a step, fill, cut or bust of any firm. */
+    default void onVenueEvent(int shard, GroupReader group) {}
 
     /** The final answer to {@link Session#massCancel}. Each order's cancel is an ack in its own session's reports. */
     default void onMassCancelled(long request, MassCancelResult result) {}

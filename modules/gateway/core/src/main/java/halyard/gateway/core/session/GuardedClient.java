@@ -1,6 +1,7 @@
 package halyard.gateway.core.session;
 
 import halyard.events.EventReader;
+import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -157,6 +158,11 @@ public final class GuardedClient implements Client {
     @Override
     public void onBust(EventReader event, OwnFill own) {
         tell(() -> client.onBust(event, own));
+    }
+
+    @Override
+    public void onVenueEvent(int shard, GroupReader group) {
+        tell(() -> client.onVenueEvent(shard, group));
     }
 
     @Override

@@ -269,11 +269,21 @@ public final class Session {
 
     /** Starts a shard's reports anew. Session 0 gets those of all its firm's sessions: a drop copy. */
     public void restartReports(Cursor cursor) {
+        Reader reader = Reader.ofReports(this, cursor.shard(), cursor);
+        reader.isCopy = !isNamed();
+        restart(reader, cursor);
+    }
+
+    /** In place of a shard's reports, session 0 gets {@link Client#onVenueEvent}. The caller checks {@link Login#barToClearing}. */
+    public void copyVenue(Cursor cursor, boolean onlyTrades) {
+        restart(Reader.ofVenue(this, cursor, onlyTrades), cursor);
+    }
+
+    private void restart(Reader reader, Cursor cursor) {
         Shard shard = core.shards[cursor.shard()];
         shard.streams.remove(reports[shard.index]);
-        reports[shard.index] = Reader.ofReports(this, shard.index, cursor);
-        reports[shard.index].isCopy = !isNamed();
-        shard.cursors.admit(reports[shard.index], cursor);
+        reports[shard.index] = reader;
+        shard.cursors.admit(reader, cursor);
     }
 
     /** Account 0 means all of the firm's, and instrument 0 all instruments. */

@@ -12,12 +12,15 @@ final class Audience {
 
     private final Int2ObjectHashMap<Reader> reportsBySession = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Reader>> copiesByFirm = new Int2ObjectHashMap<>();
+    private final List<Reader> venueCopies = new ArrayList<>();
     private final List<Reader> wholeFeeds = new ArrayList<>();
     private final Int2ObjectHashMap<List<Reader>> feedsByInstrument = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<List<Reader>> watchersByInstrument = new Int2ObjectHashMap<>();
 
     void add(Reader reader) {
-        if (reader.isCopy) {
+        if (reader.isOfVenue) {
+            venueCopies.add(reader);
+        } else if (reader.isCopy) {
             copiesByFirm
                     .computeIfAbsent(SessionKey.firm(reader.session.key), absent -> new ArrayList<>())
                     .add(reader);
@@ -35,7 +38,9 @@ final class Audience {
     }
 
     void remove(Reader reader) {
-        if (reader.isCopy) {
+        if (reader.isOfVenue) {
+            venueCopies.remove(reader);
+        } else if (reader.isCopy) {
             List<Reader> copies = copiesByFirm.getOrDefault(SessionKey.firm(reader.session.key), NOBODY);
             if (copies.remove(reader) && copies.isEmpty()) {
                 copiesByFirm.remove(SessionKey.firm(reader.session.key));
@@ -64,6 +69,10 @@ final class Audience {
         return copiesByFirm.isEmpty() || SessionKey.number(session) == 0
                 ? NOBODY
                 : copiesByFirm.getOrDefault(SessionKey.firm(session), NOBODY);
+    }
+
+    List<Reader> venueCopies() {
+        return venueCopies;
     }
 
     List<Reader> wholeFeeds() {

@@ -83,6 +83,11 @@ public final class FeedUpdate {
         return word(event, 3) >>> 3;
     }
 
+    /** Of a trade, which has it in place of a priority. */
+    public int fillIndex(int event) {
+        return (int) priority(event);
+    }
+
     public Kind kind(int event) {
         return KINDS[(int) word(event, 3) >> 1 & 3];
     }

@@ -1,6 +1,8 @@
 package halyard.gateway.core.streams;
 
+import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.EventFilter;
@@ -56,6 +58,9 @@ public final class Reader {
     /** It takes the reports of all its firm's sessions, each of which has its own numbers. */
     public boolean isCopy;
 
+    /** Of a copy: it takes the events of all firms, and not reports. */
+    boolean isOfVenue;
+
     /** The version of the {@link EventFilter} that has its topics, or 0 if it is not counted in them. */
     long version;
     /** From here on the live stream has all that it wants. Null until the replica has confirmed that. */
@@ -66,7 +71,7 @@ public final class Reader {
     @Nullable
     Consumer<StatusChange> watcher;
 
-    /** Of a whole feed: it can do without the updates that have no trade. */
+    /** Of a whole feed or a copy of the venue: it can do without the updates that have no trade. */
     boolean wantsOnlyTrades;
 
     boolean live;
@@ -96,6 +101,15 @@ public final class Reader {
         return reader;
     }
 
+    public static Reader ofVenue(Session session, Cursor cursor, boolean onlyTrades) {
+        Reader reader = ofReports(session, cursor.shard(), cursor);
+        reader.isCopy = true;
+        reader.isOfVenue = true;
+        reader.wantsOnlyTrades = onlyTrades;
+        reader.hasAskedForRecord = true; // Its own firm's says nothing of the others.
+        return reader;
+    }
+
     static Reader ofFeed(Session session, int shard, int @Nullable [] instruments, @Nullable Cursor cursor) {
         return new Reader(session, shard, true, instruments, cursor);
     }
@@ -110,7 +124,7 @@ public final class Reader {
         if (watcher != null) {
             return new int[0]; // Every excerpt has the controls.
         }
-        if (!isFeed) {
+        if (!isFeed && !isOfVenue) {
             return new int[] {session.key};
         }
         return instruments == null
@@ -155,6 +169,13 @@ public final class Reader {
             session.reportAck(shard, event);
         } else {
             session.client.onAck(event, false);
+        }
+    }
+
+    void tellVenueEvent(GroupReader group) {
+        EventKind kind = group.event.kind;
+        if (!wantsOnlyTrades || kind == EventKind.FILL || kind == EventKind.BUST) {
+            session.client.onVenueEvent(shard, group);
         }
     }
 

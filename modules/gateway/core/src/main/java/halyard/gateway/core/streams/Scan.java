@@ -118,6 +118,7 @@ public final class Scan {
         for (int start = nextStart(); group.next(); start = nextStart()) {
             if (PublicEvents.isSequenced(event)) {
                 report();
+                copyToClearing();
                 observer.onEvent(event, buffer, start);
                 feed(event.offset() == block + EventBlock.length(buffer, block));
             } else if (event.kind == EventKind.CONTROL) {
@@ -219,6 +220,17 @@ public final class Scan {
         }
     }
 
+    private void copyToClearing() {
+        List<Reader> copies = audience.venueCopies();
+        for (int i = 0; i < copies.size(); i++) {
+            Reader reader = copies.get(i);
+            if (reader.lacks(event.position, offset)) {
+                reader.tellVenueEvent(group);
+                checkBacklog(reader);
+            }
+        }
+    }
+
     private boolean takes(Reader reader, long reportNumber) {
         if (!reader.lacks(event.position, offset)) {
             return false;
@@ -240,6 +252,7 @@ public final class Scan {
         if (filtered.isEmpty() && audience.wholeFeeds().isEmpty()) {
             return;
         }
+        builder.setFillIndex(group.fillIndex());
         PublicEvents.apply(event, builder);
         if (event.endsStep || endsBlock) {
             FeedUpdate update = builder.finish(

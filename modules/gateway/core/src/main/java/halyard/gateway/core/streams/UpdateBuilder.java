@@ -11,6 +11,12 @@ public final class UpdateBuilder implements PublicEvents.Book {
     private final Encodings encodings = Encodings.ofOne();
     private long[] words = new long[FeedUpdate.HEAD_WORDS + FeedUpdate.EVENT_WORDS];
     private int end = FeedUpdate.HEAD_WORDS;
+    private int fillIndex;
+
+    /** For the next trade. It can't count them, since a scan may start in the middle of a step. */
+    void setFillIndex(int index) {
+        fillIndex = index;
+    }
 
     @Override
     public void add(long orderId, Side side, long price, long quantity, long priority) {
@@ -29,7 +35,7 @@ public final class UpdateBuilder implements PublicEvents.Book {
 
     @Override
     public void trade(long orderId, Side side, long price, long quantity) {
-        append(FeedUpdate.Kind.TRADE, orderId, side, price, quantity, 0);
+        append(FeedUpdate.Kind.TRADE, orderId, side, price, quantity, fillIndex);
     }
 
     /** Takes the events that have gathered. The update is valid until the next call. */

@@ -1,0 +1,69 @@
+"""Debian's PostgreSQL server, on a socket in a folder of its own, and the example that loads it."""
+
+import contextlib
+import os
+import shutil
+import subprocess
+import sys
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from .cluster import ROOT
+
+Database = psycopg.Connection[tuple[Any, ...]]
+
+
+@contextlib.contextmanager
+def postgres() -> Iterator[Database]:
+    programs = max(Path("/usr/lib/postgresql").glob("*/bin/initdb")).parent
+    user = "postgres" if os.geteuid() == 0 else None  # The server doesn't run as root.
+    with tempfile.TemporaryDirectory(prefix="halyard-postgres-") as folder:
+
+        def run(program: str, *words: str) -> None:
+            command = [str(programs / program), "-D", "data", *words]
+            subprocess.run(command, user=user, cwd=folder, check=True, stdout=subprocess.DEVNULL)
+
+        if user:
+            shutil.chown(folder, user)
+        run("initdb", "--no-sync", "--no-locale", "--encoding=UTF8", "--auth=trust", "--username=test")
+        run("pg_ctl", "start", "-l", "log", "-o", f"-k {folder} -p 5432 -c listen_addresses=")
+        try:
+            with psycopg.connect(f"host={folder} port=5432 user=test dbname=postgres", autocommit=True) as database:
+                yield database
+        finally:
+            run("pg_ctl", "stop", "-m", "immediate")
+
+
+class Loader:
+    def __init__(self, database: Database, key: str, *arguments: str) -> None:
+        example = ROOT / "clients" / "python" / "examples" / "clearing_to_postgres.py"
+        self._database = database
+        self._process = subprocess.Popen(
+            [sys.executable, "-B", str(example), "--database", database.info.dsn, *arguments],
+            env={**os.environ, "HALYARD_KEY": key},
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+            text=True,
+        )
+
+    def await_line(self, text: str) -> None:
+        lines = []
+        for line in self._process.stdout or ():
+            if text in line:
+                return
+            lines.append(line)
+            assert len(lines) < 100, "".join(lines)
+        raise AssertionError("the loader has ended: " + "".join(lines))
+
+    def rows(self, query: str) -> list[tuple[Any, ...]]:
+        assert self._process.poll() is None, self._process.communicate()[0]
+        return self._database.execute(query.encode()).fetchall()
+
+    def kill(self) -> None:
+        if self._process.returncode is None:
+            self._process.kill()
+            self._process.communicate()

@@ -1,0 +1,51 @@
+"""The example that loads PostgreSQL, against a scripted gateway. test_cluster.py runs it against real ones."""
+
+import http.server
+import json
+import threading
+import time
+import unittest
+
+from .postgres import Loader, postgres
+
+PARTY = {"firm_id": 1, "firm": "acme", "account": 1, "order_id": "1", "client_id": "');--\\N"}
+
+
+def batch(cursor: str, *trades: tuple[str, int, int, int]) -> str:
+    alike = {"type": "trade", "time_micros": "1", "instrument": "A", "quantity": "1", "buyer": PARTY, "seller": PARTY}
+    events = [dict(zip(("trade_id", "shard", "position", "price"), trade), **alike) for trade in trades]
+    return json.dumps({"type": "batch", "events": events, "cursor": cursor, "unreachable_shards": []}) + "\n"
+
+
+class Gateway(http.server.BaseHTTPRequestHandler):
+    ANSWERS = {
+        "": (200, batch("a", ("1-1-0", 0, 5, 10), ("1-2-0", 0, 6, 11), ("2-1-0", 1, 9, 12)) + '{"type":"ba'),
+        "a": (400, json.dumps({"cuts": [{"shard": 0, "position": "5"}], "cursor": "b"})),
+        "b": (200, batch("c", ("1-2-0", 0, 7, 13))),
+        "c": (401, json.dumps({"reason": "no firm has this key"})),
+    }
+
+    def do_GET(self) -> None:
+        status, body = self.ANSWERS[self.path.partition("cursor=")[2]]
+        self.send_response_only(status)
+        self.end_headers()
+        time.sleep(0.1)  # As long as between heartbeats, so that a commit is due.
+        self.wfile.write(body.encode())
+
+
+class ClearingLoaderTest(unittest.TestCase):
+    def test_a_cut_voids_only_what_lies_past_it_and_frees_those_ids(self) -> None:
+        with postgres() as database, http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+            threading.Thread(target=server.serve_forever).start()
+            loader = Loader(database, "key", f"http://127.0.0.1:{server.server_port}")
+            try:
+                loader.await_line("shard 0 was cut after position 5, which voids 1 rows")
+                loader.await_line("clearing_to_postgres: no firm has this key")
+            finally:
+                loader.kill()
+                server.shutdown()
+
+            standing = database.execute("select trade_id, price from trade_events order by 1").fetchall()
+            voided = database.execute("select trade_id, price, buyer_client_id from voided_trade_events").fetchall()
+            self.assertEqual(standing, [("1-1-0", 10), ("1-2-0", 13), ("2-1-0", 12)])
+            self.assertEqual(voided, [("1-2-0", 11, PARTY["client_id"])])

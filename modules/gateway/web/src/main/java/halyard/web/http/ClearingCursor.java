@@ -1,0 +1,89 @@
+package halyard.web.http;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.Rewind;
+import halyard.web.json.BadRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** How far a clearing stream has come in every shard. Its text names the venue and the stream, since each stream counts its own events. */
+final class ClearingCursor {
+    private final GatewayCore core;
+    private final String prefix;
+    private final FillCursor[] shards;
+
+    /** By shard: how many events of the next position an earlier connection has sent, and this one has yet to pass. */
+    private final int[] toSkip;
+
+    /** No text means the venue's beginning. Throws {@link BadRequest}. */
+    ClearingCursor(GatewayCore core, String stream, @Nullable String text) {
+        this.core = core;
+        prefix = stream + "_" + core.context.venue().id() + "_";
+        if (text != null && !text.startsWith(prefix)) {
+            throw new BadRequest("cursor must be one that this venue's stream of " + stream + " gave");
+        }
+        shards = FillCursor.parse(text == null ? null : text.substring(prefix.length()), core.shards.length);
+        toSkip = Arrays.stream(shards).mapToInt(FillCursor::fills).toArray();
+    }
+
+    Cursor forCore(int shard) {
+        return shards[shard].forCore(shard);
+    }
+
+    /** Moves past the shard's next event. Returns false if the client has had it. */
+    boolean take(int shard, long position) {
+        FillCursor before = shards[shard];
+        boolean samePosition = position == before.position() + 1;
+        if (samePosition && toSkip[shard] > 0) {
+            toSkip[shard]--;
+            return false;
+        }
+        toSkip[shard] = 0;
+        // Not the event's own era, whose last positions may be in doubt.
+        shards[shard] = new FillCursor(core.era(shard), position - 1, samePosition ? before.fills() + 1 : 1);
+        return true;
+    }
+
+    /** All of the shard's events up to the position have been taken. */
+    void advance(int shard, long position) {
+        if (position > shards[shard].position()) {
+            shards[shard] = new FillCursor(core.era(shard), position, 0);
+            toSkip[shard] = 0;
+        }
+    }
+
+    /** Whether any shard's history has been cut since the client read of it. */
+    boolean predatesACut() {
+        return cutShards().findAny().isPresent();
+    }
+
+    /** Moves into the history that stands, and returns the cuts that this gateway knows of, even those that void nothing that was read. */
+    List<Rewind> passCuts() {
+        List<Rewind> cuts = Rewind.ofEach(
+                cutShards()
+                        .mapToObj(shard ->
+                                new Cursor(shard, shards[shard].position(), 0, shards[shard].era(), Long.MAX_VALUE))
+                        .toList(),
+                core);
+        for (Rewind cut : cuts) {
+            int shard = cut.resume().shard();
+            boolean stands = forCore(shard).seen() <= cut.position();
+            shards[shard] =
+                    new FillCursor(cut.resume().era(), cut.resume().position(), stands ? shards[shard].fills() : 0);
+        }
+        return cuts;
+    }
+
+    @Override
+    public String toString() {
+        return prefix + FillCursor.format(shards);
+    }
+
+    private IntStream cutShards() {
+        return IntStream.range(0, shards.length)
+                .filter(shard -> forCore(shard).seen() > 0 && shards[shard].era() < core.era(shard));
+    }
+}

@@ -1,0 +1,237 @@
+package halyard.web.http;
+
+import halyard.adapter.QuietClient;
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.GroupReader;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Rewind;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.venue.Instrument;
+import halyard.web.json.BadRequest;
+import halyard.web.json.ClearingEvents;
+import halyard.web.json.Cuts;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.JsonOut;
+import halyard.web.net.Peer;
+import halyard.web.socket.Closing;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An HTTP answer that never ends: all firms' trades, or all their order events. Each line is a batch, with the cursor that follows it. The
+ * core paces it by its backlog, so a slow reader is served from the history.
+ */
+final class ClearingStream extends QuietClient implements Peer.Protocol {
+    private static final int MAX_STREAMS_A_THREAD = 32;
+    private static final int MAX_BATCH_EVENTS = 500;
+    private static final int ALL_SHARDS = -1;
+    private static final int RETRY_MS = 100;
+    private static final byte[] NEWLINE = {'\n'};
+
+    // In place of a fresh position, and above any.
+    private static final long UNASKED = Long.MAX_VALUE;
+    private static final long ASKED = Long.MAX_VALUE - 1;
+
+    private final Set<ClearingStream> openStreams;
+    private final Peer peer;
+    private final GatewayCore core;
+    private final ClearingCursor cursor;
+    private final int[] shards;
+    private final Session session;
+
+    /** By shard: the position that covers all that was acked before the request. */
+    private final long[] freshPositions;
+
+    private @Nullable JsonOut batch;
+    private int batchEvents;
+
+    private ClearingStream(
+            Set<ClearingStream> openStreams,
+            Peer peer,
+            GatewayCore core,
+            Login login,
+            ClearingCursor cursor,
+            int[] shards) {
+        this.openStreams = openStreams;
+        this.peer = peer;
+        this.core = core;
+        this.cursor = cursor;
+        this.shards = shards;
+        freshPositions = new long[core.shards.length];
+        Arrays.fill(freshPositions, UNASKED);
+        session = core.open(login, 0, List.of(), this);
+    }
+
+    /** {@code openStreams} are those of this thread. Throws {@link BadRequest} before it has changed anything. */
+    static void start(
+            Set<ClearingStream> openStreams, Exchange exchange, Fields fields, GatewayCore core, Login login) {
+        boolean onlyTrades = exchange.asked == Route.CLEARING_TRADES;
+        var cursor = new ClearingCursor(core, onlyTrades ? "trades" : "orders", fields.optional(Field.CURSOR));
+        int chosen = (int) fields.number(Field.SHARD, 0, core.shards.length - 1L, ALL_SHARDS);
+        fields.requireAllRead();
+        int[] shards =
+                chosen == ALL_SHARDS ? IntStream.range(0, core.shards.length).toArray() : new int[] {chosen};
+        if (core.isFullFor(login) || openStreams.size() >= MAX_STREAMS_A_THREAD) {
+            exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
+        } else if (cursor.predatesACut()) {
+            tellCuts(exchange, cursor);
+        } else if (exchange.beginEndlessAnswer("application/x-ndjson")) {
+            var stream = new ClearingStream(openStreams, exchange.peer(), core, login, cursor, shards);
+            openStreams.add(stream);
+            stream.peer.speak(stream);
+            for (int shard : shards) {
+                stream.session.copyVenue(cursor.forCore(shard), onlyTrades);
+                stream.askFresh(shard);
+            }
+        }
+    }
+
+    /** A refusal, since a program could overlook a line. A cut ends all of a core's sessions, so no stream runs through one. */
+    private static void tellCuts(Exchange exchange, ClearingCursor cursor) {
+        List<Rewind> cuts = cursor.passCuts();
+        if (cuts.isEmpty()) {
+            exchange.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+            return;
+        }
+        JsonOut refusal = JsonOut.of("invalid")
+                .text(
+                        "reason",
+                        "an operator has cut the history; undo all after each cut's position, and go on from this cursor")
+                .text("cursor", cursor.toString());
+        exchange.respond(
+                HttpResponseStatus.BAD_REQUEST, Cuts.addRewinds(refusal, cuts).finish());
+    }
+
+    @Override
+    public void onVenueEvent(int shard, GroupReader group) {
+        if (!peer.isOpen()) {
+            return;
+        }
+        Instrument instrument = instrumentOf(group.event.action.instrument);
+        if (instrument == null) {
+            close(Closing.UNAVAILABLE, "this gateway has yet to hear shard " + shard + "'s listings");
+        } else if (cursor.take(shard, group.event.position)) {
+            new ClearingEvents(batch(), core.definitionsOf(shard).directory(), instrument, shard).add(group);
+            if (++batchEvents == MAX_BATCH_EVENTS) {
+                sendBatch();
+            }
+            peer.markDue();
+        }
+    }
+
+    @Override
+    public void onTurn() {
+        if (batchEvents > 0) {
+            sendBatch();
+        }
+    }
+
+    /** Its batch is the heartbeat, and moves the cursor over history that has nothing for this stream. */
+    @Override
+    public void onTick() {
+        for (int shard : shards) {
+            cursor.advance(shard, session.reportPosition(shard));
+            if (freshPositions[shard] == UNASKED) {
+                askFresh(shard);
+            }
+        }
+        sendBatch();
+    }
+
+    @Override
+    public int backlog() {
+        return peer.backlog();
+    }
+
+    @Override
+    public void onEnded(EndCause cause, String reason) {
+        close(Closing.of(cause), reason);
+    }
+
+    @Override
+    public void onMessage(Object message) {
+        close(Closing.MALFORMED, "send nothing after the request for a stream");
+    }
+
+    @Override
+    public void onMalformed(DecoderException problem) {
+        onMessage(problem);
+    }
+
+    @Override
+    public void onSweep() {}
+
+    @Override
+    public void onClosed() {
+        openStreams.remove(this);
+        session.close();
+    }
+
+    @Override
+    public int keptBytes() {
+        return 0;
+    }
+
+    /** Null if it may yet be heard of. Release 0.1.0 kept no terms of what it delisted. */
+    private @Nullable Instrument instrumentOf(int id) {
+        Instrument listed = core.instruments().byId(id);
+        return listed != null || core.mayBeListed(id) ? listed : new Instrument(id, Integer.toString(id));
+    }
+
+    private void askFresh(int shard) {
+        freshPositions[shard] = ASKED;
+        session.queryFresh(shard, new Freshness() {
+            @Override
+            public void onConfirmed(long position) {
+                freshPositions[shard] = position;
+            }
+
+            @Override
+            public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
+                freshPositions[shard] = UNASKED;
+            }
+        });
+    }
+
+    private JsonOut batch() {
+        if (batch == null) {
+            batch = JsonOut.of("batch").array("events");
+        }
+        return batch;
+    }
+
+    private void sendBatch() {
+        JsonOut out = batch().end().text("cursor", cursor.toString()).array("unreachable_shards");
+        boolean more = false;
+        for (int shard : shards) {
+            more |= session.reportPosition(shard) < freshPositions[shard];
+            if (!core.canReach(shard)) {
+                out.item(shard);
+            }
+        }
+        batch = null;
+        batchEvents = 0;
+        sendLine(out.end().flag("more", more));
+    }
+
+    /** An unsent batch is dropped with its cursor, so the next connection brings it. */
+    private void close(Closing cause, String reason) {
+        sendLine(JsonOut.of("close").name("cause", cause).text("reason", reason));
+        peer.close();
+    }
+
+    private void sendLine(JsonOut message) {
+        byte[] json = message.finish();
+        peer.append(json, json.length, NEWLINE);
+    }
+}
