@@ -40,8 +40,13 @@ public final class Fields {
             .build();
     private static final Map<String, Field> BY_NAME =
             Arrays.stream(Field.values()).collect(Collectors.toMap(Field::toString, field -> field));
-    private static final Set<Field> FLAGS =
-            EnumSet.of(Field.DEFERS_START, Field.RESTATEMENTS, Field.RESUBMISSION, Field.SNAPSHOT, Field.STATUS);
+    private static final Set<Field> FLAGS = EnumSet.of(
+            Field.DEFERS_START,
+            Field.RESTATEMENTS,
+            Field.RESUBMISSION,
+            Field.SNAPSHOT,
+            Field.STATUS,
+            Field.WANTS_GENERATION);
 
     private final @Nullable String[] values = new String[BY_NAME.size()];
     private final Set<Field> unread = EnumSet.noneOf(Field.class);
