@@ -8,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
+import halyard.client.HalyardClient;
+import halyard.client.Request;
+import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.venue.Firm;
 import java.io.IOException;
@@ -58,6 +61,28 @@ class ClearingTest extends VenueTest {
                     .isEmpty();
             assertThat(ClearingReader.readAll(south.address(), "trades?cursor=" + trades.cursor))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void aFillOverTheBinaryProtocolHasTheSameId() {
+        rival.post("/v1/orders", with(order(204, "I8", "s", "sell", "2", "5"), "'peak':'1'"))
+                .ok();
+        String gateway = venue.venue().gateways().get(0).address().toString();
+        try (ClearingReader trades = fromNow("trades");
+                HalyardClient client = HalyardClient.builder()
+                        .gateway(Site.NORTH, gateway)
+                        .key("key-1")
+                        .session(8)
+                        .connect()) {
+            assertThat(client.submit(Request.limit(108, "I8", "b", Side.BUY, 2, 5))
+                            .join()
+                            .fills())
+                    .map(fill -> fill.tradeId().toString())
+                    .containsExactly("8-2-0", "8-2-1");
+            assertThat(trades.take(2))
+                    .map(trade -> trade.get("trade_id").asText())
+                    .containsExactly("8-2-0", "8-2-1");
         }
     }
 

@@ -181,7 +181,7 @@ class SocketTest extends VenueTest {
                     + position + "'}]}");
             assertHas(
                     stream.next(),
-                    "{'sequence':'2','events':[{'kind':'trade','order_id':'1','side':'sell','price':'7','quantity':'10'},"
+                    "{'sequence':'2','events':[{'kind':'trade','order_id':'1','side':'sell','price':'7','trade_id':'5-2-0','quantity':'10'},"
                             + "{'kind':'add','order_id':'2','side':'buy','price':'8','quantity':'2'}]}");
         }
     }
