@@ -3,7 +3,7 @@
 The reference book had the [rulebook](rulebook.md), and the engine had none of it. The engine assumed that an entry is one action, that every order is shown, and that it needs no clock.
 Old journals had to replay to the same bytes, and a plain order was to take no more memory and under 3% more time.
 
-The engine now has every rule. A running venue reaches only [auctions and corridors](../docs/auctions.md), since no interface carries the rest.
+The engine now has every rule, and [clients reach them](order-terms.md).
 
 ## Events
 
@@ -14,7 +14,7 @@ The engine now has every rule. A running venue reaches only [auctions and corrid
 | A quote | A `new` with terms, and two steps that are one answer. | A fifth kind would have touched IDs, credit and every switch. |
 | What may the feed show? | `OrderDetails` on a result, fill or cut: terms, limit, priority, reserve, and what was shown before. | A gateway keeps no book. Plain events have no details, and so no new bytes. |
 | An uncross's reports | Fills without an ack. | The plan was an ack of a replace with no ID. Released programs take such an ack for a cancel, and FIX would say "Replaced". They already get a taker's fills without an ack, when another session replaces their order. |
-| The state after a closing call | It holds at once. A later entry announces it. | Released libraries take a change of status for the whole of its position. |
+| The state after a closing call | It holds at once, and is told at the end of its position. At first a later entry announced it. | Released libraries take a change of status for the whole of its position. |
 | A bust | Its sender copies the trade from the history, and the ID index gets an entry for each side. | The books keep no trades. Without the entries, an ended order's status would still count it. |
 
 ## Books

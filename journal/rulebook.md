@@ -144,7 +144,7 @@ The first parser looked for the operator's words before the usual ones, and `mat
 
 ## Flow files
 
-`halyard match` takes [further columns and rows](../docs/flow.md#auctions-and-order-terms). `load` stops at the first such row. Skipping it, as a malformed
+`halyard match` takes [further columns and rows](../docs/flow.md#auctions-and-order-terms). `load` stops at the first of the operator's rows. Skipping it, as a malformed
 one is, was rejected: after a skipped `call`, every order meant for the auction would trade at once.
 
 ## Evidence

@@ -501,6 +501,9 @@ public final class HalyardClient implements AutoCloseable {
         public void onKept(Ack ack) {
             if (handover.awaitProgram()) {
                 onKept.accept(Receipt.of(ack, listing()));
+                if (ack.step == StepKind.BID) {
+                    onKept.accept(Receipt.of(ack.offer(), listing()));
+                }
             }
         }
 

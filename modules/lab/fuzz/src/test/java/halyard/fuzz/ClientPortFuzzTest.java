@@ -9,11 +9,13 @@ import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MassCancelEncoder;
+import halyard.clientprotocol.sbe.MassQuoteEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersRequestEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
 import halyard.clientprotocol.sbe.ScopeCode;
+import halyard.clientprotocol.sbe.SubmitWithTermsEncoder;
 import halyard.clientprotocol.sbe.SubscribeEncoder;
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import java.util.stream.Stream;
@@ -60,12 +62,28 @@ class ClientPortFuzzTest {
                 .wrapAndApplyHeader(frame, 0, header)
                 .graceMs(500)
                 .limit());
+        byte[] stop = Frames.encode(frame -> new SubmitWithTermsEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .account(3)
+                .instrument(1)
+                .quantity(1)
+                .stopPrice(900)
+                .clientId("stop")
+                .refId("")
+                .limit());
+        byte[] quote = Frames.encode(frame -> {
+            var message =
+                    new MassQuoteEncoder().wrapAndApplyHeader(frame, 0, header).account(3);
+            message.entriesCount(1).next().instrument(1).bidPrice(1).bidQuantity(1);
+            return message.clientId("quote").limit();
+        });
         Stream<byte[]> actions =
                 Stream.concat(Stream.of(logon), Actions.varied().stream().map(Trader::submit));
         return Stream.of(
                 Frames.join(actions.toArray(byte[][]::new)),
                 Frames.join(resumingLogon, status, open),
                 Frames.join(logon, massCancel, massCancel),
+                Frames.join(logon, stop, quote, quote),
                 Frames.join(logon, guard, Trader.submit(Actions.varied().get(0))),
                 Frames.join(logon, subscribe(0)),
                 Frames.join(logon, subscribe(1), unsubscribe));

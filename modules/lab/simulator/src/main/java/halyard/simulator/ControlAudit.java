@@ -85,7 +85,9 @@ final class ControlAudit {
             replay.accepted.forEach(accepted::remove);
             answered.removeAll(replay.answered);
             for (SimulatedClient client : venue.clients) {
-                client.statusAudits().forEach(audit -> audit.verify(replay.shard, replay.statusChanges, venue.tally));
+                client.statusAudits()
+                        .forEach(audit ->
+                                audit.verify(replay.shard, replay.statusChanges, replay.position, venue.tally));
             }
             replay.requireGone(
                     new Sweep(CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences));
@@ -124,6 +126,7 @@ final class ControlAudit {
         private @Nullable StatusChange latestChange;
         private final Set<Integer> blocked = new HashSet<>();
         private final Set<MassCancel> started = new HashSet<>();
+        long position;
         private long uncounted;
         private int daysEnded;
 
@@ -140,6 +143,7 @@ final class ControlAudit {
                 latestChange =
                         StatusChange.after(latestChange, event.control, event.position, event.epoch, event.timeMicros);
             }
+            position = event.endsGroup ? event.position : position;
             if (event.endsGroup && latestChange != null && latestChange.position() == event.position) {
                 statusChanges.add(latestChange);
             }

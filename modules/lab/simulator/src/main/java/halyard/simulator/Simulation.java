@@ -104,6 +104,10 @@ final class Simulation {
         }
         trading.resubmitSome(20);
         venue.settle();
+        if (hasMarket()) {
+            world.runFor(
+                    SECOND); // The last orders may have begun a call, and the record must not end inside its uncross.
+        }
         queries.verify();
         venue.replayReports(random.nextInt(venue.clients.size()));
         venue.check();

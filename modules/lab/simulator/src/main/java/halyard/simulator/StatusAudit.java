@@ -41,13 +41,13 @@ final class StatusAudit {
         starts.keySet().forEach(shard -> ends.put(shard, feedPositions.applyAsLong(shard)));
     }
 
-    /** The history has all the shard's changes, in order. */
-    void verify(int shard, List<StatusChange> history, Tally tally) {
+    /** The history has all the shard's changes up to a position, in order. A call may have ended by itself since it was read. */
+    void verify(int shard, List<StatusChange> history, long readThrough, Tally tally) {
         Long start = starts.get(shard);
         if (start == null) {
             return;
         }
-        long end = ends.getOrDefault(shard, start);
+        long end = Math.min(readThrough, ends.getOrDefault(shard, start));
         var atStart = new TreeMap<Integer, InstrumentStatus>();
         var due = new ArrayList<StatusChange>();
         for (StatusChange change : history) {
