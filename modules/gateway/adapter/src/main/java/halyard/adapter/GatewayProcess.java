@@ -34,6 +34,9 @@ public final class GatewayProcess {
     /** One thread reads and answers so many sockets sooner than two could pass the work between them. */
     private static final int SESSIONS_TOGETHER = 32;
 
+    /** A feed node's busy threads would otherwise wake for every batch, even with no subscriber. A quiet one is not held back. */
+    private static final long FEED_NODE_BEAT_NS = 1_000_000;
+
     private GatewayProcess() {}
 
     /** Gives a gateway the workers and limits that suit this process. */
@@ -63,11 +66,11 @@ public final class GatewayProcess {
     /** Serves binary clients. The other services start once its own workers have. It ends only by throwing. */
     public static void run(Host host, Address address, Runnable startOthers) {
         Tuning tuning = host.venue().current().tuning();
+        boolean isFeedNode = host.feed().tradeFile() != null;
         var failure = new CompletableFuture<Throwable>();
-        try (var loop =
-                new NettyLoop(host.name(), host.workers() == 0 ? 0 : tuning.spinNs(host.site()), failure::complete)) {
+        try (var loop = new NettyLoop(host.name(), isFeedNode ? 0 : tuning.spinNs(host.site()), failure::complete)) {
             loop.secureWith(host.venue().securityOf(host.name()));
-            loop.setBeat(tuning.beatNs(host.site()));
+            loop.setBeat(isFeedNode ? FEED_NODE_BEAT_NS : tuning.beatNs(host.site()));
             loop.wakePromptly();
             loop.logLongTurns();
             loop.start(started -> startPool(host, loop, server -> {

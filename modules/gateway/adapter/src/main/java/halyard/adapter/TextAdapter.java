@@ -12,4 +12,9 @@ public interface TextAdapter extends Adapter {
 
     /** One client for each of its protocols. */
     List<WarmUpScript> warmUpScripts(String key, int session);
+
+    /** Clients that only greet, and then read the market data of these instruments. */
+    default List<WarmUpScript> audienceScripts(String key, List<String> symbols) {
+        return List.of();
+    }
 }

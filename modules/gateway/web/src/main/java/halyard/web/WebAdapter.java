@@ -25,7 +25,12 @@ public final class WebAdapter implements TextAdapter {
 
     @Override
     public List<WarmUpScript> warmUpScripts(String key, int session) {
-        return List.of(new WebScript.OfSocket(key, session), new WebScript.OfHttp(key));
+        return List.of(WebScript.OfSocket.trader(key, session), new WebScript.OfHttp(key));
+    }
+
+    @Override
+    public List<WarmUpScript> audienceScripts(String key, List<String> symbols) {
+        return List.of(WebScript.OfSocket.subscriber(key, symbols), WebScript.OfSocket.viewer(key, symbols));
     }
 
     @Override

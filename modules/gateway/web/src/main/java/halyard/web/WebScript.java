@@ -37,9 +37,9 @@ interface WebScript extends WarmUpScript {
         }
     }
 
-    record OfSocket(String key, int session) implements WebScript {
+    record OfSocket(List<String> greetings) implements WebScript {
         private static final String UPGRADE = """
-                GET /v1/stream HTTP/1.1\r
+                GET /v1/%s HTTP/1.1\r
                 Connection: Upgrade\r
                 Upgrade: websocket\r
                 Sec-WebSocket-Version: 13\r
@@ -47,9 +47,31 @@ interface WebScript extends WarmUpScript {
                 \r
                 """;
 
-        @Override
-        public List<String> greetings() {
-            return List.of(UPGRADE, frame(JsonOut.of("logon").text("key", key).integer("session", session)));
+        static OfSocket trader(String key, int session) {
+            return new OfSocket(List.of(UPGRADE.formatted("stream"), logon(key, session)));
+        }
+
+        static OfSocket subscriber(String key, List<String> symbols) {
+            return new OfSocket(List.of(
+                    UPGRADE.formatted("stream"),
+                    logon(key, 0),
+                    frame(withList(JsonOut.of("subscribe"), "instruments", symbols))));
+        }
+
+        static OfSocket viewer(String key, List<String> symbols) {
+            JsonOut watch = withList(JsonOut.of("watch").text("key", key), "instruments", symbols);
+            return new OfSocket(List.of(
+                    UPGRADE.formatted("market"),
+                    frame(withList(watch, "channels", List.of("top", "depth", "trades")))));
+        }
+
+        private static String logon(String key, int session) {
+            return frame(JsonOut.of("logon").text("key", key).integer("session", session));
+        }
+
+        private static JsonOut withList(JsonOut out, String name, List<String> items) {
+            items.forEach(out.array(name)::item);
+            return out.end();
         }
 
         @Override

@@ -98,7 +98,8 @@ public class NodeCommand implements Runnable {
         }
         for (FeedNode feed : venue.marketData().nodes()) {
             runners.put(feed.name(), new Runner(NodeKind.FEED, () -> {
-                securityOf(watch);
+                WarmUp.run(
+                        venue, NodeKind.FEED, securityOf(watch), feed.services().keySet());
                 Host host = GatewayProcess.sized(
                         new Host(name, feed.site(), watch, this::halt),
                         feed,

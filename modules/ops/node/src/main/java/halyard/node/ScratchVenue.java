@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A throwaway venue of one shard inside this process, on loopback ports and files that are never synced. */
@@ -121,9 +122,18 @@ public final class ScratchVenue implements AutoCloseable {
 
     /** Call it on the loop's thread. */
     List<WarmUpClient> dialTextPorts(NettyLoop loop, int session) {
+        return dial(loop, adapter -> scriptsOf(adapter, session));
+    }
+
+    /** Likewise. */
+    void dialAudience(NettyLoop loop, List<String> symbols) {
+        dial(loop, adapter -> adapter.audienceScripts(KEY, symbols));
+    }
+
+    private List<WarmUpClient> dial(NettyLoop loop, Function<TextAdapter, List<WarmUpScript>> scripts) {
         List<WarmUpClient> clients = new ArrayList<>();
         for (TextAdapter adapter : adapters) {
-            for (WarmUpScript script : scriptsOf(adapter, session)) {
+            for (WarmUpScript script : scripts.apply(adapter)) {
                 var client = new WarmUpClient(script);
                 loop.sockets()
                         .dialAsClient(

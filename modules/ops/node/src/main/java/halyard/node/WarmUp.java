@@ -44,7 +44,7 @@ final class WarmUp {
         long startNs = System.nanoTime();
         long endNs = startNs + TimeUnit.SECONDS.toNanos(venue.tuning().warmUpSeconds());
         if (endNs == startNs) {
-            if (!services.isEmpty()) {
+            if (kind == NodeKind.GATEWAY && !services.isEmpty()) {
                 loadClasses(services);
             }
             return;
@@ -56,7 +56,12 @@ final class WarmUp {
             long compiledMs;
             do {
                 compiledMs = compiler.getTotalCompilationTime();
-                WarmUpRound.play(scratch, flow, AttemptObserver.NONE);
+                Runnable round = () -> WarmUpRound.play(scratch, flow, AttemptObserver.NONE);
+                if (kind == NodeKind.FEED) {
+                    WarmUpAudience.watch(scratch, round);
+                } else {
+                    round.run();
+                }
             } while (System.nanoTime() < endNs && compiler.getTotalCompilationTime() - compiledMs > QUIET_COMPILER_MS);
             System.out.println("warmed up in " + TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs) + " ms");
         } catch (IOException | JMException | RuntimeException e) {
