@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.orders.Site;
 import halyard.runtime.Address;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -51,5 +53,24 @@ class HostPlanTest {
                 .hasMessageContaining("'two words' is neither a host name");
 
         assertThat(root).isEmptyDirectory();
+    }
+
+    @Test
+    void aFeedNodeFollowsOnlyAnEarlierOneInItsSite(@TempDir Path root) throws IOException {
+        var folder = new VenueFolder(root);
+        HostPlan.venueOf(2, 7000, ENGINES, ENGINES, ENGINES, null).writeTo(folder);
+        Venue venue = VenueFile.read(folder.venueFile());
+        assertThat(venue.marketData().isPublic()).isFalse();
+        assertThat(venue.marketData().nodes())
+                .map(node -> node.name() + " " + node.address() + " " + node.relay() + " " + node.follows())
+                .startsWith("north-feed-1 a.test:9000 a.test:9003 null", "north-feed-2 a.test:9010 null north-feed-1");
+        assertThat(Authority.lacking(venue)).isEmpty();
+
+        String text = Files.readString(folder.venueFile());
+        for (String other : List.of("north-feed-2", "south-feed-1", "north-gateway-1")) {
+            String changed = text.replace("follows = \"north-feed-1", "follows = \"" + other);
+            assertThatThrownBy(() -> VenueFile.parse(changed, folder.venueFile()))
+                    .hasMessageContaining("an earlier [[feed]]");
+        }
     }
 }

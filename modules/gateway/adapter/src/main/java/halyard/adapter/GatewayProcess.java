@@ -66,7 +66,7 @@ public final class GatewayProcess {
     /** Serves binary clients. The other services start once its own workers have. It ends only by throwing. */
     public static void run(Host host, Address address, Runnable startOthers) {
         Tuning tuning = host.venue().current().tuning();
-        boolean isFeedNode = host.feed().tradeFile() != null;
+        boolean isFeedNode = host.feed().isOfFeedNode();
         var failure = new CompletableFuture<Throwable>();
         try (var loop = new NettyLoop(host.name(), isFeedNode ? 0 : tuning.spinNs(host.site()), failure::complete)) {
             loop.secureWith(host.venue().securityOf(host.name()));

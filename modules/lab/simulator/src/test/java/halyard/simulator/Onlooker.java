@@ -19,10 +19,14 @@ import org.jspecify.annotations.Nullable;
 final class Onlooker implements Client {
     final List<String> heard = new ArrayList<>();
     final List<String> idle = new ArrayList<>();
+    /** Of its snapshots, as instrument and order ID. */
+    final List<String> orders = new ArrayList<>();
+
+    int backlog;
 
     @Override
     public int backlog() {
-        return 0;
+        return backlog;
     }
 
     @Override
@@ -80,5 +84,9 @@ final class Onlooker implements Client {
     public void onSubscribed(long request) {}
 
     @Override
-    public void onSnapshot(ViewPart part) {}
+    public void onSnapshot(ViewPart part) {
+        for (int i = 0; i < part.orderCount; i++) {
+            orders.add(part.order(i).instrument + ":" + part.order(i).orderId);
+        }
+    }
 }

@@ -26,6 +26,10 @@ public record FeedService(
         return new FeedService(new FeedHub(settings, shardCount), workers, null, null, null);
     }
 
+    public boolean isOfFeedNode() {
+        return tradeFile != null;
+    }
+
     /** A feed node records trades from its start, so that it has the day's candles when somebody asks. */
     public static FeedService ofFeedNode(FeedSettings settings, Venue venue, FeedNode node, int workers, Path folder) {
         var hub = new FeedHub(settings, venue.shardCount());

@@ -235,7 +235,7 @@ public final class Api {
 
     private void stream(Exchange exchange, Fields fields) {
         Login login = exchange.login;
-        if (login == null && !exchange.peer().admit(Login.PUBLIC)) {
+        if (login == null && !viewers.admit(exchange.peer(), null)) {
             exchange.reject(RejectCause.OVERLOAD, LIMIT_RETRY_MS, null);
             return;
         }

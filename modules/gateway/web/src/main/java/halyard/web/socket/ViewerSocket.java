@@ -13,7 +13,6 @@ import halyard.web.json.Reports;
 import halyard.web.net.Peer;
 import halyard.web.viewers.Viewer;
 import halyard.web.viewers.Viewers;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -116,7 +115,7 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
             close(
                     isInDoubt ? Closing.UNAVAILABLE : Closing.BAD_KEY,
                     key == null ? Viewers.NEEDS_KEY : isInDoubt ? Logins.OUT_OF_TOUCH : Logins.NO_SUCH_KEY);
-        } else if (!peer.admit(Objects.requireNonNullElse(login, Login.PUBLIC))) {
+        } else if (!server.viewers.admit(peer, login)) {
             close(Closing.UNAVAILABLE, "this node has all the connections that it takes");
         }
         return peer.isOpen() ? check : null;

@@ -3,16 +3,20 @@ package halyard.web.viewers;
 import halyard.adapter.Host;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.feed.WatchedBooks;
 import halyard.web.json.Fields;
+import halyard.web.net.Peer;
 import halyard.web.socket.Closing;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's viewers. It goes round them once in each tick, after the keeper has made that tick's editions. */
 public final class Viewers {
@@ -45,6 +49,14 @@ public final class Viewers {
     /** Whether the streams, the ticker and candles need no key. */
     public boolean arePublic() {
         return host.venue().current().marketData().isPublic();
+    }
+
+    /** Counts a viewer's connection, or returns false. Those without a firm leave half of a gateway's places to its traders. */
+    public boolean admit(Peer peer, @Nullable Login login) {
+        boolean hasRoom = login != null
+                || host.feed().isOfFeedNode()
+                || host.limits().connections.taken() < host.limits().settings.sessions() / 2;
+        return hasRoom && peer.admit(Objects.requireNonNullElse(login, Login.PUBLIC));
     }
 
     /** Throws {@link BadRequest}. The viewer is sent nothing during this call, and is closed once it is no longer allowed. */

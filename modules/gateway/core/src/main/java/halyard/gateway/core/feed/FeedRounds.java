@@ -107,6 +107,7 @@ public final class FeedRounds {
             leftInRound = round.size();
             writesInRound = 0;
         }
+        visit.nowNs = nowNs;
         goOnWithRound();
         serveThoseBehind();
         hub.countSent(visit.messages);

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,9 @@ public final class LogReader {
 
     /** The log holds what it lacks, so little need wait in its socket's queue. */
     private static final int MAX_BACKLOG = 32 << 10;
+
+    /** Then it lets go of its copy of the books, whose room others need. */
+    private static final long STALLED_SNAPSHOT_NS = TimeUnit.SECONDS.toNanos(5);
 
     // Work is counted in the log's words, of which an update has about eight.
     private static final int WORDS_A_VISIT = 16 << 10;
@@ -52,6 +56,7 @@ public final class LogReader {
     private long position = BEFORE_SNAPSHOT;
 
     private long lastSentPosition = BEFORE_SNAPSHOT;
+    private long sentPartNs;
     private boolean ended;
 
     /** If the log can't serve it, it ends, and {@code onOutside} hears from where the replicas must. */
@@ -105,11 +110,13 @@ public final class LogReader {
                 return leave();
             }
             sender = new ImageSender(made.get(), shard.index, log.era);
+            sentPartNs = visit.nowNs;
         }
         ImageSender sending = sender;
         if (!isReadyFor(sending.head(), visit)) {
-            return Progress.WAITING;
+            return visit.nowNs - sentPartNs > STALLED_SNAPSHOT_NS ? leave() : Progress.WAITING;
         }
+        sentPartNs = visit.nowNs;
         visit.count(WORDS_A_SNAPSHOT_PART);
         if (sending.sendPart(session.client, visit.part) && !ended) {
             chunk = sending.head().chunk();

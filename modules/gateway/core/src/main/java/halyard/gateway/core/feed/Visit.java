@@ -16,6 +16,7 @@ final class Visit {
     long words;
 
     long messages;
+    long nowNs;
 
     /** The subscriber's, from before any of its shards added to it. */
     int backlog;
