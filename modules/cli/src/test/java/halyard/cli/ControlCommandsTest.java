@@ -326,9 +326,10 @@ class ControlCommandsTest {
             assertThat(run("auction uncross I0100").succeeds())
                     .containsPattern("cancel-only +continuous +none +1.07 +1.07 +none +none +3000@1.07");
 
+            var open = new Setting.Trading(100, TradingState.OPEN);
+            assertThat(feed.take()).as("the change of phase").isEqualTo(open);
             assertThat(List.of(feed.take(), feed.take()))
-                    .containsExactly(
-                            new Setting.Trading(100, TradingState.HALTED), new Setting.Trading(100, TradingState.OPEN));
+                    .containsExactly(new Setting.Trading(100, TradingState.HALTED), open);
             long traded = 0;
             for (int i = 0; i < 999; i++) {
                 var update = (MarketUpdate) feed.take();
