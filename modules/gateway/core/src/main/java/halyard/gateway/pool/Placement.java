@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Gives each key one worker. The first keys fill the workers in turn, since each busy thread costs wake-ups and packets
- * however little it carries. Later ones get the least busy. Safe from any thread.
+ * however little it carries. Later ones, and all that come to a busy pool, get the least busy. Safe from any thread.
  */
 final class Placement<W> {
     /** By then nothing that a closed connection left waiting can still be sent, but cancels. */
@@ -19,8 +19,8 @@ final class Placement<W> {
 
     static final long SAMPLE_NS = 1_000_000_000;
 
-    /** A worker that answers more in a sample needs the rest of its time for bursts. */
-    static final long BUSY_ANSWERS = 150_000;
+    /** Keys that come while a sample has so many may be a lost site's, and bring a storm. They need every worker. */
+    static final long BUSY_ANSWERS = 5_000;
 
     private final class Load {
         final W worker;
@@ -57,6 +57,7 @@ final class Placement<W> {
 
     private final int keysTogether;
     private long answersOfAKey = 1;
+    private boolean isBusy;
 
     /** With {@code keysTogether} above 0, the first worker is taken to run the uplink too, and gets no more than those. */
     Placement(int keysTogether) {
@@ -105,12 +106,13 @@ final class Placement<W> {
             load.sampledAnswers = answers;
             total += load.recentAnswers;
         }
+        isBusy = total >= BUSY_ANSWERS;
         answersOfAKey = Math.max(1, total / Math.max(1, places.size()));
     }
 
     private Load choose() {
         for (Load load : loads) {
-            if (load.keys < keysTogether && load.recentAnswers < BUSY_ANSWERS) {
+            if (load.keys < keysTogether && !isBusy) {
                 return load;
             }
         }

@@ -34,14 +34,14 @@ class PlacementTest {
     }
 
     @Test
-    void aWorkerIsNotFilledOnceItIsBusy() {
+    void keysThatComeToABusyPoolAreSpreadOverTheOtherWorkers() {
         placement = new Placement<>(2);
         addWorkers();
         place(1, 1);
         answersOfA = Placement.BUSY_ANSWERS;
         placement.sample(0);
 
-        assertThat(place(2, 4)).containsExactly("b", "b", "c");
+        assertThat(place(2, 5)).containsExactly("b", "c", "b", "c");
     }
 
     @Test
