@@ -136,7 +136,7 @@ public final class Cores {
                 .toList();
     }
 
-    private static void confineTo(BitSet cores) throws IOException {
+    static void confineTo(BitSet cores) throws IOException {
         try (var threads = Files.list(Path.of("/proc/self/task"))) {
             threads.forEach(thread ->
                     Scheduler.confine(Integer.parseInt(thread.getFileName().toString()), cores));

@@ -362,9 +362,13 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private void live() {
         guard(() -> {
             Threads.removeTimerSlack();
+            CorePlan.joinShared();
             Duty duty = Objects.requireNonNull(factory.get()).apply(this);
             if (!muted) {
                 meter.open();
+                if (CorePlan.takeOwnCore(name)) {
+                    log("has given " + name + " a core of its own");
+                }
             }
             started.complete(true);
             takeTurns(duty);

@@ -34,9 +34,9 @@ final class Scheduler {
         }
     }
 
-    static void confine(int thread, BitSet cores) {
+    static boolean confine(int thread, BitSet cores) {
         long[] mask = cores.toLongArray();
-        call("sched_setaffinity", thread, (long) mask.length * Long.BYTES, mask);
+        return call("sched_setaffinity", thread, (long) mask.length * Long.BYTES, mask);
     }
 
     private static boolean call(String name, Object... arguments) {

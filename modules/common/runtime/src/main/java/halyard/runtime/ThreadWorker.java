@@ -77,6 +77,7 @@ final class ThreadWorker implements Worker {
     }
 
     private void serve() {
+        CorePlan.joinShared();
         try {
             for (Job job = awaitAfter(lastRun); job != null; job = awaitAfter(job)) {
                 job.task.run();

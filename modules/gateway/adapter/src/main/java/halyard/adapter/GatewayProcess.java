@@ -21,6 +21,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import halyard.gateway.core.uplink.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a node of kind {@code gateway} or {@code feed}. */
@@ -42,9 +45,7 @@ public final class GatewayProcess {
     /** Gives a gateway the workers and limits that suit this process. */
     public static Host sized(Host host, GatewayNode node) {
         Venue venue = host.venue().current();
-        int workers = (int) Math.min(
-                PoolSize.of(venue, node, Cores.given()),
-                1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
+        int workers = workersOf(venue, node);
         int streams = venue.shardCount() * CORES_A_WORKER * (workers + 1);
         return host.withSettings(GatewaySettings.sizedFor(Runtime.getRuntime().maxMemory(), descriptors(), streams))
                 .withWorkers(workers);
@@ -86,14 +87,30 @@ public final class GatewayProcess {
         return startPool(host, listener, server -> server.listen(address));
     }
 
+    /** The names of the threads that carry its binary orders. */
+    public static Stream<String> orderThreads(Venue venue, GatewayNode node) {
+        int workers = workersOf(venue, node);
+        return Stream.concat(
+                IntStream.rangeClosed(1, binaryWorkers(workers)).mapToObj(number -> "binary-" + number),
+                IntStream.rangeClosed(1, Uplink.threadsFor(workers)).mapToObj(number -> "uplink-" + number));
+    }
+
+    private static int workersOf(Venue venue, GatewayNode node) {
+        return (int) Math.min(PoolSize.of(venue, node, Cores.given()), 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
+    }
+
+    /** One that runs the uplink has the core that the other pools leave to that. */
+    private static int binaryWorkers(int workers) {
+        return workers > 1 && Uplink.threadsFor(workers) == 0 ? workers + 1 : workers;
+    }
+
     private static Duty startPool(Host host, ChannelLoop listener, Consumer<BinaryServer> listen) {
         host.startFeedKeeper(listener);
         WorkerPool<BinaryServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
         boolean runsUplink = host.uplink().isRunByFirstWorker();
         int together = Math.min(SESSIONS_TOGETHER, host.limits().settings.sessions() / (2 * SESSIONS_TOGETHER));
         var pool = new WorkerPool<BinaryServer>(host.metersOf("binary"), runsUplink ? together : 0);
-        // The first has the core that the other pools leave to the uplink.
-        int workers = host.workers() + (runsUplink && host.workers() > 1 ? 1 : 0);
+        int workers = binaryWorkers(host.workers());
         pool.startWorkers(listener, "binary", workers, (loop, thread) -> newServer(host, loop, thread, feeds));
         // Only session 0 goes to a feed's worker, and until then it stays with the listener.
         return pool.listenOn(listener, thread -> newServer(host, listener, thread, feeds), server -> {

@@ -4,6 +4,7 @@ import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.engine.EngineProcess;
 import halyard.runtime.Address;
+import halyard.runtime.CorePlan;
 import halyard.runtime.NettyLoop;
 import halyard.runtime.Security;
 import halyard.venue.Authority;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -39,6 +41,14 @@ public class NodeCommand implements Runnable {
             description = "The data folder. Default: data/N beside F, or market-data/N for a feed node.")
     @Nullable
     Path data;
+
+    // Off by default: it pays only where other processes keep off those cores too. See journal/gateway-cost.md.
+    @Option(
+            names = "--pin",
+            paramLabel = "THREAD=CORE",
+            split = ",",
+            description = "Gives a thread, such as sequencer-0, a core that the node's other threads keep off.")
+    Map<String, Integer> pins = new LinkedHashMap<>();
 
     @Option(names = "--print-jvm-flags", description = "Prints the JVM flags that suit the node here, and exits.")
     boolean printJvmFlags;
@@ -64,6 +74,10 @@ public class NodeCommand implements Runnable {
         if (printJvmFlags) {
             spec.commandLine().getOut().println(String.join(" ", jvmFlags(runner.kind, watch.current())));
             return;
+        }
+        if (!pins.isEmpty()) {
+            requirePinnable(watch.current());
+            CorePlan.impose(pins);
         }
         QueuedOutput.install();
         runner.process.run();
@@ -108,6 +122,24 @@ public class NodeCommand implements Runnable {
             }));
         }
         return runners;
+    }
+
+    private void requirePinnable(Venue venue) {
+        List<String> threads = Stream.concat(
+                        venue.engines().stream()
+                                .filter(engine -> engine.name().equals(name))
+                                .flatMap(engine -> Stream.concat(
+                                        venue.crewsOf(engine).stream().map(crew -> "sequencer-" + crew.get(0)),
+                                        engine.shards().stream().map(shard -> "matcher-" + shard))),
+                        venue.gateways().stream()
+                                .filter(gateway -> gateway.name().equals(name))
+                                .flatMap(gateway -> GatewayProcess.orderThreads(venue, gateway)))
+                .toList();
+        for (String thread : pins.keySet()) {
+            if (!threads.contains(thread)) {
+                throw new IllegalArgumentException("can't pin '" + thread + "'; " + name + " can pin " + threads);
+            }
+        }
     }
 
     private List<String> jvmFlags(NodeKind kind, Venue venue) {
