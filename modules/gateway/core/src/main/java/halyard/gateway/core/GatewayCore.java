@@ -265,6 +265,10 @@ public final class GatewayCore implements Duty {
 
     private long takeTurnOrRestart(long nowNs) {
         try {
+            // The orders just read need not wait while this turn's events become acks.
+            for (Shard shard : shards) {
+                shard.replicas.sendAttempts();
+            }
             context.uplink().receive(nowNs);
             long dueNs = takeTurn(nowNs);
             if (damage != null) {

@@ -114,6 +114,12 @@ public final class ReplicaRequests extends LinkRequests {
         if (awaited != 0) {
             filterBarrier.hold(awaited, batch.frame(), batch.finish(), paidBy);
         } else if (batch.isFull()) {
+            sendAttempts();
+        }
+    }
+
+    void sendAttempts() {
+        if (link != null && !batch.isEmpty()) {
             flushAttempts();
             link.flush();
         }

@@ -85,6 +85,13 @@ public final class Replicas {
         }
     }
 
+    /** Sends the attempts that are ready, without ending the turn. */
+    public void sendAttempts() {
+        if (primary != null) {
+            primary.requests.sendAttempts();
+        }
+    }
+
     public void flushAttempts() {
         for (ReplicaLink link : links) {
             link.requests.endTurn();
