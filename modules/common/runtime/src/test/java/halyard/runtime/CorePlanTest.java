@@ -27,7 +27,8 @@ class CorePlanTest {
         assertThatThrownBy(() -> new CorePlan(Map.of("a", 1), allowed)).hasMessageContaining("has the cores {2, 3, 4}");
         assertThatThrownBy(() -> new CorePlan(Map.of("a", -1), allowed)).hasMessageContaining("can't pin a");
         assertThatThrownBy(() -> new CorePlan(Map.of("a", 2, "b", 2), allowed)).hasMessageContaining("two threads");
-        assertThatThrownBy(() -> new CorePlan(Map.of("a", 2, "b", 3, "c", 4), allowed)).hasMessageContaining("no core");
+        assertThatThrownBy(() -> new CorePlan(Map.of("a", 2, "b", 3, "c", 4), allowed))
+                .hasMessageContaining("no core");
     }
 
     @Test

@@ -5,6 +5,7 @@ import halyard.adapter.feed.FeedService;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.core.feed.FeedSettings;
+import halyard.gateway.core.uplink.Uplink;
 import halyard.gateway.pool.PoolSize;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
@@ -23,7 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import halyard.gateway.core.uplink.Uplink;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a node of kind {@code gateway} or {@code feed}. */
@@ -96,7 +96,9 @@ public final class GatewayProcess {
     }
 
     private static int workersOf(Venue venue, GatewayNode node) {
-        return (int) Math.min(PoolSize.of(venue, node, Cores.given()), 1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
+        return (int) Math.min(
+                PoolSize.of(venue, node, Cores.given()),
+                1 + Runtime.getRuntime().maxMemory() / HEAP_BYTES_A_WORKER);
     }
 
     /** One that runs the uplink has the core that the other pools leave to that. */

@@ -47,7 +47,7 @@ public final class AwakeClock {
         return timeoutNs;
     }
 
-    /** The longest that the loop may sleep. */
+    /** The longest that a loop with sessions may sleep. Twice as much still counts in full. */
     public long tickNs() {
         return timeoutNs / 8;
     }

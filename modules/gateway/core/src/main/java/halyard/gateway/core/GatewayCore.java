@@ -291,7 +291,8 @@ public final class GatewayCore implements Duty {
         context.clock().onTurn(nowNs);
         reviewSessions();
         presence.work();
-        long waitNs = context.clock().tickNs();
+        // Most of a gateway's workers have no session, and a wake-up costs more than all that they then do.
+        long waitNs = (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
         heldLogons.work();
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
