@@ -115,6 +115,31 @@ class AnswersTest {
     }
 
     @Test
+    void eachOfManyUnmarkedAttemptsWithOneIdGetsItsAnswer() {
+        for (int i = 0; i < 80; i++) {
+            client.submit(order);
+        }
+        venue.run(2000);
+
+        assertThat(client.answers).hasSize(80).containsOnlyOnce("a RESTED #1");
+        assertThat(client.answers).containsOnly("a RESTED #1", "repeat a RESTED #1");
+    }
+
+    @Test
+    void anAttemptThatLaterOnesHavePassedIsStillFoundByItsId() {
+        north.swallowing = true;
+        client.submit(order);
+        venue.run(5);
+        north.swallowing = false;
+        client.submit(sell("b", 1, 100));
+        venue.run(5);
+        client.submit(order);
+        venue.run(2000);
+
+        assertThat(client.answers).containsExactly("b RESTED #1", "a RESTED #2", "repeat a RESTED #2");
+    }
+
+    @Test
     void aLateRepeatForASettledAttemptIsIgnored() {
         venue.world.network().block(NORTH.ordinal(), SOUTH.ordinal());
         client.submit(order);

@@ -84,6 +84,24 @@ final class UplinkTest {
     }
 
     @Test
+    void aWorkerWithoutTopicsKeepsUpAndMissesNothingOnceItHasSome() {
+        var resting = new Worker();
+        var feed = new Onlooker();
+        Session idle = resting.logOn(0, feed);
+        Session trader = new Worker().logOn(1, new Onlooker());
+        trade(trader, 3000);
+        assertThat(idle.reportPosition(0)).isEqualTo(trader.reportPosition(0));
+
+        submit(trader);
+        world.runFor(6 * MS);
+        idle.subscribe(1, new int[] {1}, List.of(), false);
+        trade(trader, 100);
+
+        assertThat(feed.heard).containsSequence(updates(3002, 3101));
+        assertThat(log).noneMatch(line -> line.contains("dropped a channel"));
+    }
+
+    @Test
     void aStalledWorkerHoldsNobodyUpAndThenMissesNothing() {
         var slow = new Worker();
         Onlooker feed = slow.watch();
