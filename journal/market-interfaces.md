@@ -32,3 +32,18 @@ When protection trips, every gateway core sends the other shards the same reques
 | Python's mass quote | Sent once. | A late copy would undo the next quote. |
 
 One guess was wrong: QuoteEntryRejectReason 99 is not in QuickFIX/J's stock dictionary, which dropped the whole ack. The tag is now left out when no code fits.
+
+## Measured
+
+One client with one request in flight, on a two-shard local cluster whose machine had a load average over 100. Each cell has the medians of its runs of 3 s, so only the ratios mean much.
+
+| ms for an answer | a replace | a quote of 1 entry | of 100 |
+| --- | --- | --- | --- |
+| FIX | 8.3, 9.5 | 8.0, 9.6 | 9.5, 13.7 |
+| HTTP | 13.8, 15.7 | 10.3, 14.2 | 15.1, 15.4 |
+| the Python client | 10.0 | 9.3 | 27.9 |
+
+The worst gap is the last, and it is still there. A WebSocket's stream has a numbered report for each new side and each one that it replaces, so 100 entries make 401 messages where FIX has one.
+A message that stands for a run of report numbers is the next thing to try.
+
+The Python client of 0.2.0 shared a session with a stop, a decrement, a bust and a self-trade cancel. It stayed connected, and heard the same fills and cancel again when it resumed at another gateway.
