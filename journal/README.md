@@ -32,6 +32,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [fix](fix.md) | A FIX session that resumes in another site. |
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
+| [storms](storms.md) | Where the rejects after a site's loss come from, and shedding that fed itself. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
 | [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
 | [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |

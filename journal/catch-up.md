@@ -33,6 +33,9 @@ One run, on a machine with more runnable threads than cores, and with one thread
 The last had its reports after 8.4 s, and about 3,900 had theirs before the load ended. Nothing was wrong or missing. That shows that they catch up under load, and is no measure of how fast.
 The gateway's and the replica's changes were not timed apart.
 
+With worker pools on a quiet machine, 5,000 that were away for 30 s had their reports after 3.6 s at the median and 7.1 s at most, and 83,000 actions were rejected in the first two seconds.
+That run also read and decoded each next page ahead. An earlier one without that took 6.9 s, so it was not kept.
+
 ## Not built
 
 | option | why not |

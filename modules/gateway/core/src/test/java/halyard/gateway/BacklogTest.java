@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,31 @@ class BacklogTest {
         assertThat(rejects(loud)).isZero();
         overload(10, () -> sendOrders(loud, 1, 150));
         assertThat(rejects(loud)).isPositive();
+    }
+
+    @Test
+    void withASiteLostABacklogThatDrainsIsWaitedOut() {
+        venue.shard.in(Site.SOUTH).become(Phase.RECOVERING, venue.shard.epoch);
+        useUpOrderCredit();
+        sendOrders(loud, 1, 150 * 50);
+
+        overload(800, () -> sendOrders(loud, 1, 40));
+
+        assertThat(rejects(loud)).isZero();
+    }
+
+    @Test
+    void withASiteLostTrueOverloadIsStillRejectedAndTheWaitBounded() {
+        venue.shard.in(Site.SOUTH).become(Phase.RECOVERING, venue.shard.epoch);
+        useUpOrderCredit();
+
+        overload(1000, () -> {
+            sendOrders(loud, 1, 150);
+            sendOrders(quiet, 1, 1);
+        });
+
+        assertThat(1000 * 150 - loud.answers.size()).as("300 ms of arrivals").isLessThan(300 * 150);
+        assertThat(rejects(quiet)).isZero();
     }
 
     @Test

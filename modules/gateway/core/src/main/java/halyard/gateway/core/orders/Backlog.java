@@ -5,6 +5,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.ActionKind;
 import halyard.orders.SessionKey;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * their own, and wait for as long as it takes. New orders wait through a burst, but once their lane has stood for longer
  * than one, they wait only a moment and the rest are turned away. That falls on whoever has the longest line, and
  * never on a session whose {@link Demand} is modest.
+ *
+ * <p>While North or South is lost they may wait much longer. Acks wait for West then anyway, and the other site has too little
+ * to spare for the retries, and for cancels of orders that never entered. Those would keep the shedding going.
  */
 public final class Backlog {
     static final long LOOK_NS = 1_000_000;
@@ -24,6 +28,10 @@ public final class Backlog {
     private static final int BUSY_PARTS = 8;
 
     private static final long STANDING_LIMIT_NS = 10_000_000;
+    /** With a site lost, a session whose line is this old is turned away, and an order that is this old is shed. */
+    private static final long SITE_LOST_WAIT_NS = 200_000_000;
+
+    private static final long SITE_LOST_LIMIT_NS = 300_000_000;
     private static final int PACE_LOOKS = 8;
     private static final long CALM_NS = 100_000_000;
     /** Instruments that share a counter only shed a little sooner. */
@@ -35,6 +43,7 @@ public final class Backlog {
     private final AwakeClock clock;
     private final int shard;
     private final Demand demand;
+    private final BooleanSupplier isSiteLost;
     private final Lane urgent = new Lane();
     private final Lane orders = new Lane();
     private final int[] ordersByInstrument = new int[INSTRUMENT_COUNTERS];
@@ -56,7 +65,8 @@ public final class Backlog {
     /** The pace at which orders have lately left while others waited. */
     private double ordersPerNs;
 
-    Backlog(AwakeClock clock, int shard) {
+    Backlog(AwakeClock clock, int shard, BooleanSupplier isSiteLost) {
+        this.isSiteLost = isSiteLost;
         this.clock = clock;
         this.shard = shard;
         demand = new Demand(clock);
@@ -84,10 +94,8 @@ public final class Backlog {
         if (clock.nowNs() >= standsUntilNs) {
             return false;
         }
-        boolean busy = ordersByInstrument[instrument % INSTRUMENT_COUNTERS] * BUSY_PARTS >= orders.size();
         Lines lines = linesOf(session);
-        boolean late =
-                lines.orders.ahead() > ordersPerNs * (busy ? 1 : 2) * STANDING_WAIT_NS && !lines.demand.isModest();
+        boolean late = wouldWaitTooLong(lines.orders, instrument) && !lines.demand.isModest();
         if (late) {
             standsUntilNs = clock.nowNs() + CALM_NS;
             lines.demand.onAsked();
@@ -153,7 +161,8 @@ public final class Backlog {
                 standsUntilNs = nowNs + CALM_NS;
             }
             if (nowNs < standsUntilNs) {
-                orders.forEachBefore(loopNs - STANDING_LIMIT_NS, isStuck ? attempt -> true : isLoud, exit);
+                long limitNs = (!isStuck && isSiteLost.getAsBoolean()) ? SITE_LOST_LIMIT_NS : STANDING_LIMIT_NS;
+                orders.forEachBefore(loopNs - limitNs, isStuck ? attempt -> true : isLoud, exit);
             }
         }
     }
@@ -169,6 +178,15 @@ public final class Backlog {
         Lines lines = linesOf(session);
         Attempt order = lines.orders.first();
         return order != null && isFirstOfItsSession(order) ? order : lines.urgent.first();
+    }
+
+    private boolean wouldWaitTooLong(Lane.Line line, int instrument) {
+        if (isSiteLost.getAsBoolean()) {
+            Attempt first = line.first();
+            return first != null && clock.turnNs() - first.receivedNs > SITE_LOST_WAIT_NS;
+        }
+        boolean busy = ordersByInstrument[instrument % INSTRUMENT_COUNTERS] * BUSY_PARTS >= orders.size();
+        return line.ahead() > ordersPerNs * (busy ? 1 : 2) * STANDING_WAIT_NS;
     }
 
     private boolean isFirstOfItsSession(Attempt order) {

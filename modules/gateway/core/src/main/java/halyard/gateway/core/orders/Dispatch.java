@@ -26,7 +26,7 @@ public final class Dispatch {
         sessionOrderQueue = parts.sessionOrderQueue;
         connectionFence = parts.connectionFence;
         nameChecks = parts.names;
-        backlog = new Backlog(context.clock(), shard);
+        backlog = new Backlog(context.clock(), shard, parts.replicas::lacksANearSite);
         table = new AttemptTable(
                 shard, context.limits(), context.loop().random().nextLong());
         sessionOrderQueue.findAttemptsWith(table::find);

@@ -70,6 +70,16 @@ public final class Replicas {
         return streamIsBehind;
     }
 
+    /** Whether the replica in North or South doesn't serve, as far as this gateway can tell. */
+    public boolean lacksANearSite() {
+        for (ReplicaLink link : links) {
+            if (link.site != Site.WEST && !link.isServing()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether a primary is in reach, and the stream has shown what it did while it wasn't. */
     public boolean isCurrent() {
         return primary != null && source != null && Math.min(source.position, listener.streamPosition()) >= rejoinedAt;
