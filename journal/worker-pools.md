@@ -88,4 +88,4 @@ One run each, of 4 s after 4 of warm-up, with 0.3 to 1.6 cores stolen. Release 0
 | 4, turns at least 200 µs apart | 4.8 / 14.1 | 11 / 75 | 13.5 |
 | 2, spinning, 300 ns of gap a session | 4.5 / 13.3 | 10 / 42 | 9.4 |
 
-None stands out, so the defaults stay. Seven cores were idle while the client's threads, little over half busy, sent 9 ms late. That points at where Linux wakes threads, and a plan of cores is the next thing to try.
+None stands out, so the defaults stay. Seven cores were idle while the client's threads, little over half busy, sent 9 ms late. That points at where Linux wakes threads, and [plans of cores](gateway-cost.md) were tried next, with filling the workers in turn.
