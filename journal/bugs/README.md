@@ -394,3 +394,4 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A scenario met a target on a stretch in which nothing was sent](empty-window-meets-target.md)
 - [The feed would have shown parked stops and reserves](feed-shows-hidden-orders.md)
 - [The console showed two primaries, and didn't fit a phone](console-shows-two-primaries.md)
+- [A gateway refused every Python logon with a session](wants-generation-refused.md)
