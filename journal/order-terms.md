@@ -33,3 +33,25 @@ The simulator does have the history, and gives every entry to the reference book
 | --- | --- |
 | 413 seeds with the whole market, under faults | One fault: a delisting's halt was announced at a later position, so a snapshot in between was ahead of the feed. The reference book also lacked a quote whose ID a cancel had reserved. |
 | The audit's own model in Python, on real processes with a site killed | 934 reports as foretold. |
+
+## Speed
+
+A default local cluster on an idle 32-core EPYC, in three alternating runs each. The loads were `halyard load --profile NAME --rate R --seconds S`, and the times are North's.
+
+| load | p50, ms | p99, ms | engines' and gateways' CPU, s |
+| --- | --- | --- | --- |
+| `spike`, 400,000 a second for 6 s | 4.0 to 4.3 | 9.8, 10.0, 28.2 | 93 to 101 |
+| `stops-and-icebergs`, the same with corridors and risk limits on | 4.2 to 4.7 | 19.6, 20.1, 74.8 | 100 to 103 |
+| `market-makers`, 800,000 actions in 4 s, nearly all replaces | 3.5 to 3.6 | 5.0 to 5.8 | 59 to 63 |
+| `mass-quotes`, 800,000 sides in 4 s | 9.0 to 9.8 | 57 to 63 | 56 to 59 |
+
+**Both targets are missed.** The market's p99 is twice the plain spike's, not 1.2 times, and its worst run rejected 0.7% of first attempts. The generator's own lag had a p99 of 1 to 5 ms.
+The runs are short and the nodes' warm-up sends no terms, so cold code is a guess that is yet to be tested.
+
+A quote's side costs about as much CPU as a replace, not a third. That counts idle polling too, and capacity was not ramped. A requote that moves both sides is four reports, where two replaces are two.
+Folding its cuts into the acks would be the next thing to try.
+
+The quotes' latency was a fault in the library, found by this run: in a `ClientGroup`, a batch of quotes waited for the client's next timer. It now leaves in the same turn, and has not been timed again.
+
+`scenario trading-day` passed at 4,000 actions a second. At 17,000, with a site killed just after an uncross was journaled (500,000 orders were sent, and some were shed), and again after a cascade of 100,000 stops, `check` found the same
+trades, each reported once. But that run failed the limit of 2 s for answers, from before any fault, and its ack gaps were 1.5 and 2.4 s. Its machine had over four times as many busy threads as cores.

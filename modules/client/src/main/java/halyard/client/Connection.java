@@ -259,6 +259,7 @@ final class Connection implements LinkHandler {
             onRequest();
             quotes = quotes == null ? new QuoteBatch() : quotes;
             quotes.add(request, action, resubmission, expiryNs, link);
+            owner.onNews();
             loop.wake();
             return;
         }

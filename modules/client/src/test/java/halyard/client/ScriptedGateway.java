@@ -16,6 +16,7 @@ import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
+import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.OpenOrdersEncoder;
@@ -73,6 +74,10 @@ final class ScriptedGateway implements Duty {
     int sequencedTag;
 
     final List<Attempt> attempts = new ArrayList<>();
+
+    /** The entries of each MassQuote. */
+    final List<Integer> quoteCounts = new ArrayList<>();
+
     /** The cursors of each logon but a probe's, as "shard:position:number". */
     final List<List<String>> logons = new ArrayList<>();
     /** Of each StartFrom that followed a logon with defersStart. */
@@ -427,6 +432,11 @@ final class ScriptedGateway implements Duty {
                         firstLogons.add(in.firstLogon());
                     }
                 }
+                case MassQuoteDecoder.TEMPLATE_ID ->
+                    quoteCounts.add(new MassQuoteDecoder()
+                            .wrapAndApplyHeader(frame, 0, headerIn)
+                            .entries()
+                            .count());
                 case SubmitDecoder.TEMPLATE_ID -> {
                     var in = new SubmitDecoder().wrapAndApplyHeader(frame, 0, headerIn);
                     attempts.add(new Attempt(

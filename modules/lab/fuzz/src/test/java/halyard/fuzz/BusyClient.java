@@ -1,14 +1,18 @@
 package halyard.fuzz;
 
+import halyard.client.BookSnapshot;
 import halyard.client.ClientCore;
 import halyard.client.ClientListener;
 import halyard.client.ClientSettings;
 import halyard.client.Cursors;
 import halyard.client.Failure;
+import halyard.client.FeedListener;
+import halyard.client.FeedUpdate;
 import halyard.client.GatewayAddress;
 import halyard.client.Reply;
 import halyard.client.Retries;
 import halyard.client.Subscription;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.Side;
@@ -34,7 +38,20 @@ final class BusyClient {
                 .withPatienceNs(30_000_000_000L)
                 .withCursors(new Cursors(FuzzedVenue.VENUE.id(), List.of(new Cursors.Shard(0, 0, 0))));
         var core = new ClientCore(loop, settings, new ClientListener() {});
-        core.subscribe(Subscription.WHOLE_VENUE, update -> {});
+        core.subscribe(Subscription.WHOLE_VENUE, new FeedListener() {
+            /** The snapshot may hold all the actions below, so these make sure of updates. The second cuts the first. */
+            @Override
+            public void onSnapshot(int shard, long position, List<BookSnapshot> books) {
+                for (int bid = 1; bid <= 2; bid++) {
+                    Action quote = Actions.order(6, "quote-" + bid + "-" + round, Side.BUY, TimeInForce.DAY, 1, 1);
+                    quote.setQuote(bid, 1, 1000, 1);
+                    core.resubmit(quote, 5L + bid);
+                }
+            }
+
+            @Override
+            public void onUpdate(FeedUpdate update) {}
+        });
         core.orderStatus(3, 1, FuzzedVenue.resting(1).clientId, ignored());
         core.openOrders(3, 1, ignored());
         core.resubmit(FuzzedVenue.resting(2), 1);

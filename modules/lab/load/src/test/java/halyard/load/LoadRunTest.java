@@ -183,11 +183,11 @@ class LoadRunTest {
     }
 
     @Test
-    void aStopOrderEndsTheRunUnsent() {
+    void anOperatorsRowEndsTheRunUnsent() {
         FlowSource flow = file("""
                 account,instrument,action,client_id,side,price,quantity,stop_price
                 17,I0001,new,a-1,buy,100,5,
-                17,I0001,new,a-2,sell,,5,90
+                ,I0001,call,,,,,
                 17,I0001,new,a-3,buy,100,5,
                 """);
 
@@ -195,7 +195,7 @@ class LoadRunTest {
 
         assertThat(report.offered()).isEqualTo(1);
         assertThat(report.problems()).isNotEmpty();
-        assertThat(warnings).singleElement().asString().contains("line 3", "a running venue takes no stop orders");
+        assertThat(warnings).singleElement().asString().contains("line 3", "a running venue takes no operator's row");
     }
 
     @Test
