@@ -11,6 +11,7 @@ The amendment reached the other order.
 2. A replace that was over 8 deep in a pipeline, whose first reference its port had not heard of, followed B whenever that was sequenced.
 3. A list whose first and last names lead to one order counts as a chain that was sent again. In seed 153 a request between the two named its own ID, B, so both names were B.
 4. A port makes a reuse of B wait for the requests that name B, but did so only if it had read a request with that ID. In seed 73 it had not, and a cancel with the ID B passed the replace that named it.
+5. FIX made no note of a new order that it could not read, so a request that named it followed any use of its ID (seed 12).
 
 **Fix.**
 
@@ -19,6 +20,7 @@ The amendment reached the other order.
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
 3. The two names must differ.
 4. An unheard ID gets a stand-in, which later amendments with that ID wait for.
+5. The order is noted for its own client. Only that seed tests it.
 
 **Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
 A status query has only what its gateway has seen to go by.

@@ -121,7 +121,7 @@ final class DiskWaits {
         private final ArrayDeque<DiskWait> reading = new ArrayDeque<>();
         private int waiting;
 
-        /** How many may be reading. Urgent ones may go half as far again. */
+        /** How many may be reading. Urgent ones may go twice as far, since one firm gets only half of what is free. */
         private int window;
 
         Stage(Reach reach, int maxReading, int maxWaiting) {
@@ -158,7 +158,7 @@ final class DiskWaits {
 
         /** Returns whether more could start at once. */
         boolean start(long nowNs) {
-            boolean more = start(true, Math.min(maxReading, window + window / 2), nowNs);
+            boolean more = start(true, Math.min(maxReading, 2 * window), nowNs);
             return start(false, window, nowNs) || more;
         }
 

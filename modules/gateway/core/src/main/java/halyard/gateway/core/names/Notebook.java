@@ -82,9 +82,9 @@ public final class Notebook {
 
     /** For an unsent request that names no order. Its ID must no longer lead to that of an earlier one. */
     public void onIdTaken(GatewayCore core, SpelledId own) {
-        if (own.isVague()) {
+        if (own.isVague() || noteOf(core, own) == null) {
             noteForItself(core, own, null, null);
-        } else if (noteOf(core, own) != null) {
+        } else {
             note(core, own, null, null).onUnsent(core);
         }
     }
