@@ -49,6 +49,9 @@ public record Host(
         Map<String, Meters> meters,
         Map<String, Path> folders,
         Consumer<Throwable> onFailure) {
+    /** Nobody waits for the trades that a feed node without clients records. */
+    private static final long IDLE_FEED_TURN_GAP_NS = 10_000_000;
+
     public Host(String name, Site site, VenueWatch venue, Consumer<Throwable> onFailure) {
         this(
                 name,
@@ -149,9 +152,7 @@ public record Host(
 
     /** Unless it runs already. It shares the parent's fate. */
     void startFeedKeeper(Loop parent) {
-        feed.hub()
-                .startKeeper(() -> parent.spawn(
-                        "feed-keeper", own -> new FeedKeeper(feed, own, () -> newCore(own, new Meters()))));
+        feed.hub().startKeeper(() -> parent.spawn("feed-keeper", this::newKeeper));
     }
 
     public void start(Map<Service, Address> services) {
@@ -172,5 +173,21 @@ public record Host(
 
     public Meters metersOf(String interfaceName) {
         return meters.computeIfAbsent(interfaceName, absent -> new Meters());
+    }
+
+    private Duty newKeeper(Loop loop) {
+        var keeper = new FeedKeeper(feed, loop, () -> newCore(loop, new Meters()));
+        if (!feed.isOfFeedNode()) {
+            return keeper;
+        }
+        return nowNs -> {
+            uplink.spaceTurns(
+                    limits.connections.taken() == 0
+                                    && !feed.hub().needsBooks()
+                                    && feed.hub().shardsInMemory() == 0
+                            ? IDLE_FEED_TURN_GAP_NS
+                            : 0);
+            return keeper.work(nowNs);
+        };
     }
 }

@@ -2,6 +2,7 @@ package halyard.gateway.core.uplink;
 
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Site;
+import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
@@ -31,6 +32,7 @@ public final class Uplink {
     final boolean isOfOneCore;
     private final SharedDefinitions definitions = new SharedDefinitions();
     private final List<UplinkThread> threads = new ArrayList<>();
+    private volatile long turnGapNs;
 
     /**
      * It starts with its first worker, whose loop spawns up to so many threads. They divide the crews. With 0, that worker does
@@ -60,6 +62,11 @@ public final class Uplink {
 
     public boolean isRunByFirstWorker() {
         return threadCount == 0;
+    }
+
+    /** Has its own threads, if it has any, take their turns so far apart. */
+    public void spaceTurns(long gapNs) {
+        turnGapNs = gapNs;
     }
 
     /** Adds a worker for good. Call it on that worker's loop. All their loops must have the same clock. */
@@ -95,8 +102,17 @@ public final class Uplink {
                     .mapToObj(crews::get)
                     .flatMap(List::stream)
                     .toList();
-            parent.spawn("uplink-" + (thread + 1), own -> addThread(own, shards));
+            parent.spawn("uplink-" + (thread + 1), own -> spaced(own, addThread(own, shards)));
         }
+    }
+
+    private Duty spaced(Loop loop, Duty duty) {
+        return loop instanceof ChannelLoop own
+                ? nowNs -> {
+                    own.spaceTurns(turnGapNs);
+                    return duty.work(nowNs);
+                }
+                : duty;
     }
 
     private Duty addThread(Loop loop, List<Integer> shards) {
