@@ -44,6 +44,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [machines](machines.md) | The event filter, what separate machines showed, and what bounds the largest venue. |
 | [order-path](order-path.md) | A sequencer and a matcher, cheap repeats, and what bounds the path now. |
 | [crews](crews.md) | Shards that share a thread and their connections, and what is left of the tail. |
+| [engine-cost](engine-cost.md) | What an action costs the sequencer and the matcher, an order's 256 bytes, and large uncrosses. |
 | [idle-cores](idle-cores.md) | A thread for feeds, where background work runs and writes, and what the machine allows. |
 | [heartbeats](heartbeats.md) | Idle sessions, the listing at a logon, and clients that all move at once. |
 | [worker-pools](worker-pools.md) | A listener and workers for each protocol, and limits that don't grow with them. |

@@ -75,4 +75,4 @@ A profile shows no one cause. The table is from before those changes, and before
 Every fill came once, but the shard changed its primary in both runs. The guess had been that it wouldn't, since all three replicas trail alike. But a primary counts as stuck after 480 ms, and hands over to
 whichever backup finishes first. It is now excused 10 µs for each step and fill of an uncross or a cascade. Those runs are from before that. In one run since, on a busy machine, the 500,000 kept their primary.
 
-What is left is that an uncross is one entry, whose 31 MB of events go to every gateway ahead of later acks. To get under 250 ms it would have to be several entries, with the instrument's actions held between them.
+[Later work](engine-cost.md) shrank the record, won the plain flow back and shortened these stalls. An uncross is still one entry, whose 31 MB of events go ahead of later acks. To get under 250 ms it would have to be several entries, with the instrument's actions held between them.

@@ -185,6 +185,8 @@ matches must then be sorted by instrument and order ID, or the loader must rebui
 
 ## What each part costs
 
+Records and forks have [since become smaller](engine-cost.md#memory).
+
 | what | cost |
 | --- | --- |
 | resting order | 104 bytes of direct memory, and 24 more if its ID packs to over 23 bytes (a UUID packs to 16) |

@@ -40,7 +40,7 @@ Rejects can't save a single full disk, because the other two go on. That replica
 
 ## Not covered
 
-- Budgets for buffers and the heap are estimates. Only the 328 bytes are tested. Sockets' backlogs have limits of their own, outside the budget.
+- Budgets for buffers and the heap are estimates. Only an order's bytes are tested, which are [now 256](engine-cost.md#memory). Sockets' backlogs have limits of their own, outside the budget.
 - A replica is checked against the present books, not against their peak in the journal that it has yet to replay. So after a budget is lowered, its books [may overflow to the disk](bugs/known-16-lowered-budget.md).
 
 ## A firm's share of a nearly full disk
