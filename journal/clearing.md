@@ -30,3 +30,24 @@ A light cluster took 200,000 actions of `stops-and-icebergs`, and North was kill
 for 4 s, had 200,104 steps over three connections, with no gap or repeat in any instrument.
 
 Then West was isolated, the others traded on and were destroyed, and `halyard recover` went on from West. The loader voided 268 rows. After more trading its 9,182 rows again equalled the journal's.
+
+## Times
+
+At e0ffeeb6, on 32 vCPUs of a busy host, with 4 s of 400,000 actions a second in each phase. The first run reached its limit of 100 s in its last phase; the others took 80 s.
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| replay of 91,000 trades: first, again, beside four order replays (s) | 0.71, 0.49, 1.87 | 0.84, 0.47, 1.63 | 0.63, 0.34, 2.67 |
+| replay of 1.69 million order events: one connection, four (s) | 5.24, 3.65 | 4.90, 3.24 | 5.19, 2.29 |
+| live trades beside the order streams: p50, p99 (ms) | 176, 265 | 36, 157 | 3.1, 45 |
+| live orders on four connections: p50, p99 (ms) | 2.5, 299 | 3.4, 608 | 3.4, 161 |
+| North's p99: alone, beside those, beside four slow readers (ms) | 13.8, 10.9 | 10.2, 7.9, 11.8 | 7.7, 8.2, 6.7 |
+| the generator's p99 lag in those (ms) | 1.6, 1.2 | 0.9, 0.9, 1.1 | 0.6, 1.1, 0.6 |
+
+Ages are counted by batch, which flatters them: a stream that is behind has fewer and larger batches.
+
+The worst gap was the trades beside the order streams: a replay 3 to 8 times slower, and a live p50 of up to 176 ms. An order stream can fill a thread, and five connections were dealt to four threads.
+Now trades have the first feed thread, and order streams keep off it. On a light cluster, a replay of 18,846 trades then took 0.10 to 0.14 s alone, and 0.10 to 0.16 s beside four order replays.
+Those cost the trades' thread 10 ms of CPU, and the other 1,480 ms. The price is one thread fewer for order streams. The table has not been measured again.
+
+A profile of an order replay is nearly all JSON, and a fifth of it is looking up field names. That is the next gap.

@@ -21,6 +21,16 @@ public record WebThreads(
         return isFeedThread() ? own : own.workerOfFirm(login);
     }
 
+    public PoolThread<WebServer> forClearingTrades() {
+        return feeds == null ? own : Objects.requireNonNullElse(feeds.firstWorker(), own);
+    }
+
+    /** Such a stream can fill its thread, so it keeps off that of the trades if there is another. */
+    public PoolThread<WebServer> forClearingOrders() {
+        PoolThread<WebServer> next = forMarketData();
+        return next.equals(forClearingTrades()) ? forMarketData() : next;
+    }
+
     public PoolThread<WebServer> forMarketData() {
         return feeds == null ? own : Objects.requireNonNullElse(feeds.nextWorker(), own);
     }

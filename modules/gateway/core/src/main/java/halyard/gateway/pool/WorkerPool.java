@@ -102,6 +102,11 @@ public final class WorkerPool<S extends Duty> {
         return workers.isEmpty() ? null : workers.get(Math.floorMod(++lastWorker, workers.size()));
     }
 
+    /** Null if it has none. */
+    public @Nullable PoolThread<S> firstWorker() {
+        return workers.isEmpty() ? null : workers.get(0);
+    }
+
     PoolThread<S> listener() {
         return Objects.requireNonNull(listener);
     }

@@ -100,7 +100,12 @@ public final class Api {
     }
 
     PoolThread<WebServer> threadFor(HttpRequest request, @Nullable Login login) {
-        if (request.uri().startsWith(Route.MARKET.path) || request.uri().startsWith(Route.CLEARING)) {
+        if (request.uri().startsWith(Route.CLEARING)) {
+            return request.uri().startsWith(Route.CLEARING_TRADES.path)
+                    ? threads.forClearingTrades()
+                    : threads.forClearingOrders();
+        }
+        if (request.uri().startsWith(Route.MARKET.path)) {
             return threads.forMarketData();
         }
         return login == null ? thread : threads.forOrders(login);
