@@ -32,7 +32,14 @@ With the first change, an action cost a gateway 0.57 system calls with 50 sessio
 Filling made a site's loss in `resubmit-storm` collapse. The lost site's sessions joined the survivor's on one thread: 1.2 million were rejected, against 0.29 million when spread. Filling a second worker with them
 still rejected 0.7 million. So sessions that come to a gateway that is trading are spread at once.
 
-Those that came before stay together, and that bounds a few very busy sessions. The cure is to move a live session to another worker. That was not built.
+That is only half a cure, since those that came before still fill their thread. On a busier host, with the generator 0.5 to 0.8 s late:
+
+| in that storm | rejected, millions | South's p99.9, s | last reject, s after the kill |
+| --- | --- | --- | --- |
+| **the first sessions together** | 1.35, 0.86 | 6.6, 3.6 | 6.7, 4.7 |
+| all spread; another run overran its 75 s | 0.76 | 2.0 | 4.8 |
+
+We kept filling for the plain spike's p99 and cores. Giving the uplink a thread in `Uplink.threadsFor` spreads all. To have both, a live session must be able to move to another worker, which was not built.
 
 ## Plans of cores
 
