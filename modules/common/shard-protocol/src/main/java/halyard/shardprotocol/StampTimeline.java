@@ -20,8 +20,8 @@ public final class StampTimeline {
 
     public static final int MAX_SIGHTINGS = 1024;
 
-    /** A sighting is kept only if it proves this much more than the last, which in a busy shard takes four seconds. */
-    private static final long LEAST_GAIN_MICROS = 4000;
+    /** A sighting is kept only if it proves this much more than the last, which in a busy shard takes a second. */
+    private static final long LEAST_GAIN_MICROS = 1000;
 
     private final List<Sighting> sightings = new ArrayList<>();
 

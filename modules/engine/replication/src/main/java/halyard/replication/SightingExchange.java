@@ -22,8 +22,8 @@ final class SightingExchange {
             + SightingsEncoder.BLOCK_LENGTH
             + SightingsEncoder.sightingsHeaderLength();
 
-    /** Over eight minutes of a busy shard. */
-    private static final int MAX_SIGHTINGS = 128;
+    /** Over four minutes of a busy shard. */
+    private static final int MAX_SIGHTINGS = 256;
 
     final StampTimeline timeline = new StampTimeline();
 
