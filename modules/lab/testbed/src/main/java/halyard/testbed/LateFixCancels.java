@@ -3,6 +3,8 @@ package halyard.testbed;
 import halyard.orders.Site;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
@@ -43,14 +45,16 @@ final class LateFixCancels implements Scenario.Script {
     private void judgeAStorm(FixSocket late) {
         long startNs = System.nanoTime();
         CompletableFuture<Long> sentNs = CompletableFuture.supplyAsync(() -> sendCancels(late));
-        int wrong = 0;
+        Set<String> refused = new HashSet<>();
         for (int i = 0; i < CANCELS; i++) {
             String answer = late.next("|11=c", "|379=c");
-            wrong += answer.contains("|35=9|") && answer.contains("|39=4|") ? 0 : 1;
+            if (answer.contains("|35=9|") && answer.contains("|39=4|")) {
+                refused.add(answer.replaceAll(".*\\|11=(\\w+).*", "$1"));
+            }
         }
         long answeredNs = System.nanoTime();
         trial.card.atMost("sending took, ms", (sentNs.join() - startNs) / 1e6, SLOWEST_STORM_MS);
-        trial.card.atMost("answers without the order's status", wrong, 0);
+        trial.card.atMost("cancels not told the order's status", CANCELS - refused.size(), 0);
         trial.card.atMost("the last answer took, ms", (answeredNs - sentNs.join()) / 1e6, ANSWER_LIMIT_MS);
     }
 
