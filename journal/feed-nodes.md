@@ -26,3 +26,19 @@ A write to a loopback socket costs about 10 µs, and copying an update into it a
 | Candles | In the engine; read from the history when asked; **a topic of only the trades, and a file.** | A day of them is 140 MB in every checkpoint, and a day's history is 3 billion events. |
 | Depth | Changed levels; **whole, every 100 ms.** | A viewer that missed one needs no repair, and all that stand at one sequence number share the bytes. |
 | Following another node | As a client with a key; **as a member, with no cursor.** | There is no secret to hand out. When the link fails the node loads its books again, and the replicas serve its subscribers meanwhile. |
+
+## Measurements
+
+**No target for staleness has been shown to be met.** Each row is one run of 5 s, from an outside client at North's and South's feed node, on 32 cores that other work kept at a load of over 100. No run had a gap.
+
+| build | actions/s | audience | staleness p50 / p99, ms | drops | cores of three feed nodes |
+| --- | ---: | --- | --- | ---: | ---: |
+| no warm-up | 200,000 | none | | | 1.2 |
+| | | 5,000 binary | 3,490 / 9,634 | 3,636 | 2.6 |
+| | | 10,000 viewers | 109 / 692 | 0 | 4.3 |
+| warmed up, turns 1 ms apart | 400,000, over half rejected | none | | | 0.7 |
+| | | 5,000 binary, of which only half got on in 15 s | 4,293 / 12,517 | 5,620 | 2.3 |
+
+Cold code and the lack of cores are only guesses at the causes. A node without clients now reads its replicas every 10 ms, which was not timed.
+
+`halyard scenario market-data --rate 4000 --seconds 4 --shards 2` passed on 12 cores. Every stream's books equalled the journal's, and the oldest update came after 2.1 s.
