@@ -12,10 +12,13 @@ import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
+import halyard.orders.Notice;
 import halyard.orders.OrderDetails;
 import halyard.orders.OrderTerms;
+import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradingPhase;
 import halyard.referencebook.Input;
 import halyard.referencebook.Market;
 import halyard.referencebook.ReferenceBooks;
@@ -33,6 +36,7 @@ final class ComparedShard {
     final ReferenceBooks reference = new ReferenceBooks();
 
     private final List<String> told = new ArrayList<>();
+    private final List<Notice.StateChange> stateChanges = new ArrayList<>();
     private final Map<List<Long>, MarketControl.Bust> trades = new HashMap<>();
 
     /** What the events have shown of each order, by instrument and order ID. */
@@ -46,6 +50,7 @@ final class ComparedShard {
 
     List<Step> apply(long timeMicros, Input input) {
         told.clear();
+        stateChanges.clear();
         engine.match(timeMicros, out -> write(input, out));
         List<Step> steps = reference.apply(timeMicros, input);
         assertThat(told)
@@ -54,7 +59,28 @@ final class ComparedShard {
                         .flatMap(step -> StepTexts.of(step).stream())
                         .toList());
         assertThat(groupsEnded).isEqualTo(engine.state.position);
+        assertStateChanges(input, steps);
         return steps;
+    }
+
+    /** The reference book has no such step. One is due with a delisting, and with a state that is set during a call. */
+    private void assertStateChanges(Input input, List<Step> steps) {
+        var due = new ArrayList<Integer>();
+        steps.stream().filter(Step.Delisting.class::isInstance).forEach(step -> due.add(step.instrument()));
+        if (input instanceof Input.Configure configure
+                && configure.setting() instanceof Setting.Trading trading
+                && steps.stream().noneMatch(Step.Declined.class::isInstance)
+                && reference.market(trading.subject()).phase() != TradingPhase.CONTINUOUS) {
+            due.add(trading.subject());
+        }
+        assertThat(stateChanges)
+                .as("%s", input)
+                .map(Notice.StateChange::instrument)
+                .isEqualTo(due);
+        for (Notice.StateChange change : stateChanges) {
+            assertThat(change.state())
+                    .isEqualTo(reference.market(change.instrument()).state());
+        }
     }
 
     void assertSameOrders(int instrument) {
@@ -90,6 +116,9 @@ final class ComparedShard {
     private void onEvent(EventReader event) {
         assertThat(event.position).isEqualTo(groupsEnded + 1);
         groupsEnded += event.endsGroup ? 1 : 0;
+        if (event.kind == EventKind.CONTROL && event.control instanceof Notice.StateChange change) {
+            stateChanges.add(change);
+        }
         if (PublicEvents.isSequenced(event)) {
             publicBook(event.action.instrument).onEvent(event);
         }

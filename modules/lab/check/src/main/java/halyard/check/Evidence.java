@@ -47,6 +47,9 @@ final class Evidence {
     }
 
     void onStatus(int instrument, long position, MarketNews.Status status) {
+        if (settings.plainFlow()) {
+            return; // A call that the feed claims excuses nothing.
+        }
         newsOf(instrument).statusesByPosition.put(position, status);
         if (status.phase().isCall()) {
             hasMarket = true;

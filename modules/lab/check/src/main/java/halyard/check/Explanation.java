@@ -169,7 +169,7 @@ final class Explanation {
             case REFUSED_FROZEN -> ack.isOfQuote();
             case REFUSED_EXPIRED -> action.terms().expiresMicros != OrderTerms.NEVER;
             case REFUSED_STOP_PRICE -> action.terms().hasStop() || (named != null && named.isParked());
-            case REFUSED_RISK, REFUSED_TOO_MANY -> !ack.kind.isUrgent();
+            case REFUSED_RISK, REFUSED_TOO_MANY -> market.mayHaveLimits() && !ack.kind.isUrgent();
             default -> ack.outcome.isByRule() && !ack.kind.isUrgent();
         };
         return isPossible ? ack.outcome : null;

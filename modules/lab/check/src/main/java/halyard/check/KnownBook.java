@@ -92,7 +92,8 @@ final class KnownBook {
     }
 
     /** Applies the events of a step that has no ruling, and returns each maker as its trade left it. */
-    List<RestingOrder> follow(long sequence, List<FeedEvent> events, boolean inCall) throws ImpossibleEventException {
+    List<RestingOrder> follow(long sequence, List<FeedEvent> events, boolean inCall, boolean plainFlow)
+            throws ImpossibleEventException {
         forgetWhatIsHidden();
         var makers = new ArrayList<RestingOrder>(0);
         RestingOrder removed = null;
@@ -120,8 +121,11 @@ final class KnownBook {
                             removed != null && removed.id() == event.orderId() && removed.side() == event.side();
                     // A stop that is triggered, or a market order in an uncross, is shown under the number that it has
                     // long had.
+                    boolean isPossible = plainFlow
+                            ? (removed != null ? isMoved : event.orderId() == sequence)
+                            : event.orderId() <= sequence;
                     require(
-                            orders.find(event.orderId()) == null && event.orderId() <= sequence,
+                            isPossible && orders.find(event.orderId()) == null,
                             event,
                             "is neither a new order nor the one just removed");
                     add(sequence, event, isMoved ? removed : null, inCall);

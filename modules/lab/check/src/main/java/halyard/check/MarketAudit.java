@@ -52,6 +52,11 @@ final class MarketAudit {
         return evidence.hasMarket;
     }
 
+    /** Whether a risk limit, or one on the number of orders with terms, may refuse an order. */
+    boolean mayHaveLimits() {
+        return !evidence.settings.plainFlow();
+    }
+
     boolean isInCall() {
         return inCall;
     }

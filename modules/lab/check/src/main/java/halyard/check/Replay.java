@@ -64,8 +64,9 @@ final class Replay {
         } else {
             AckedAction acked = step.acked.get(0);
             var explanation = new Explanation(book, market, step, events, everyIdIsKnown);
-            findings.count(
-                    verdictOn(acked, explanation, !book.isWhole && (evidence.hasMarket || showsNewPeak(events))));
+            boolean mayBeHidden =
+                    !evidence.settings.plainFlow() && !book.isWhole && (evidence.hasMarket || showsNewPeak(events));
+            findings.count(verdictOn(acked, explanation, mayBeHidden));
             if (acked.sentHere()) {
                 ruling = explanation.rulings.size() == 1 ? explanation.rulings.get(0) : null;
                 events = events != null ? events : commonEvents(explanation.rulings, book);
@@ -147,7 +148,8 @@ final class Replay {
         market.onUnexplained();
         if (book != null && events != null) {
             try {
-                return book.follow(sequence, events, market.isInCall() || market.mayInterrupt());
+                return book.follow(
+                        sequence, events, market.isInCall() || market.mayInterrupt(), evidence.settings.plainFlow());
             } catch (KnownBook.ImpossibleEventException e) {
                 findings.report(Promise.RIGHT, survivor, "is impossible: " + e.getMessage());
             }

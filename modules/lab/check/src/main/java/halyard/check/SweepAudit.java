@@ -98,8 +98,9 @@ final class SweepAudit {
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
             case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
+            case NONE, BLOCK, END_OF_DAY -> true;
             case SELF_TRADE, REQUOTE -> false;
-            default -> true;
+            default -> !evidence.settings.plainFlow();
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

@@ -159,6 +159,14 @@ class ControlsTest {
     }
 
     @Test
+    void noDeskCancelsAnOrderOfPlainFlow() {
+        venue.cancelCause = CancelCauseCode.OPERATOR;
+        cancel(1, 7, "a");
+
+        assertViolates(Promise.RIGHT, "nothing asked to be cancelled");
+    }
+
+    @Test
     void subscribersMustAgreeOnAChangeOfStatus() {
         ScriptedClient first = venue.subscribe(true);
         ScriptedClient second = venue.subscribe(true);

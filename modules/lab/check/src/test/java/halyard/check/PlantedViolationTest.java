@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each test plants one violation in a clean run, and expects it under exactly the right promises. */
 class PlantedViolationTest {
+    private static final CheckSettings ANY_FLOW = CheckSettings.SIMULATION.withWholeHistory(false);
+
     private final ScriptedVenue venue = new ScriptedVenue();
     private final ScriptedClient alice = venue.logon(1);
     private final ScriptedClient bob = venue.logon(2);
@@ -366,6 +368,47 @@ class PlantedViolationTest {
     }
 
     @Test
+    void aFilledOrderThatReappears() {
+        venue.subscribe(true);
+        trade();
+        venue.sequence(9, order(7, "x1", Side.SELL, 100, 10));
+        last(FeedUpdateDecoder.TEMPLATE_ID).update().eventsCount(1).next().orderId(1);
+        assertBrokenOnlyOnPlainFlow("is neither a new order nor the one just removed", Promise.RIGHT);
+    }
+
+    @Test
+    void twoStepsAtOnePosition() {
+        venue.subscribe(true);
+        venue.sequence(9, order(7, "x1", Side.SELL, 100, 10));
+        venue.sequence(9, order(7, "x2", Side.SELL, 100, 10));
+        last(FeedUpdateDecoder.TEMPLATE_ID).update().position(1);
+        assertBrokenOnlyOnPlainFlow("has no later position", Promise.ORDERED);
+    }
+
+    @Test
+    void aRefusalByARiskLimitThatNobodySet() {
+        venue.send(alice, order(1, "a1", Side.SELL, 100, 10));
+        last(AckDecoder.TEMPLATE_ID).ack().outcome(OutcomeCode.REFUSED_RISK).openQuantity(0);
+        assertBrokenOnlyOnPlainFlow("the rules give [RESTED", Promise.RIGHT);
+    }
+
+    @Test
+    void anOrderThatTradesTwiceInOneMatchAsAnIcebergWould() {
+        venue.subscribe(true);
+        venue.sequence(9, order(7, "x1", Side.SELL, 100, 10));
+        venue.sequence(9, order(7, "x2", Side.SELL, 100, 10));
+        venue.send(bob, order(2, "b1", Side.BUY, 100, 15));
+        last(FeedUpdateDecoder.TEMPLATE_ID)
+                .update()
+                .eventsCount(2)
+                .next()
+                .next()
+                .orderId(1);
+        assertThat(venue.check(false).count(Verdict.CONTRADICTED)).isOne();
+        assertThat(venue.check(ANY_FLOW).count(Verdict.BOOK_UNKNOWN)).isOne();
+    }
+
+    @Test
     void aFillAtTheWrongPrice() {
         trade();
         last(FillReportDecoder.TEMPLATE_ID).fill().price(101);
@@ -439,6 +482,11 @@ class PlantedViolationTest {
         Frame first = venue.frames(template).get(0);
         venue.frames.remove(first);
         venue.frames.add(venue.frames.indexOf(venue.frames(template).get(0)) + 1, first);
+    }
+
+    private void assertBrokenOnlyOnPlainFlow(String wording, Promise promise) {
+        assertBroken(wording, promise);
+        assertThat(venue.check(ANY_FLOW).violations()).isEmpty();
     }
 
     private void assertBroken(String wording, Promise... promises) {

@@ -179,9 +179,13 @@ final class ScriptedVenue {
     }
 
     CheckResult check(boolean wholeHistory) {
+        return check(CheckSettings.SIMULATION.withWholeHistory(wholeHistory).withPlainFlow(true));
+    }
+
+    CheckResult check(CheckSettings settings) {
         var record = RecordWriter.inMemory();
         writeTo(record);
-        return Checker.check(record, CheckSettings.SIMULATION.withWholeHistory(wholeHistory));
+        return Checker.check(record, settings);
     }
 
     /** Records the frames, with the clients spread over two lanes, and closes the record. */

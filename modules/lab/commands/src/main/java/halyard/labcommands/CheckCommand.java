@@ -35,6 +35,12 @@ public final class CheckCommand implements Callable<Integer> {
             description = "The venue was new and had no other client, so the record must explain all that it did.")
     boolean wholeHistory;
 
+    @Option(
+            names = "--plain-flow",
+            description =
+                    "The venue had no orders with terms, calls, risk limits or desk commands, so nothing is put down to those.")
+    boolean plainFlow;
+
     @Spec
     @Nullable
     CommandSpec spec;
@@ -45,7 +51,8 @@ public final class CheckCommand implements Callable<Integer> {
                 records,
                 CheckSettings.standard()
                         .withAnswerLimit(Duration.ofMillis(answerLimitMs))
-                        .withWholeHistory(wholeHistory));
+                        .withWholeHistory(wholeHistory)
+                        .withPlainFlow(plainFlow));
         Objects.requireNonNull(spec).commandLine().getOut().println(result);
         return result.passed() ? 0 : 1;
     }

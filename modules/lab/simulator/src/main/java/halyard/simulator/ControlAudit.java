@@ -84,10 +84,10 @@ final class ControlAudit {
             venue.tally.addAll(replay.tally);
             replay.accepted.forEach(accepted::remove);
             answered.removeAll(replay.answered);
+            long readThrough = venue.hasMarket ? replay.position : Long.MAX_VALUE;
             for (SimulatedClient client : venue.clients) {
                 client.statusAudits()
-                        .forEach(audit ->
-                                audit.verify(replay.shard, replay.statusChanges, replay.position, venue.tally));
+                        .forEach(audit -> audit.verify(replay.shard, replay.statusChanges, readThrough, venue.tally));
             }
             replay.requireGone(
                     new Sweep(CancelCause.DISCONNECT, 0, owner -> hasLeft.test(owner.session()), 0, replay.sequences));

@@ -55,6 +55,9 @@ final class SimulatedVenue {
     final List<SimulatedGateway> gateways = new ArrayList<>();
     final List<SimulatedClient> clients = new ArrayList<>();
 
+    /** Whether the checks must allow for terms, calls, risk limits and desk commands. */
+    boolean hasMarket;
+
     private final RecordWriter record = RecordWriter.inMemory();
     private final List<Consumer<LogLine>> logListeners = new ArrayList<>();
     private final Map<Integer, Long> ackedThrough = new HashMap<>();
@@ -283,7 +286,7 @@ final class SimulatedVenue {
             awaitStream("the end of a client's streams", client::streamPosition);
         }
         record.close();
-        CheckResult result = Checker.check(record, CheckSettings.SIMULATION);
+        CheckResult result = Checker.check(record, CheckSettings.SIMULATION.withPlainFlow(!hasMarket));
         if (!result.passed()) {
             throw new SimulationFailure(result.violations().toString());
         }

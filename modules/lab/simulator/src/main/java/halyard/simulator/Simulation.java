@@ -45,6 +45,7 @@ final class Simulation {
         int shards = sharesEngines() ? 3 : isLarge ? 2 : 1;
         venue = new SimulatedVenue(
                 world, shards, sharesEngines() ? shards : 1, hasManyGateways() ? 3 : 1, settingsFor(world), log);
+        venue.hasMarket = hasMarket();
         queries = new QueryAudit(venue);
         trading = new RandomTrading(venue, queries, hasMarket());
     }

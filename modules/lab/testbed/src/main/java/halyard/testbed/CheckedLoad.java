@@ -64,11 +64,12 @@ final class CheckedLoad {
         load = new LoadRun(tuning.apply(settings), traffic.parts());
     }
 
-    /** Sends all that the cluster ever gets, and checks it. */
+    /** Sends all that the cluster ever gets, which must be plain flow, and checks it. */
     Findings run(Runnable script, Consumer<Progress> onProgress) throws IOException {
         List<String> problems = new ArrayList<>();
         LoadReport report = send(script, onProgress, problems);
-        return new Findings(report, check(true, problems), problems);
+        return new Findings(
+                report, check(CheckSettings.standard().withWholeHistory(true).withPlainFlow(true), problems), problems);
     }
 
     /** The script runs on its own thread once the first rows are out. If it throws, the load stops early. */
@@ -91,14 +92,13 @@ final class CheckedLoad {
     }
 
     /** Stops the cluster first, because the check needs its cores and memory. */
-    CheckResult check(boolean wholeHistory, List<String> problems) throws IOException {
+    CheckResult check(CheckSettings settings, List<String> problems) throws IOException {
         scratch.cluster().crashes().stream()
                 .filter(crash -> !problems.contains(crash))
                 .forEach(problems::add);
         scratch.stopNodes();
         narrator.accept(Text.format("Checking what the clients saw of %,d actions...", offered));
-        CheckResult check = Checker.check(
-                Objects.requireNonNull(record), CheckSettings.standard().withWholeHistory(wholeHistory));
+        CheckResult check = Checker.check(Objects.requireNonNull(record), settings);
         check.violations().forEach(violation -> problems.add("promise " + violation.promise() + " was broken"));
         return check;
     }

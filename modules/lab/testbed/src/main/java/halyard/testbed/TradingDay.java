@@ -81,6 +81,7 @@ final class TradingDay implements Scenario.Script {
 
     @Override
     public void play() {
+        trial.expectMarket();
         trial.start();
         prepare();
         LoadReport report = trial.load(traffic(), load -> {

@@ -4,6 +4,7 @@ import halyard.admin.ClusterException;
 import halyard.admin.ShardOperator;
 import halyard.admin.Wait;
 import halyard.check.CheckResult;
+import halyard.check.CheckSettings;
 import halyard.check.Verdict;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
@@ -55,6 +56,7 @@ final class Trial {
     private int loads;
     private int returns;
     private boolean firstIsRecorded;
+    private boolean hasMarket;
     private long nextProgressNs;
     private boolean diskRanLow;
 
@@ -174,6 +176,11 @@ final class Trial {
     LoadReport loadBeside(Traffic traffic, UnaryOperator<LoadSettings> tuning, Consumer<CheckedLoad> script) {
         CheckedLoad load = prepare(traffic, null, settings -> tuning.apply(settings.warmUp(false)));
         return load.send(() -> script.accept(load), progress -> {}, problems);
+    }
+
+    /** Has the check allow for terms, calls, risk limits and desk commands. */
+    void expectMarket() {
+        hasMarket = true;
     }
 
     Audience audience() {
@@ -300,7 +307,10 @@ final class Trial {
     List<CheckResult> check() throws IOException {
         List<CheckResult> results = new ArrayList<>();
         for (CheckedLoad load : recorded) {
-            results.add(load.check(firstIsRecorded && results.isEmpty(), problems));
+            CheckSettings settings = CheckSettings.standard()
+                    .withWholeHistory(firstIsRecorded && results.isEmpty())
+                    .withPlainFlow(!hasMarket);
+            results.add(load.check(settings, problems));
         }
         results.stream().filter(result -> !result.passed()).forEach(result -> narrator.accept(result.toString()));
         return results;
