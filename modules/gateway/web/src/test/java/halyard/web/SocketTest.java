@@ -131,6 +131,18 @@ class SocketTest extends VenueTest {
     }
 
     @Test
+    void aConnectionThatLosesItsSessionToALowerRankMayDialAgain() {
+        try (Stream higher = logOnWithGeneration(2L << 32);
+                Stream lower = logOnWithGeneration(1L << 32)) {
+            assertClosed(higher, "unavailable");
+            try (Stream again = logOnWithGeneration((2L << 32) + 1)) {
+                assertClosed(lower, "superseded");
+                assertHas(again.ask("{'type':'depth','instrument':'I20'}"), "{'bids':[]}");
+            }
+        }
+    }
+
+    @Test
     void aLogonOnAnOlderConnectionLeavesTheNewerAlone() {
         var predecessor = new Stream(north.address());
         try (Stream successor = north.session(31)) {
@@ -253,6 +265,12 @@ class SocketTest extends VenueTest {
         try (Stream stream = south.stream("'session':9,'cursors':[{'shard':0,'position':'0','report_number':'3'}]")) {
             assertHas(stream.next(), "{'ref_id':'b','cancel_cause':'disconnect'}");
         }
+    }
+
+    private Stream logOnWithGeneration(long generation) {
+        Stream stream = north.stream("'session':37,'generation':'" + generation + "'");
+        stream.awaitHeartbeat(shard -> true);
+        return stream;
     }
 
     private static void assertClosed(Stream stream, String cause) {

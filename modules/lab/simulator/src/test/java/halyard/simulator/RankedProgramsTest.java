@@ -10,10 +10,12 @@ import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
 import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -67,6 +69,81 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
+    void aPausedNewerGetsItsSessionBackFromAnOlderThatMovedToItsGateway() {
+        var older = new Program(Site.NORTH, 0, Site.SOUTH);
+        assertThat(older.buys(1)).isTrue();
+        var newer = new Program(Site.SOUTH, 0);
+        assertThat(newer.buys(1)).isTrue();
+        assertThat(older.refusals).isEmpty();
+
+        newer.loop.pause();
+        run(1700);
+        venue.gateway(Site.NORTH).loop().kill();
+        run(1300);
+        newer.loop.resume();
+        run(2000);
+
+        assertThat(newer.buys(1)).isTrue();
+        assertThat(older.buys(1)).isFalse();
+        assertThat(older.refusals).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "-1, true", "0, false"})
+    void anOlderThatNoShardHeardOfYieldsToANewer(int newersClockHours, boolean newerActsInTheCut) {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.NORTH, newersClockHours);
+        if (newerActsInTheCut) {
+            assertThat(newer.buys(1)).isTrue();
+        }
+        heal();
+        if (!newerActsInTheCut) {
+            assertThat(newer.buys(1)).isTrue();
+        }
+
+        assertThat(older.buys(1)).isFalse();
+
+        assertThat(older.refusals).hasSize(1);
+        assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    @Test
+    void anOlderThatNoShardHeardOfGoesOnIfTheNewerHasEnded() {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.NORTH, 0);
+        assertThat(newer.buys(2)).isTrue();
+        newer.loop.kill();
+        heal();
+
+        assertThat(List.of(older.buys(1), older.buys(2))).containsOnly(true);
+    }
+
+    @Test
+    void aNewerThatNoShardHeardOfStillReplacesAnOlder() {
+        var older = new Program(Site.NORTH, 0);
+        Program newer = startInCutOffWest();
+        assertThat(older.buys(1)).isTrue();
+        heal();
+
+        assertThat(newer.buys(1)).isTrue();
+        assertThat(older.buys(1)).isFalse();
+    }
+
+    @Test
+    @KnownBug("logon-that-reached-no-shard")
+    void anOlderThatNoShardHeardOfYieldsAfterItHasDialledAgain() {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.NORTH, 0);
+        newer.buys(1);
+        network.resetLinksOf(older.loop);
+        heal();
+
+        older.buys(1);
+
+        assertThat(newer.buys(1)).isTrue();
+    }
+
+    @Test
     void twoIdleConnectionsWithDifferentGracePeriodsJournalNothing() {
         logOn(Site.NORTH).cancelOnDisconnect(1000);
         logOn(Site.SOUTH).cancelOnDisconnect(2000);
@@ -76,6 +153,16 @@ final class RankedProgramsTest extends PlainScenario {
         run(3000);
 
         assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
+    }
+
+    private Program startInCutOffWest() {
+        network.isolate(WEST);
+        return new Program(Site.WEST, 0);
+    }
+
+    private void heal() {
+        network.heal();
+        run(5000);
     }
 
     private void setShardRunning(int shard, boolean isRunning) {
@@ -89,7 +176,7 @@ final class RankedProgramsTest extends PlainScenario {
         run(3000);
     }
 
-    /** A library that knows one gateway. */
+    /** A library that knows only the gateways of the sites given. */
     private final class Program implements ClientListener {
         final List<String> refusals = new ArrayList<>();
         final FakeLoop loop;
@@ -97,11 +184,14 @@ final class RankedProgramsTest extends PlainScenario {
         private final ClientCore core;
         private long lastAcked;
 
-        Program(Site site, int clockHours) {
+        Program(Site site, int clockHours, Site... others) {
             loop = world.newLoop("program", site.ordinal());
             loop.jumpWallClock(clockHours * HOUR_MICROS);
             var settings = new ClientSettings(
-                    List.of(new GatewayAddress(site, venue.gateway(site).node.address())),
+                    Stream.concat(Stream.of(site), Stream.of(others))
+                            .map(each -> new GatewayAddress(
+                                    each, venue.gateway(each).node.address()))
+                            .toList(),
                     site,
                     SimulatedVenue.KEY,
                     1,

@@ -409,7 +409,9 @@ final class Connection implements LinkHandler, Client {
         if (cause == EndCause.BAD_CURSOR && version.knowsCuts()) {
             Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));
         }
-        if (cause == EndCause.SUPERSEDED) {
+        if (cause == EndCause.SUPERSEDED && ticket.outranksTaker()) {
+            close(CloseCode.UNAVAILABLE, LogonOrder.TAKEN_BY_EARLIER);
+        } else if (cause == EndCause.SUPERSEDED) {
             superseded = true;
             int[] eras = eras();
             server.superseded.add(() -> closeAsSuperseded(reason, eras));

@@ -362,9 +362,11 @@ final class SocketSession implements Client {
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
             connection.refuseCursors(reason, Rewind.ofEach(logonCursors, core));
-            return;
+        } else if (cause == EndCause.SUPERSEDED && connection.ticket.outranksTaker()) {
+            connection.close(Closing.UNAVAILABLE, LogonOrder.TAKEN_BY_EARLIER);
+        } else {
+            connection.close(Closing.of(cause), reason);
         }
-        connection.close(Closing.of(cause), reason);
     }
 
     private void dispatch(String type, long request, Fields fields, Deadline deadline) {

@@ -17,6 +17,9 @@ public final class LogonOrder {
     /** A client pings at least once a second. */
     public static final long RESPONSIVE_NS = 1_500_000_000;
 
+    /** Why a connection that {@linkplain Ticket#outranksTaker outranks its taker} is closed. */
+    public static final String TAKEN_BY_EARLIER = "an earlier client took the session; log on again with the cursors";
+
     /** A dead client's last bytes may arrive this long after its successor's logon. */
     private static final long IN_FLIGHT_NS = 100_000_000;
 
@@ -38,6 +41,11 @@ public final class LogonOrder {
             return (rank != 0 && otherRank != 0 && rank != otherRank)
                     ? rank > otherRank
                     : startedMicros > other.startedMicros;
+        }
+
+        boolean outranks(Program other) {
+            return other.generation != Generation.NONE
+                    && Generation.rankOf(generation) > Generation.rankOf(other.generation);
         }
     }
 
@@ -116,6 +124,11 @@ public final class LogonOrder {
 
         public void release() {
             holders.remove(key, this);
+        }
+
+        /** Whether it lost its session to a lower rank. The shards will stop that program, so this one must dial again. */
+        public boolean outranksTaker() {
+            return taker != null && program.outranks(taker.program);
         }
 
         /** For one that was superseded. Unless the holder says that it started later, its logon may be a dead program's. */
