@@ -48,6 +48,7 @@ A refused library stops. It asks for a new rank only if some shard had no part i
 Only then can the other be an earlier one that has ended.
 
 A program with saved cursors now waits one round trip for its first logon's answer, as one without them did. If no shard answers, it acts without a generation until one does.
+If another program was ranked meanwhile, it then [gets rank 0](bugs/late-offer-ousts-later.md).
 Two living programs that no shard ranked both have no order but their counts, and an operator's cut can lose a rank. Either way exactly one goes on.
 
 The fence stays for released clients, and for libraries that are told to share their session. A connection with a generation still raises it, and obeys one that a connection without has raised.

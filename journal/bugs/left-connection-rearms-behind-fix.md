@@ -10,6 +10,8 @@
 
 **Fix.** Each shard journals a connection's [rank](../generations.md#ranks) when it arrives, and a FIX logon gets a higher one.
 
+**Still open** if the earlier logon [has reached no shard](logon-that-reached-no-shard.md).
+
 **Cost.** One entry on each shard for each FIX logon.
 
 **Test.** `MoveTest`.

@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -38,6 +39,21 @@ class MoveTest extends SharedVenue {
     }
 
     @Test
+    @KnownBug(value = "logon-that-reached-no-shard", race = true)
+    void aLogonOutranksAnInventedGenerationThatHasReachedNoShard() {
+        long startedMicros = (System.currentTimeMillis() - 1000) * 1000;
+
+        assertThat(orderBehindALaterLogon(venue().newSession(), startedMicros, false))
+                .isEqualTo(PASSED);
+    }
+
+    @Test
+    @KnownBug(value = "logon-that-reached-no-shard", race = true)
+    void evenIfThatGenerationIsAheadOfTheClock() {
+        assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD, false)).isEqualTo(PASSED);
+    }
+
+    @Test
     void logonsKeepTheirOrderOnAShardThatWasAwayForThem(@TempDir Path folder) throws InterruptedException {
         try (var venue = new TestVenue(folder)) {
             assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
@@ -53,13 +69,13 @@ class MoveTest extends SharedVenue {
                 CompletableFuture<Boolean> thaw = venue.freezeGateway(NORTH);
                 try {
                     List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
-                    enter(next, "first");
+                    answerOnceShardIsBack(next, "first").has("150=0|11=first");
                 } finally {
                     thaw.complete(true);
                 }
 
                 assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo(PASSED);
-                answerTo(old, "late").has("35=5|58=" + PASSED);
+                answerOnceShardIsBack(old, "late").has("35=5|58=" + PASSED);
                 enter(next, "second");
             }
         }
@@ -85,12 +101,17 @@ class MoveTest extends SharedVenue {
         }
     }
 
+    /** On the first shard. It skips the reports of the session's other orders. */
     private static void enter(RawClient client, String id) {
-        answerTo(client, id).has("150=0|11=" + id);
+        Received answer = client.ask(order(id, 1, "S1", "buy", "1", "5"));
+        while (answer.get(11).startsWith("other-")) {
+            answer = client.next();
+        }
+        answer.has("150=0|11=" + id);
     }
 
     /** Sends an order to the first shard until that is back. It skips the reports of the session's other orders. */
-    private static Received answerTo(RawClient client, String id) {
+    private static Received answerOnceShardIsBack(RawClient client, String id) {
         String order = order(id, 1, "S1", "buy", "1", "5");
         Received answer = client.ask(order);
         while (!answer.get(35).equals("5")
@@ -101,7 +122,11 @@ class MoveTest extends SharedVenue {
     }
 
     private String orderBehindALaterLogon(int session, long generation) {
-        return venue().sendOrderOutsideFix(session, generation, () -> {
+        return orderBehindALaterLogon(session, generation, true);
+    }
+
+    private String orderBehindALaterLogon(int session, long generation, boolean awaitsShard) {
+        return venue().sendOrderOutsideFix(session, generation, awaitsShard, () -> {
             try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
                 enter(next, "later-" + session);
             }

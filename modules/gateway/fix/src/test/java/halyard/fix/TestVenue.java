@@ -290,11 +290,11 @@ public final class TestVenue implements AutoCloseable {
     }
 
     String sendOrderOutsideFix(int session, long generation) {
-        return sendOrderOutsideFix(session, generation, () -> {});
+        return sendOrderOutsideFix(session, generation, true, () -> {});
     }
 
-    /** {@code meanwhile} runs between its logon and its order. */
-    String sendOrderOutsideFix(int session, long generation, Runnable meanwhile) {
+    /** {@code meanwhile} runs between its logon and its order. With {@code awaitsShard}, the shard hears of the logon first. */
+    String sendOrderOutsideFix(int session, long generation, boolean awaitsShard, Runnable meanwhile) {
         var opened = new CompletableFuture<OrderSender>();
         var mayAct = new CompletableFuture<Boolean>();
         var fate = new CompletableFuture<String>();
@@ -304,7 +304,8 @@ public final class TestVenue implements AutoCloseable {
                 opened.complete(new OrderSender(core, session, generation, mayAct::isDone, fate));
                 return core;
             });
-            opened.thenCompose(sender -> sender.logonReachedTheShard)
+            opened.thenCompose(sender ->
+                            awaitsShard ? sender.logonReachedTheShard : CompletableFuture.completedFuture(false))
                     .orTimeout(20, TimeUnit.SECONDS)
                     .join();
             meanwhile.run();

@@ -1,0 +1,16 @@
+# A late offer let the earlier program stop the later
+
+**Found by** a tester, on real processes.
+
+**How it showed.** Program A logs on in West while that is cut off. Its replacement B logs on in North 3 s later, and trades. When West came back, A traded and B stopped.
+
+**Cause.** A's gateway kept asking for its [rank](../generations.md#ranks), so that was journaled after B's.
+
+**Fix.** A gateway that still asks 0.5 s after the logon first learns when the shard last ranked a program. It dates the logon on the shard's clock: the time of its own rank's entry, less how long it has waited.
+If the other rank is over 1 s later than that, it offers rank 0. The program then stops for a connected rival that has acted, and asks again if the rival has ended.
+
+Giving every late offer rank 0 would be simpler. But a replacement that starts during a takeover would then lose to its predecessor.
+
+**Cost.** One more entry on each shard, and a round trip, for a late offer. [Some cases remain](logon-that-reached-no-shard.md).
+
+**Test.** `RankedProgramsTest`.
