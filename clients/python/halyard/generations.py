@@ -12,6 +12,10 @@ class Generations:
         self._outranks_all_earlier = False
         self._acted_on: set[int] = set()
 
+    @property
+    def needs_offer(self) -> bool:
+        return not self._last
+
     def for_logon(self) -> Json:
         return self._next() if self._last else {"wants_generation": True}
 

@@ -129,7 +129,7 @@ class ScriptedGateway:
             self.defers_start = request.get("defers_start", False)
             if "generation" in request:
                 self.generations.append(int(request["generation"]))
-            if request.get("wants_generation"):
+            if request.get("wants_generation") and any(self.reachable):
                 generation = str(len(self._peers) << 32)
                 offer = {"generation": generation, "from_every_shard": self.offers_from_every_shard}
                 peer.send({"type": "generation_offer", **offer})

@@ -80,6 +80,16 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.north.offers_from_every_shard = False
         await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=True)
 
+    async def test_it_awaits_its_offer_at_a_cut_off_gateway_until_another_reaches_a_shard(self) -> None:
+        self.north.reachable = self.south.reachable = [False, False]
+        await self.connect([self.north.url, self.south.url])
+        await asyncio.sleep(1.5)
+        self.assertEqual(len(self.north.sessions + self.south.sessions), 1)
+
+        other = self.south if self.north.sessions else self.north
+        other.reachable = [True, True]
+        await until(lambda: other.generations)
+
     async def assert_stops_for_a_later_generation(self, client: Client, is_connected: bool) -> None:
         self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62), "connected": is_connected})
         with self.assertRaisesRegex(Refused, "taken the session over"):
