@@ -71,7 +71,8 @@ public final class NameResolver {
         id.set(name);
         for (int links = 0; links <= MAX_STRAY_LINKS; links++) {
             Use use = uses.of(id, named);
-            if (!use.isAmendment() || named.equals(id)) {
+            // The result may be journaled, and no replica could read an empty ID back.
+            if (!use.isAmendment() || named.equals(id) || named.isEmpty()) {
                 return switch (use) {
                     case PENDING -> Resolution.PENDING;
                     case NONE -> Resolution.UNUSED;

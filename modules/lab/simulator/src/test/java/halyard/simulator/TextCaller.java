@@ -25,9 +25,13 @@ final class TextCaller implements LinkHandler {
     }
 
     void post(String path, String fields) {
+        postTo("/v1/orders" + path, fields);
+    }
+
+    void postTo(String path, String fields) {
         String body = objectOf(fields);
-        write("POST /v1/orders" + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY
-                + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+        write("POST " + path + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY + "\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body);
     }
 
     void becomeWebSocket() {

@@ -6,6 +6,7 @@ import halyard.history.IdState;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
 import halyard.orders.ClientId;
+import halyard.orders.OrderStatus;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
@@ -49,7 +50,7 @@ final class MatchedNames implements IdUses {
         if (!history.readEnding(account, instrument, id, ending)) {
             return Use.PENDING;
         }
-        if (ending.orderId != 0) {
+        if (ending.orderId != 0 || ending.status == OrderStatus.QUOTE) {
             return Use.NEW_ORDER;
         }
         if (!read(id)) {
