@@ -88,3 +88,16 @@ Flat attempts outside the heap were not built: the whole table is now 7% of the 
 - A crowd's worker spends 39% in sends and 7% in reads. It waits for a core half as long as it runs, while some are idle.
 - On a busy host the first worker's own code took five times what the benchmark shows, with a flat profile. Its cost on a calm cluster was not measured again.
 - A replica now sends each gateway two streams, so twice the blocks' headers. It could merge empty excerpts.
+
+## Why filling stayed
+
+We ran the site's loss in `resubmit-storm` once more for each, in turn, on a machine that was also compiling. Each release had its own generator.
+
+| | rejected | last reject, s after the kill | North's p99.9, ms | the generator's lag at the p99, ms |
+| --- | ---: | ---: | ---: | ---: |
+| filling, with late arrivals spread | 302,000 | 3.5 | 1,913 | 91 |
+| all spread | 280,000 | 3.1 | 2,001 | 134 |
+| 0.2.0 | 1,604,000 | 6.7 | 2,855 | 427 |
+
+That shows no gain to pay seven cores for. At 1.2 million/s with no fault, though, one run of filling rejected 22%, where 0.2.0 had a p99 of 29 ms and no reject a minute later, on a calmer machine.
+The hot matcher was 86% busy against 50%, some of it on the retries. We have not found which stage gives first.

@@ -10,6 +10,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel that named an invalid replace left the order resting](cancel-behind-invalid-replace.md)
 - [A cancel that named a rejected replace was refused for good](cancel-behind-rejected-replace.md)
 - [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
+- [A chain that began with a quote stopped its shard](chain-to-quote-stops-shard.md)
 - [After a takeover, a sound chain was called invalid](chain-invalid-after-takeover.md)
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)

@@ -71,7 +71,7 @@ public final class NameResolver {
         id.set(name);
         for (int links = 0; links <= MAX_STRAY_LINKS; links++) {
             Use use = uses.of(id, named);
-            // The result may be journaled, and no replica could read an empty ID back.
+            // Nothing could read an empty ID back.
             if (!use.isAmendment() || named.equals(id) || named.isEmpty()) {
                 return switch (use) {
                     case PENDING -> Resolution.PENDING;
