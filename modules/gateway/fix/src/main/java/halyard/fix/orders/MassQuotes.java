@@ -79,7 +79,10 @@ final class MassQuotes {
                 && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
             throw new Invalid(Refusals.OTHER, "QuoteCancelType 4 (all) takes no Symbol; 1 does");
         } else {
-            request.body = new CancelAll(request);
+            request.body = () -> risk.send(
+                    request,
+                    RiskChange.pullQuotes(request.action.account),
+                    repeat -> beginAck(request, CANCELLED_ALL, repeat));
         }
         while (!recent.isEmpty() && !requests.isUnanswered(recent.element())) {
             recent.remove();
@@ -216,36 +219,6 @@ final class MassQuotes {
                 members.forEach(entry -> entry.write(out));
             });
             context.sender().send();
-        }
-    }
-
-    /** It takes another way to the shards than quotes do, so it waits until those before it are answered. */
-    private final class CancelAll implements AccountRequest {
-        private final Request request;
-        private final List<Request> earlier = recent.stream()
-                .filter(other -> other.type == MsgType.MASS_QUOTE)
-                .toList();
-
-        CancelAll(Request request) {
-            this.request = request;
-        }
-
-        @Override
-        public boolean isEarly() {
-            return earlier.stream().anyMatch(requests::isUnanswered);
-        }
-
-        @Override
-        public void send() {
-            if (isEarly()) {
-                requests.take(request.number);
-                risk.refusals().retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
-            } else {
-                risk.send(
-                        request,
-                        RiskChange.pullQuotes(request.action.account),
-                        repeat -> beginAck(request, CANCELLED_ALL, repeat));
-            }
         }
     }
 

@@ -1,12 +1,15 @@
 package halyard.gateway.core.queries;
 
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.orders.PullTurn;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.FirmRequest;
+import halyard.orders.MarketControl;
 import halyard.orders.RejectCause;
+import halyard.orders.SessionKey;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +36,7 @@ final class RiskChangeCall {
 
     void start(List<Shard> shards, long answerByNs) {
         unanswered = shards.size();
-        shards.forEach(shard -> shard.queries.start(new Part(shard.replicas), answerByNs));
+        shards.forEach(shard -> shard.queries.start(new Part(shard), answerByNs));
     }
 
     private void onPartEnded() {
@@ -41,6 +44,9 @@ final class RiskChangeCall {
             return;
         }
         session.pendingQueries--;
+        if (!session.isOpen()) {
+            return;
+        }
         if (verdicts.contains(FirmRequest.Verdict.NO_ROOM)) {
             session.client.onInvalid(
                     request, "a shard has all the limits, blocks or protections that it takes; any others have obeyed");
@@ -55,9 +61,18 @@ final class RiskChangeCall {
 
     private final class Part extends Query {
         private final Replicas replicas;
+        private final @Nullable PullTurn turn;
 
-        Part(Replicas replicas) {
-            this.replicas = replicas;
+        Part(Shard shard) {
+            replicas = shard.replicas;
+            boolean keepsPlace =
+                    change.control() instanceof MarketControl.PullQuotes && SessionKey.number(session.key) != 0;
+            turn = keepsPlace ? shard.router.placePull(session, () -> state == State.DONE) : null;
+        }
+
+        @Override
+        public boolean isReady() {
+            return turn == null || turn.hasCome();
         }
 
         @Override
@@ -72,7 +87,8 @@ final class RiskChangeCall {
 
         @Override
         public boolean isAbandoned() {
-            return !session.isOpen();
+            // A client may pull its quotes and leave.
+            return turn == null ? !session.isOpen() : session.isRevoked();
         }
 
         @Override
