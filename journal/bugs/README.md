@@ -136,6 +136,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A library's resend could swap a mass cancel and an order](resent-mass-cancel-takes-later-orders.md)
 - [A dead connection switched cancel-on-disconnect back on](stale-presence-cancels-orders.md)
 - [A client that came back to a standby connection did not fence the one that it left](standby-raises-no-fence.md)
+- [A pull of quotes missed earlier quotes and took later ones](pull-of-quotes-out-of-order.md)
 
 ## Answers that name no request
 
