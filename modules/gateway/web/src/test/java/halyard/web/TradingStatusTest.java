@@ -69,8 +69,7 @@ class TradingStatusTest extends VenueTest {
     @Test
     void theWholeFeedHasNewListingsButNotOneThatLostItsId() {
         try (Stream stream = north.session(0)) {
-            stream.ask("{'type':'subscribe','status':true,'snapshot':false}");
-            stream.awaitHeartbeat(shard -> shard.hasNonNull("feed_position"));
+            subscribeFromNow(stream);
 
             int id = new VenueOperator(venue.venue())
                     .list("NEW", Step.parse("0.5"), Step.ONE)
@@ -102,8 +101,7 @@ class TradingStatusTest extends VenueTest {
     @Test
     void aSettingForAnInstrumentThatWasNeverListedClosesNoFeed() {
         try (Stream live = north.session(0)) {
-            live.ask("{'type':'subscribe','status':true,'snapshot':false}");
-            live.awaitHeartbeat(shard -> shard.hasNonNull("feed_position"));
+            subscribeFromNow(live);
 
             change(new Setting.Trading(9001, TradingState.HALTED), new Setting.Trading(11, TradingState.HALTED));
 
@@ -113,6 +111,23 @@ class TradingStatusTest extends VenueTest {
             later.ask("{'type':'subscribe','status':true}");
             later.await(message -> message.has("statuses") && message.toString().contains("I11"));
         }
+    }
+
+    /** "Now" is as far as the connection's thread has read, so this first lets that catch up with what was acked elsewhere. */
+    private static void subscribeFromNow(Stream stream) {
+        long[] acked = new long[TestVenue.SHARDS];
+        stream.send("{'type':'subscribe'}");
+        for (int finished = 0; finished < acked.length; finished++) {
+            JsonNode end = stream.await(message -> message.get("type").asText().equals("snapshot")
+                    && message.get("last").asBoolean());
+            acked[end.get("shard").asInt()] = end.get("position").asLong();
+        }
+        String fromNow = "{'type':'subscribe','status':true,'snapshot':false}";
+        stream.ask(fromNow);
+        stream.awaitHeartbeat(shard -> shard.path("feed_position").asLong(-1)
+                >= acked[shard.get("shard").asInt()]);
+        assertHas(stream.ask(fromNow), "{'type':'subscribed'}");
+        stream.awaitHeartbeat(shard -> shard.hasNonNull("feed_position"));
     }
 
     private void change(Setting... settings) {
