@@ -167,3 +167,13 @@ and so on, so runs with neighbouring seeds repeated each other's IDs. They are n
 
 We expected to need clock offsets for the check. It turned out that every verdict already compared times of one thread only, so
 merging is putting the files' lanes side by side. A test skews the clocks by up to 20 s and gets the same counts.
+
+## Three million a second, with one hot instrument
+
+Three sites and their load need more cores than one machine has, and loopback resets a connection where a real network goes silent. So three questions need separate machines:
+
+1. Does the venue hold 3 million actions a second for 90 s, with TLS and 35% on one instrument? If not, what gives first?
+2. What stalls a sequencer in [a cold venue's first seconds](bugs/known-15-cold-venue-takeovers.md)?
+3. What do 10,000 sessions at the peak see when North is cut off in silence?
+
+The smallest cluster for the first has 24 machines of 8 cores: nine engines with 12 shards, ten for gateways and five for the load. The third uses the same machines, with twelve of them for the load, since a crowd's packets fill a machine first.
