@@ -80,6 +80,7 @@ public class NodeCommand implements Runnable {
             CorePlan.impose(pins);
         }
         QueuedOutput.install();
+        HeapTarget.follow();
         runner.process.run();
     }
 

@@ -90,6 +90,8 @@ public final class NodeJvm {
         return List.of(
                 "-XX:+UseZGC",
                 "-XX:-ZProactive",
+                // Memory that was given back would have to be touched again in the next spike.
+                "-XX:-ZUncommit",
                 "-XX:ConcGCThreads=" + (machine.isSmall() ? 1 : 2),
                 // A branch that is first taken in a takeover must not throw compiled code away.
                 "-XX:PerMethodTrapLimit=0",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.management.MemoryUsage;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,16 @@ class NodeJvmTest {
         assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 4)).contains("-XX:MaxDirectMemorySize=1024m");
         assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 8)).contains("-XX:MaxDirectMemorySize=1120m");
         assertThat(NodeJvm.flags(NodeKind.ENGINE, small, 2, 32)).contains("-XX:MaxDirectMemorySize=2048m");
+    }
+
+    @Test
+    void theHeapGrowsOnlyWithWhatItKeeps() {
+        long gb = 1L << 30;
+        var heap = new MemoryUsage(0, 0, 2 * gb, 8 * gb);
+
+        assertThat(HeapTarget.bytes(gb / 4, heap)).isEqualTo(2 * gb);
+        assertThat(HeapTarget.bytes(2 * gb, heap)).isEqualTo(5 * gb);
+        assertThat(HeapTarget.bytes(6 * gb, heap)).isEqualTo(8 * gb);
     }
 
     @Test
