@@ -61,6 +61,7 @@
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
     <field name="historyOffset" id="1" type="int64" description="A block's offset in the history. It may lie ahead of this replica."/>
+    <field name="knownDefinitions" id="2" type="int64" description="A definitionsHash of which the caller has every definition, or 0."/>
   </sbe:message>
   <sbe:message name="Unfollow" id="5">
   </sbe:message>
@@ -296,9 +297,11 @@
     <field name="orders" id="1" type="int64" description="New orders and replaces."/>
     <field name="urgent" id="2" type="int64" description="Cancels and reduces."/>
   </sbe:message>
-  <sbe:message name="ShardRules" id="33" description="A link that follows gets all definitions and rate limits at once, and the new definitions and all rate limits before the event of each change.">
+  <sbe:message name="ShardRules" id="33" description="A link that follows gets all rate limits at once, with all definitions unless its Follow knew them, and the new definitions and all rate limits before the event of each change.">
     <field name="position" id="1" type="int64" description="Where they were true."/>
     <field name="lastRetiredInstrument" id="3" type="int32" description="Of a seeded shard: the highest ID that has had an action and is not listed."/>
+    <field name="omittedHash" id="4" type="int64" description="Of the definitions that this leaves out, or 0."/>
+    <field name="definitionsHash" id="5" type="int64" description="Of those and its own."/>
     <data name="settings" id="2" type="Bytes" description="Setting.encode"/>
   </sbe:message>
   <sbe:message name="Filtered" id="34" description="All later Events and HistoryPages obey that Filter.">

@@ -21,6 +21,7 @@ public final class Rules {
     private boolean restricts;
     private long hash;
     private long gatewayHash;
+    private long definitionsHash;
     private long guardHash;
 
     /** Returns whether it changed anything. */
@@ -30,6 +31,7 @@ public final class Rules {
             long change = added ? hashOf(definition) : 0;
             hash += change;
             gatewayHash += change;
+            definitionsHash += change;
             return added;
         }
         Int2ObjectHashMap<Setting> table = tableOf(setting);
@@ -145,6 +147,11 @@ public final class Rules {
     /** The same, of {@link #forGateways}. */
     public long gatewayHash() {
         return gatewayHash;
+    }
+
+    /** The same, of the {@link #definitions}. */
+    public long definitionsHash() {
+        return definitionsHash;
     }
 
     private @Nullable Outcome restriction(Action action) {

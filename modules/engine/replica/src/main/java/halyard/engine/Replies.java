@@ -386,12 +386,15 @@ public final class Replies {
                 .limit());
     }
 
-    public void rules(long position, int lastRetiredInstrument, List<Setting> settings) {
+    public void rules(
+            long position, int lastRetiredInstrument, long omittedHash, long definitionsHash, List<Setting> settings) {
         byte[] bytes = Setting.encode(settings);
         link.commit(new ShardRulesEncoder()
                 .wrapAndApplyHeader(claim(bytes.length), 0, header)
                 .position(position)
                 .lastRetiredInstrument(lastRetiredInstrument)
+                .omittedHash(omittedHash)
+                .definitionsHash(definitionsHash)
                 .putSettings(bytes, 0, bytes.length)
                 .limit());
     }

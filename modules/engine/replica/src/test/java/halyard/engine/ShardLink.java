@@ -100,6 +100,7 @@ public final class ShardLink implements LinkHandler {
     Consumer<EventReader> listener = event -> {};
 
     int lastRetiredInstrument;
+    long definitionsHash;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
 
@@ -204,9 +205,22 @@ public final class ShardLink implements LinkHandler {
     }
 
     public void follow() {
+        sendFollow(0);
+    }
+
+    /** Returns the first rules that it is told. */
+    List<Setting> followKnowing(long knownDefinitions) {
+        heardRules = false;
+        sendFollow(knownDefinitions);
+        shard.await(() -> heardRules);
+        return rules;
+    }
+
+    private void sendFollow(long knownDefinitions) {
         send(frame -> new FollowEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .historyOffset(0)
+                .knownDefinitions(knownDefinitions)
                 .limit());
     }
 
@@ -520,6 +534,7 @@ public final class ShardLink implements LinkHandler {
             case ShardRulesDecoder.TEMPLATE_ID -> {
                 ShardRulesDecoder answer = new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, in);
                 lastRetiredInstrument = answer.lastRetiredInstrument();
+                definitionsHash = answer.definitionsHash();
                 answer.wrapSettings(bytes);
                 rules = Setting.readAll(new ByteReader().wrap(bytes, 0, bytes.capacity()));
                 told.addAll(rules);

@@ -78,6 +78,27 @@ class ShardReplicaTest {
         restarted.assertSameState();
     }
 
+    @Test
+    void aFollowerFromAnotherReplicaGetsTheDefinitionsOnlyIfItLacksOne() {
+        var shard = new TestShard(world, disks, ReplicaSettings.tiny());
+        var first = new Setting.Listing(5, "FIRST", "0.01", "1");
+        var second = new Setting.Listing(6, "SECOND", "0.01", "1");
+        var rate = new Setting.Rate(1, 100);
+        ShardLink operator = shard.connect(shard.primary());
+        operator.change(List.of(first, rate));
+        world.runFor(200 * MS);
+        assertThat(operator.followKnowing(0)).contains(first, rate);
+        long known = operator.definitionsHash;
+
+        ShardLink moved = shard.connect(Site.WEST);
+        assertThat(moved.followKnowing(known)).containsExactly(rate);
+
+        operator.change(List.of(second));
+        world.runFor(200 * MS);
+        assertThat(moved.toldBeforeItsEvent).containsEntry(second, true);
+        assertThat(shard.connect(Site.WEST).followKnowing(known)).contains(first, second, rate);
+    }
+
     /** The history that comes with a checkpoint is there before the checkpoint's rules are. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

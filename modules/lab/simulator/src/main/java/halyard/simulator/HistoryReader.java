@@ -58,6 +58,7 @@ final class HistoryReader implements LinkHandler {
         link.commit(new FollowEncoder()
                 .wrapAndApplyHeader(link.claim(64), 0, header)
                 .historyOffset(0)
+                .knownDefinitions(0)
                 .limit());
     }
 

@@ -103,8 +103,9 @@ final class Follower {
     private void serve(int templateId) {
         switch (templateId) {
             case FollowDecoder.TEMPLATE_ID -> {
-                events.follow(request.as(new FollowDecoder()).historyOffset());
-                queries.watchRules();
+                FollowDecoder follow = request.as(new FollowDecoder());
+                events.follow(follow.historyOffset());
+                queries.watchRules(follow.knownDefinitions());
             }
             case UnfollowDecoder.TEMPLATE_ID -> {
                 events.stop();

@@ -46,6 +46,7 @@ final class Queries {
     private @Nullable Rules sentOf;
 
     private int sentDefinitions;
+    private long sentDefinitionsHash;
     private long explainedEnd;
 
     Queries(MatcherParts parts, ExcerptReads excerptReads, Replies replies) {
@@ -173,6 +174,8 @@ final class Queries {
             replies.rules(
                     state.position,
                     lastRetiredInstrument(state),
+                    0,
+                    state.books.rules().definitionsHash(),
                     state.books.rules().forOperators());
         } else {
             replies.queryFailed(0);
@@ -180,11 +183,15 @@ final class Queries {
     }
 
     /** From now on, the link hears the definitions and rate limits whenever they change. */
-    void watchRules() {
+    void watchRules(long knownDefinitions) {
         watchesRules = true;
         rulesDue = true;
-        sentDefinitions = 0;
+        sentOf = null;
         explainedEnd = 0;
+        Rules rules = parts.matcher().state().books.rules();
+        if (knownDefinitions == rules.definitionsHash()) {
+            onDefinitionsKnown(rules);
+        }
     }
 
     /** Returns false if the link is too backed up for rules that it lacks. */
@@ -200,9 +207,10 @@ final class Queries {
             replies.rules(
                     state.position,
                     lastRetiredInstrument(state),
+                    rules == sentOf ? sentDefinitionsHash : 0,
+                    rules.definitionsHash(),
                     rules.forGateways(rules == sentOf ? sentDefinitions : 0));
-            sentOf = rules;
-            sentDefinitions = rules.definitions().all().size();
+            onDefinitionsKnown(rules);
         }
         explainedEnd = state.historyOffset;
         return true;
@@ -254,6 +262,12 @@ final class Queries {
         views.forEach(PagedView::close);
         views.clear();
         closed = true;
+    }
+
+    private void onDefinitionsKnown(Rules rules) {
+        sentOf = rules;
+        sentDefinitions = rules.definitions().all().size();
+        sentDefinitionsHash = rules.definitionsHash();
     }
 
     private boolean answer(OrderQuery query) {

@@ -86,10 +86,11 @@ sealed class LinkRequests permits ReplicaRequests {
         } while (left > 0);
     }
 
-    void follow(long historyOffset) {
+    void follow(long historyOffset, long knownDefinitions) {
         commit(new FollowEncoder()
                 .wrapAndApplyHeader(claim(ROOM), 0, header)
                 .historyOffset(historyOffset)
+                .knownDefinitions(knownDefinitions)
                 .limit());
     }
 

@@ -70,6 +70,7 @@ public final class ReplicaLink {
     private final Context context;
     private final AwakeClock clock;
     private final int shard;
+    private final KnownDefinitions knownDefinitions;
     private final ReplicaListener listener;
     private final RepeatedGroup repeated = new RepeatedGroup();
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
@@ -94,10 +95,17 @@ public final class ReplicaLink {
     private long repeatedAttempt = -1;
     private String lastTrouble = "";
 
-    ReplicaLink(Context context, int shard, Site site, EventFilter eventFilter, ReplicaListener listener) {
+    ReplicaLink(
+            Context context,
+            int shard,
+            Site site,
+            EventFilter eventFilter,
+            KnownDefinitions knownDefinitions,
+            ReplicaListener listener) {
         this.context = context;
         this.clock = context.clock();
         this.shard = shard;
+        this.knownDefinitions = knownDefinitions;
         this.listener = listener;
         this.site = site;
         dialer = context.loop().random().nextLong();
@@ -290,6 +298,7 @@ public final class ReplicaLink {
         List<Setting> settings = context.uplink().definitions.decode(rules.buffer(), start, rules.settingsLength());
         if (answersClients()) {
             listener.onRules(rules.position(), rules.lastRetiredInstrument(), settings);
+            knownDefinitions.onRules(rules.omittedHash(), rules.definitionsHash());
         }
     }
 

@@ -22,6 +22,7 @@ public final class Replicas {
 
     private final Pace[] paces = new Pace[Site.COUNT];
     private final Pace streamPace;
+    private final KnownDefinitions knownDefinitions = new KnownDefinitions();
     private boolean streamIsBehind;
     private @Nullable ReplicaLink primary;
     private @Nullable ReplicaLink source;
@@ -40,7 +41,9 @@ public final class Replicas {
         sites.removeAll(List.of(context.site(), context.site().nearest()));
         List<Site> byDistance = List.of(
                 context.site(), context.site().nearest(), sites.iterator().next());
-        Arrays.setAll(links, i -> new ReplicaLink(context, shard, byDistance.get(i), eventFilter, listener));
+        Arrays.setAll(
+                links,
+                i -> new ReplicaLink(context, shard, byDistance.get(i), eventFilter, knownDefinitions, listener));
         Arrays.setAll(paces, i -> new Pace(clock, 2));
         // Longer, so that a replica that lags is left before the stream is blamed.
         streamPace = new Pace(clock, 3);
@@ -250,7 +253,7 @@ public final class Replicas {
             source = best;
             if (best != null) {
                 eventFilter.sendAll(best.requests);
-                best.requests.follow(listener.streamOffset());
+                best.requests.follow(listener.streamOffset(), knownDefinitions.hash());
             }
         }
     }

@@ -73,12 +73,12 @@ final class SharedStream {
         }
     }
 
-    void add(WorkerStream follower, long from) {
+    void add(WorkerStream follower, long from, long knownDefinitions) {
         if (followers.isEmpty()) {
             offset = from;
             position = UNKNOWN;
             allTopics.sendAll(replica);
-            replica.follow(from);
+            replica.follow(from, knownDefinitions);
         }
         if (!followers.contains(follower)) {
             followers.add(follower);

@@ -73,11 +73,8 @@ final class WorkerStream {
                 state = State.ASKED;
                 followedVersion = lastVersion;
                 if (mayShare) {
-                    shared.add(
-                            this,
-                            new FollowDecoder()
-                                    .wrapAndApplyHeader(frame, 0, header)
-                                    .historyOffset());
+                    var follow = new FollowDecoder().wrapAndApplyHeader(frame, 0, header);
+                    shared.add(this, follow.historyOffset(), follow.knownDefinitions());
                 }
             }
             case UnfollowDecoder.TEMPLATE_ID -> leave();
