@@ -39,14 +39,10 @@ public final class EventFanOut {
     private final UnsafeBuffer piece = new UnsafeBuffer(new byte[MAX_PIECE]);
     // By group of the piece. One that runs on into the next block counts once in each.
     private final GroupSeats groups = new GroupSeats();
-    /** Of the block that the matcher is making. */
-    private final GroupSeats noted = new GroupSeats();
+    private final TopicNotes notes;
 
     private final IntConsumer addEventSeats = this::addEventSeats;
     private long eventSeats;
-    private int fillsToCome;
-    private boolean hasMixedGroup;
-    private boolean wasDealt;
     private int wideTopics;
     private long tradeSeats;
     private long pieceOffset = NO_PIECE;
@@ -54,12 +50,22 @@ public final class EventFanOut {
     private long taken;
     private @Nullable EventFanOut overflow;
 
+    /** One that decodes every block. */
+    public EventFanOut() {
+        this(new TopicNotes());
+    }
+
+    /** It must be given the history's own blocks, and no excerpts. */
+    public EventFanOut(TopicNotes notes) {
+        this.notes = notes;
+    }
+
     /** This dealer, or a further one if its seats are all taken. */
     EventFanOut withRoom() {
         if (taken != ALL_SEATS) {
             return this;
         }
-        overflow = overflow == null ? new EventFanOut() : overflow;
+        overflow = overflow == null ? new EventFanOut(notes) : overflow;
         return overflow.withRoom();
     }
 
@@ -80,62 +86,15 @@ public final class EventFanOut {
         seatsByTopic.set(topic, seats);
         if (topic == Topic.TRADES) {
             tradeSeats = seats;
-        } else if (Topic.isWiderThanASession(topic)) {
+        } else if (topic != Topic.EVERYTHING && Topic.isWiderThanASession(topic)) {
             wideTopics += Long.bitCount(seats) - Long.bitCount(before);
         }
         pieceOffset = NO_PIECE;
     }
 
-    /** Tells of an action in the block that the matcher is making, which spares reading it again. */
-    public void note(Action action, Result result, int otherOwner, int startInBlock) {
-        if (taken != 0) {
-            fillsToCome = result.fillCount;
-            noted.endLastAt(startInBlock);
-            noted.add(0, MassCancel.isStandIn(action) ? ALL_SEATS : seatsOf(action));
-            noted.addToLast(seatsOfOwner(otherOwner));
-        }
-    }
-
-    public void note(Fill fill) {
-        if (taken != 0) {
-            fillsToCome--;
-            noted.addToLast(seatsOfSession(fill.makerSession));
-            noted.addToLast(tradeSeats);
-        }
-    }
-
-    /** That block has a group that is more than one action and its fills, so it must be read. */
-    public void noteMixedGroup() {
-        hasMixedGroup = taken != 0;
-    }
-
-    /** Takes that block into the piece that the live links will ask for next. */
-    public void onBlock(DirectBuffer block, int length, long offset) {
-        if (taken == 0) {
-            return;
-        }
-        if (wasDealt || offset != pieceOffset + pieceLength || pieceOffset == NO_PIECE) {
-            startPiece(offset);
-        }
-        if (pieceLength + length <= MAX_PIECE) {
-            piece.putBytes(pieceLength, block, 0, length);
-            noted.endLastAt(length);
-            if (holdsOnlyNotedGroups(block)) {
-                for (int group = 0; group < noted.count(); group++) {
-                    groups.add(pieceLength + noted.end(group), noted.seats(group));
-                }
-            } else {
-                sortBlock(pieceLength);
-            }
-            pieceLength += length;
-        }
-        noted.clear();
-        hasMixedGroup = false;
-    }
-
     /** Takes up the piece at an offset. Returns its length, which is not positive unless it is in memory. */
     public int load(RecentBlocks history, long offset, int maxLength) {
-        if (offset != pieceOffset) {
+        if (offset != pieceOffset || pieceLength > maxLength) {
             sort(offset, history.read(offset, piece, 0, maxLength));
         }
         return pieceLength;
@@ -165,7 +124,6 @@ public final class EventFanOut {
 
     /** Writes a seat's excerpt of each block in the piece. Returns their length, which is at most the piece's. */
     public int deal(long seat, MutableDirectBuffer into, int at) {
-        wasDealt = true;
         int length = 0;
         int group = 0;
         for (int block = 0, blockEnd; block < pieceLength; block = blockEnd) {
@@ -187,25 +145,41 @@ public final class EventFanOut {
         return length;
     }
 
-    private void startPiece(long offset) {
-        pieceOffset = offset;
-        pieceLength = 0;
-        wasDealt = false;
-        groups.clear();
-    }
-
-    /** Not so with a control, which has no note, or with a group that spans blocks. */
-    private boolean holdsOnlyNotedGroups(DirectBuffer block) {
-        long ended = EventBlock.lastCompletePosition(block, 0) - EventBlock.position(block, 0) + 1;
-        return !hasMixedGroup && fillsToCome == 0 && ended == noted.count() && !EventBlock.continuesGroup(block, 0);
-    }
-
     private void sort(long offset, int length) {
-        startPiece(length > 0 ? offset : NO_PIECE);
+        pieceOffset = length > 0 ? offset : NO_PIECE;
         pieceLength = length;
+        groups.clear();
         for (int block = 0; block < length; block += EventBlock.length(piece, block)) {
-            sortBlock(block);
+            long firstNote = notes.firstOf(offset + block);
+            if (firstNote == TopicNotes.UNKNOWN) {
+                sortBlock(block);
+            } else {
+                sortByNotes(block, firstNote);
+            }
         }
+    }
+
+    /** Groups in a row that the same seats want become one, so that each link has fewer to look at. */
+    private void sortByNotes(int block, long firstNote) {
+        int length = EventBlock.length(piece, block);
+        long next = firstNote;
+        long note = notes.get(next++);
+        long seatsOfRow = 0;
+        int inRow = 0;
+        for (int start = EventBlock.HEADER_LENGTH; start < length; start = TopicNotes.endOfLastGroup(note, length)) {
+            long seats = 0;
+            do {
+                seats |= seatsOfNote(note);
+                note = notes.get(next++);
+            } while (!TopicNotes.startsGroup(note));
+            if (seats != seatsOfRow && inRow > 0) {
+                groups.add(block + start, seatsOfRow, inRow);
+                inRow = 0;
+            }
+            seatsOfRow = seats;
+            inRow++;
+        }
+        groups.add(block + length, seatsOfRow, inRow);
     }
 
     /** The start of a group that spans blocks goes to all, because a later fill is no use without its action. */
@@ -276,13 +250,15 @@ public final class EventFanOut {
         }
     }
 
-    private long seatsOfOwner(int owner) {
-        return owner == EventReader.NO_OWNER ? 0 : seatsOfSession(owner);
-    }
-
-    private long seatsOf(Action action) {
-        return seatsOfSession(action.session)
-                | (wideTopics == 0 ? 0 : seatsByTopic.get(Topic.ofInstrument(action.instrument)));
+    private long seatsOfNote(long note) {
+        int instrument = TopicNotes.instrument(note);
+        long seats = seatsOfSession(TopicNotes.session(note));
+        if (instrument == TopicNotes.TRADE) {
+            return seats | tradeSeats;
+        }
+        return wideTopics == 0 || instrument == TopicNotes.NO_INSTRUMENT
+                ? seats
+                : seats | seatsByTopic.get(Topic.ofInstrument(instrument));
     }
 
     private long seatsOfSession(int session) {

@@ -37,37 +37,28 @@ final class GroupSeats {
     }
 
     void add(int end, long wanting) {
+        add(end, wanting, 1);
+    }
+
+    /** So many whole groups in a row. */
+    void add(int end, long wanting, int size) {
         if (count == ends.length) {
             ends = Arrays.copyOf(ends, 2 * count);
             seats = Arrays.copyOf(seats, 2 * count);
             sizes = Arrays.copyOf(sizes, 2 * count);
         }
         ends[count] = end;
-        sizes[count] = 1;
+        sizes[count] = size;
         seats[count++] = wanting;
         hasOneForAll |= wanting == EventFanOut.ALL_SEATS;
     }
 
     /** One step in the middle of a long group. */
     void addStep(int end, long wanting) {
-        add(end, wanting);
-        sizes[count - 1] = 0;
+        add(end, wanting, 0);
     }
 
     void addOmitted(int end, int size) {
-        add(end, 0);
-        sizes[count - 1] = size;
-    }
-
-    void endLastAt(int end) {
-        if (count > 0) {
-            ends[count - 1] = end;
-        }
-    }
-
-    void addToLast(long wanting) {
-        if (count > 0) {
-            seats[count - 1] |= wanting;
-        }
+        add(end, 0, size);
     }
 }

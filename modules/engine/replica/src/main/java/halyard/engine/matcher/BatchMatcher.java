@@ -31,8 +31,11 @@ public final class BatchMatcher {
 
         default void note(MarketControl.Bust trade, int startInBlock) {}
 
-        /** The block has a group that is more than one action and its fills. */
-        default void noteMixedGroup() {}
+        /** The next event is in the group of the last. */
+        default void noteLaterStep() {}
+
+        /** Follows a control, a notice or an epoch's start. */
+        default void noteControl() {}
 
         /** Follows the note of some actions. */
         default void notePosition(int startInBlock, long position) {}
@@ -76,6 +79,7 @@ public final class BatchMatcher {
         events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
+            sink.noteControl();
             state.startEpoch(buffer, batch);
         }
         state.setClock(Batch.timeMicros(buffer, batch));

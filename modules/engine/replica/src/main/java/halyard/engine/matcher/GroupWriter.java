@@ -60,7 +60,9 @@ final class GroupWriter implements StepListener {
     /** Returns where the event starts in its block. */
     int control(Control control) {
         joinGroup();
-        return events.control(control);
+        int start = events.control(control);
+        sink.noteControl();
+        return start;
     }
 
     @Override
@@ -110,16 +112,13 @@ final class GroupWriter implements StepListener {
 
     private void joinGroup() {
         if (hasEvent) {
-            sink.noteMixedGroup();
+            sink.noteLaterStep();
             events.continueGroup(awaitsOffer);
         }
         hasEvent = true;
     }
 
     private void writeHeld(Action action, Result result) {
-        if (result.cutCount > 0) {
-            sink.noteMixedGroup();
-        }
         int owner = BatchMatcher.otherOwner(action, result);
         while (!held.isEmpty()) {
             Fill fill = held.takeFill();

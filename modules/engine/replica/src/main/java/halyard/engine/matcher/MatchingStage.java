@@ -44,9 +44,6 @@ public final class MatchingStage implements Duty {
     private final Int2ObjectHashMap<Follower> followersByLink = new Int2ObjectHashMap<>();
     /** A turn visits only these, so that it costs the same however many workers the gateways have. */
     private final List<Follower> busyFollowers = new ArrayList<>();
-    /** For what single workers read, so that the live blocks are dealt only to whole gateways. */
-    private final EventFanOut catchUpFanOut = new EventFanOut();
-
     private final Progress progress = new Progress();
     private @Nullable Sweeps reportedSweeps;
     private long reportedSweepChanges;
@@ -83,7 +80,7 @@ public final class MatchingStage implements Duty {
 
     public void onOpened(RelayedLink link) {
         var follower = new Follower(
-                parts, checkpoints, link.isChannel() ? catchUpFanOut : matcher.eventFanOut(), excerptReads, link);
+                parts, checkpoints, matcher.eventFanOut(), excerptReads, link);
         followersByLink.put(link.id, follower);
     }
 

@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import halyard.shardprotocol.TopicNotes;
 import halyard.engine.Census;
 import halyard.engine.Crossing;
 import halyard.engine.ReplicaSettings;
@@ -29,7 +30,8 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     private final HistoryCheck historyCheck;
     private final Census census;
     private final BatchMatcher batches = new BatchMatcher(this);
-    private final EventFanOut eventFanOut = new EventFanOut();
+    private final TopicNotes topics = new TopicNotes();
+    private final EventFanOut eventFanOut = new EventFanOut(topics);
     private final ScanShare queryScans = new ScanShare();
     private final DiskWaits diskWaits;
     private MatchedState state;
@@ -156,28 +158,35 @@ public final class ShardMatcher implements BatchMatcher.Sink {
         if (action.isByVenue() && action.kind == ActionKind.REPLACE) {
             venueWork += 1 + result.fillCount;
         }
-        eventFanOut.note(action, result, BatchMatcher.otherOwner(action, result), startInBlock);
+        topics.note(action, BatchMatcher.otherOwner(action, result), startInBlock);
     }
 
     @Override
     public void note(Fill fill, int startInBlock) {
         history.note(fill, startInBlock);
-        eventFanOut.note(fill);
+        topics.note(fill);
     }
 
     @Override
     public void note(Cut cut, int startInBlock) {
         history.note(cut, startInBlock);
+        topics.note(cut);
     }
 
     @Override
     public void note(MarketControl.Bust trade, int startInBlock) {
         history.note(trade, startInBlock);
+        topics.noteOtherEvent();
     }
 
     @Override
-    public void noteMixedGroup() {
-        eventFanOut.noteMixedGroup();
+    public void noteLaterStep() {
+        topics.noteLaterStep();
+    }
+
+    @Override
+    public void noteControl() {
+        topics.noteOtherEvent();
     }
 
     @Override
@@ -191,7 +200,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
             historyCheck.expectAgain(historyOffset, block, 0);
         }
         history.appendNoted(block, length, historyOffset);
-        eventFanOut.onBlock(block, length, historyOffset);
+        topics.onBlock(block, historyOffset);
         blocksInGroup = EventBlock.continuesGroup(block, 0) ? blocksInGroup + 1 : 1;
         if (blocksInGroup % LONG_GROUP_BLOCKS == 0) {
             duringLongGroup.run();

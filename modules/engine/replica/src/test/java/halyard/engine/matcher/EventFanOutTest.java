@@ -1,5 +1,7 @@
 package halyard.engine.matcher;
 
+import halyard.orders.Cut;
+import halyard.shardprotocol.TopicNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.BookMemory;
@@ -45,7 +47,8 @@ class EventFanOutTest implements BatchMatcher.Sink {
 
     private record Seat(LinkFilter noting, LinkFilter reading) {}
 
-    private final EventFanOut noting = new EventFanOut();
+    private final TopicNotes notes = new TopicNotes();
+    private final EventFanOut noting = new EventFanOut(notes);
     private final EventFanOut reading = new EventFanOut();
     private final List<Seat> seats = new ArrayList<>();
     private final MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
@@ -150,18 +153,33 @@ class EventFanOutTest implements BatchMatcher.Sink {
     @Override
     public void note(Action action, Result result, int startInBlock) {
         massCancels += MassCancel.isStandIn(action) ? 1 : 0;
-        noting.note(action, result, BatchMatcher.otherOwner(action, result), startInBlock);
+        notes.note(action, BatchMatcher.otherOwner(action, result), startInBlock);
     }
 
     @Override
     public void note(Fill fill, int startInBlock) {
-        noting.note(fill);
+        notes.note(fill);
+    }
+
+    @Override
+    public void note(Cut cut, int startInBlock) {
+        notes.note(cut);
+    }
+
+    @Override
+    public void noteLaterStep() {
+        notes.noteLaterStep();
+    }
+
+    @Override
+    public void noteControl() {
+        notes.noteOtherEvent();
     }
 
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         continuedBlocks += EventBlock.continuesGroup(block, 0) ? 1 : 0;
-        noting.onBlock(block, length, historyOffset);
+        notes.onBlock(block, historyOffset);
         undealt.putBytes(undealtLength, block, 0, length);
         undealtLength += length;
     }
@@ -172,9 +190,7 @@ class EventFanOutTest implements BatchMatcher.Sink {
         }
         long offset = state.historyOffset - undealtLength;
         reading.load(offset, undealt, 0, undealtLength);
-        // With no history, it can only deal from its notes.
-        assertThat(noting.load((from, into, at, most) -> -1, offset, undealtLength))
-                .isEqualTo(undealtLength);
+        noting.load(offset, undealt, 0, undealtLength);
         for (Seat seat : seats) {
             byte[] expected = excerpts(reading, seat.reading.bit);
             assertThat(excerpts(noting, seat.noting.bit)).isEqualTo(expected);
