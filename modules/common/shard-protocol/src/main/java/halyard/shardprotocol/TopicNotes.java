@@ -1,6 +1,5 @@
 package halyard.shardprotocol;
 
-import org.agrona.DirectBuffer;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
 import halyard.orders.Action;
@@ -8,6 +7,7 @@ import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MassCancel;
 import java.util.Arrays;
+import org.agrona.DirectBuffer;
 
 /**
  * The topics of each group in the latest blocks, as the matcher told of them. With these an {@link EventFanOut} needn't decode a block.

@@ -3,7 +3,6 @@ package halyard.engine;
 import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
-import halyard.shardprotocol.ChannelLink;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -39,11 +38,6 @@ public final class RelayedLink implements Link {
         this.socket = socket;
         direct = new Replies(socket);
         toSequencer = crossing.news.sender;
-    }
-
-    /** Whether it is one worker's part of a gateway's link. */
-    public boolean isChannel() {
-        return socket instanceof ChannelLink;
     }
 
     /** For the sequencer's thread: whether the socket had taken all when it was last asked. */

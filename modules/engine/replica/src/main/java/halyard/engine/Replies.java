@@ -201,6 +201,9 @@ public final class Replies {
         beginEvents(offset, maxLength);
         int length = history.read(offset, events.buffer(), events.limit() + Integer.BYTES, maxLength);
         if (length > 0) {
+            if (linkFilter != null) {
+                linkFilter.eventFanOut.load(history, offset, length);
+            }
             commitData(events.onlyTopics(onlyTopics(offset, length)), length);
         }
         return length;

@@ -9,7 +9,6 @@ import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.MatcherView;
 import halyard.runtime.Duty;
 import halyard.runtime.Mailbox;
-import halyard.shardprotocol.EventFanOut;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -44,6 +43,7 @@ public final class MatchingStage implements Duty {
     private final Int2ObjectHashMap<Follower> followersByLink = new Int2ObjectHashMap<>();
     /** A turn visits only these, so that it costs the same however many workers the gateways have. */
     private final List<Follower> busyFollowers = new ArrayList<>();
+
     private final Progress progress = new Progress();
     private @Nullable Sweeps reportedSweeps;
     private long reportedSweepChanges;
@@ -79,8 +79,7 @@ public final class MatchingStage implements Duty {
     }
 
     public void onOpened(RelayedLink link) {
-        var follower = new Follower(
-                parts, checkpoints, matcher.eventFanOut(), excerptReads, link);
+        var follower = new Follower(parts, checkpoints, matcher.eventFanOut(), excerptReads, link);
         followersByLink.put(link.id, follower);
     }
 

@@ -1,6 +1,5 @@
 package halyard.engine.matcher;
 
-import halyard.shardprotocol.TopicNotes;
 import halyard.engine.Census;
 import halyard.engine.Crossing;
 import halyard.engine.ReplicaSettings;
@@ -15,6 +14,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.Result;
 import halyard.runtime.Mailbox;
 import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.TopicNotes;
 import org.agrona.DirectBuffer;
 
 /** Runs final batches through the books and appends the events to the history. It runs alike on all three replicas. */

@@ -1,7 +1,5 @@
 package halyard.engine.matcher;
 
-import halyard.orders.Cut;
-import halyard.shardprotocol.TopicNotes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.BookMemory;
@@ -16,17 +14,21 @@ import halyard.orders.ByteWriter;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.Cut;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
+import halyard.orders.OrderTerms;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.TradingState;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Topic;
+import halyard.shardprotocol.TopicNotes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +39,7 @@ import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A dealer that takes the matcher's notes must deal the same bytes as one that reads the blocks, or wider excerpts of them. */
@@ -123,6 +126,52 @@ class EventFanOutTest implements BatchMatcher.Sink {
         }
     }
 
+    @Test
+    void linksAtDifferentOffsetsAreDealtWithoutDecodingAnEvent() {
+        for (int batches = 0; batches < 20; batches++) {
+            for (int i = 0; i < 10; i++) {
+                add(anySession(), 1, i % 2 == 0 ? Side.BUY : Side.SELL, 1, 100);
+            }
+            match();
+        }
+        // More than one fan-out has seats for, and all of them later than the blocks.
+        for (int link = 0; link < 100; link++) {
+            seatFor(anySession());
+        }
+
+        for (Seat seat : seats) {
+            int block = 0;
+            for (int skipped = random.nextInt(20); skipped > 0; skipped--) {
+                block += EventBlock.length(undealt, block);
+            }
+            int length = EventBlock.length(undealt, block);
+            var undecodable = new UnsafeBuffer(new byte[length]);
+            undecodable.setMemory(0, length, (byte) -1);
+            undecodable.putBytes(0, undealt, block, EventBlock.HEADER_LENGTH);
+            seat.noting.eventFanOut.load(block, undecodable, 0, length);
+            seat.reading.eventFanOut.load(block, undealt, block, length);
+
+            assertThat(excerpts(seat.noting.eventFanOut, seat.noting.bit))
+                    .hasSameSizeAs(excerpts(seat.reading.eventFanOut, seat.reading.bit));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"10000, 1", "3000, 80"})
+    void blocksWhoseNotesAreGoneAreRead(int batches, int actionsInEach) {
+        seatFor(SessionKey.of(1, 1));
+        for (int i = 0; i < batches; i++) {
+            trade(actionsInEach);
+        }
+
+        Seat seat = seats.get(0);
+        for (int block = 0; block < undealtLength; block += EventBlock.length(undealt, block)) {
+            noting.load(block, undealt, block, EventBlock.length(undealt, block));
+            reading.load(block, undealt, block, EventBlock.length(undealt, block));
+            assertThat(excerpts(noting, seat.noting.bit)).isEqualTo(excerpts(reading, seat.reading.bit));
+        }
+    }
+
     static LongStream seeds() {
         return LongStream.range(0, 12);
     }
@@ -131,6 +180,8 @@ class EventFanOutTest implements BatchMatcher.Sink {
     @MethodSource("seeds")
     void notesGiveTheSameExcerptsAsReading(long seed) {
         random = new SplittableRandom(seed);
+        state.raiseFeatureLevel(FeatureLevel.MARKETS);
+        seatFor(Topic.TRADES);
         for (int firm = 1; firm <= 2; firm++) {
             seatFor(SessionKey.of(firm, 1));
             seatFor(SessionKey.of(firm, 2));
@@ -140,6 +191,7 @@ class EventFanOutTest implements BatchMatcher.Sink {
                 case 0 -> massCancel();
                 case 1 -> sweepADeepBook();
                 case 2 -> changeATopic();
+                case 3 -> makeGroupsOfSeveralSteps();
                 default -> trade(1 << random.nextInt(10));
             }
             if (random.nextBoolean() || undealtLength > 32 << 10) {
@@ -240,6 +292,25 @@ class EventFanOutTest implements BatchMatcher.Sink {
             if (random.nextInt(300) == 0) {
                 new Control.EndSweep(0).write(entries);
             }
+        }
+        match();
+    }
+
+    private void makeGroupsOfSeveralSteps() {
+        for (int i = 1 << random.nextInt(9); i > 0; i--) {
+            Side side = random.nextBoolean() ? Side.BUY : Side.SELL;
+            long price = random.nextInt(98, 103);
+            Action action = TestShard.order(random.nextInt(1, 4), "order-" + ++ids, side, 5, price);
+            action.session = anySession();
+            action.instrument = 1 + random.nextInt(INSTRUMENTS);
+            var terms = new OrderTerms();
+            terms.selfTrade = SelfTradeMode.CANCEL_RESTING;
+            terms.stopPrice = random.nextBoolean() ? price : OrderTerms.NO_STOP;
+            action.setTerms(terms);
+            if (random.nextBoolean()) {
+                action.setQuote(price, 3, price + 1, 3);
+            }
+            action.write(entries);
         }
         match();
     }
