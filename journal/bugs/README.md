@@ -207,6 +207,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Deadlines and late answers
 
+- [The Java library stayed with a stalled gateway that owed it a mass cancel](library-waits-on-a-mass-cancel.md)
 - [A cancel that came with a WebSocket's logon was answered after over 2 s](cancel-with-logon-answered-late.md)
 - [A WebSocket that came back in time at an idle gateway had its orders cancelled](cold-logon-loses-grace.md)
 - [An idle port rejected what a busy one took](cold-port-rejects.md)

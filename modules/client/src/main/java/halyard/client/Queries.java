@@ -19,7 +19,9 @@ import halyard.orders.RiskChange;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
@@ -31,12 +33,16 @@ final class Queries {
     static final int MAX_OPEN = 1024;
 
     private static final long RETRY_NS = 20_000_000;
+    private static final long OWED_CHECK_NS = 10_000_000;
 
     private final Loop loop;
     private final ClientSettings settings;
     private final LongSupplier requests;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<Query<?>> open = new ArrayList<>();
+    /** When each mass cancel that the gateway has yet to answer was sent, oldest first. Its caller may have given up. */
+    private final Map<Long, Long> owedSinceNs = new LinkedHashMap<>();
+
     private final Overtaking overtaking;
     /** Nothing is asked about an instrument whose ID may have gone to another. */
     private final IntPredicate isUnconfirmed;
@@ -109,6 +115,7 @@ final class Queries {
 
     void onDisconnected() {
         connection = null;
+        owedSinceNs.clear();
         for (Query<?> query : open) {
             query.inDoubt |= query.request != 0;
             query.setBack();
@@ -117,6 +124,7 @@ final class Queries {
 
     void onMassCancelled(DirectBuffer frame) {
         var in = new MassCancelledDecoder().wrapAndApplyHeader(frame, 0, header);
+        owedSinceNs.remove(in.request());
         if (find(in.request()) instanceof MassCancelQuery query) {
             var shards = new ArrayList<MassCancelResult.Shard>();
             for (var part : in.shards()) {
@@ -131,8 +139,8 @@ final class Queries {
         Query<?> query = find(request);
         if (query != null) {
             query.inDoubt = true;
-            onReject(request, RejectCause.UNREACHABLE, 0);
         }
+        onReject(request, RejectCause.UNREACHABLE, 0);
     }
 
     void onStatus(DirectBuffer frame) {
@@ -181,6 +189,7 @@ final class Queries {
     }
 
     void onReject(long request, RejectCause cause, long retryAfterNs) {
+        owedSinceNs.remove(request);
         Query<?> query = find(request);
         if (query != null) {
             query.setBack();
@@ -192,6 +201,7 @@ final class Queries {
     }
 
     void onInvalid(long request, String reason) {
+        owedSinceNs.remove(request);
         Query<?> query = find(request);
         if (query != null) {
             query.fail(Failure.invalid(reason));
@@ -215,13 +225,22 @@ final class Queries {
             }
             dueNs = Math.min(dueNs, query.expiryNs);
         }
-        return dueNs;
+        return Math.min(dueNs, requireAnswers(nowNs));
     }
 
     void failAll() {
         while (!open.isEmpty()) {
             open.get(0).fail(open.get(0).unanswered());
         }
+    }
+
+    private long requireAnswers(long nowNs) {
+        if (connection == null || owedSinceNs.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        long sentNs = owedSinceNs.values().iterator().next();
+        connection.requireAnswer(sentNs, nowNs);
+        return Math.max(sentNs + Connection.LIMIT_AFTER_STALL_NS, nowNs + OWED_CHECK_NS);
     }
 
     private void send(Query<?> query, Connection to) {
@@ -383,6 +402,7 @@ final class Queries {
         @Override
         void send(Connection to) {
             overtaking.onSent(sweep);
+            owedSinceNs.put(request, loop.nanoTime());
             MassCancel cancel = sweep.cancel;
             var out = new MassCancelEncoder().wrapAndApplyHeader(to.claim(0), 0, to.header);
             to.commit(out.request(request)

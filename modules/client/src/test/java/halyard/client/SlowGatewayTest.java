@@ -4,7 +4,11 @@ import static halyard.orders.ActionKind.NEW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.ScriptedGateway.Attempt;
+import halyard.clientprotocol.sbe.SiteCode;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
 import halyard.orders.Site;
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
@@ -114,6 +118,59 @@ class SlowGatewayTest {
         assertThat(scene.answers).containsExactly("1 1 UNKNOWN");
         assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
         assertThat(scene.south.attempts).isEmpty();
+    }
+
+    @Test
+    void aMassCancelThatAStalledGatewayOwesGoesToAnotherWithinTwoSeconds() {
+        scene.start(settings -> settings.withPatienceNs(5000 * MS));
+
+        massCancel();
+        scene.north.silenceMs = 500;
+        scene.run(500);
+        scene.north.silenceMs = 0;
+        scene.run(1390);
+        assertThat(scene.disconnects).isEmpty();
+        scene.run(100);
+
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+        assertThat(scene.south.massCancels).hasSize(1);
+    }
+
+    @Test
+    void aMassCancelIsOwedThoughItsCallerHasBeenToldUnknown() {
+        scene.start();
+
+        massCancel();
+        scene.run(2020);
+
+        assertThat(scene.answers).containsExactly("pull UNKNOWN");
+        assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
+    }
+
+    @Test
+    void anAnswerAfterTheCallersPatienceStillSettlesAMassCancel() {
+        scene.start(settings -> settings.withPatienceNs(500 * MS));
+
+        massCancel();
+        scene.run(1000);
+        scene.north.reject(scene.north.massCancels.get(0), 0, SiteCode.NONE);
+        scene.run(4000);
+
+        assertThat(scene.disconnects).isEmpty();
+    }
+
+    private void massCancel() {
+        scene.client.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("pull")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult answer) {
+                scene.answers.add("pull done");
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                scene.answers.add("pull " + failure.kind());
+            }
+        });
     }
 
     private void send(int ms, int eachMs) {
