@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * reaches its cap; after that it gets fuller. When a generation has moved to the {@link Levels}, each slab is built
  * again without it.
  *
+ * <p>A former run may have another seed, which puts an ID in another slab than the run that replaces it does. So when one
+ * goes, every slab is topped up from the present runs before any is built again.
+ *
  * <p>The indexer's thread sets bits while the loop's reads them. That is
  * safe because no bit is ever cleared, and none is needed before its run is handed to the loop.
  */
@@ -29,6 +32,11 @@ final class IdFilter {
     private record Slab(IoBuffer memory, UnsafeBuffer bits, long firstHash, int depth, long start) {
         long lastHash() {
             return firstHash + (IdHasher.MAX_HASH >>> depth);
+        }
+
+        /** The next slab's first, or -1 after the last. */
+        long hashAfter() {
+            return lastHash() == IdHasher.MAX_HASH ? -1 : lastHash() + 1;
         }
     }
 
@@ -51,6 +59,10 @@ final class IdFilter {
     private long reviewedStart;
 
     private long nextToReview = -1;
+    /** The former runs that there were when the latest top-up began, and the first hash that it has yet to reach, or -1. */
+    private int formerCount;
+
+    private long nextToTopUp = -1;
 
     IdFilter(Storage storage, Runs runs, long maxBytes) {
         this.storage = storage;
@@ -91,7 +103,7 @@ final class IdFilter {
         }
     }
 
-    /** A job that loads, splits or renews one range, or null if none is due. No run may be added while it runs. */
+    /** A job that loads, tops up, splits or renews one range, or null if none is due. No run may be added while it runs. */
     @Nullable
     Job nextJob() {
         // It makes room for the next batch ahead of time.
@@ -100,6 +112,15 @@ final class IdFilter {
         if (!runs.isWhole()) {
             return null;
         }
+        if (formerCount != runs.formerCount()) {
+            formerCount = runs.formerCount();
+            nextToTopUp = 0;
+        }
+        Slab lacking = nextToTopUp < 0 ? null : view.slabOf(nextToTopUp);
+        if (lacking != null) {
+            return new TopUp(lacking);
+        }
+        nextToTopUp = -1;
         if (slabCount == 0) {
             loadDepth = Long.numberOfTrailingZeros(Long.highestOneBit(wanted));
         }
@@ -121,9 +142,21 @@ final class IdFilter {
             if (slab.start < runs.levels().end()) {
                 return slab;
             }
-            nextToReview = slab.lastHash() == IdHasher.MAX_HASH ? -1 : slab.lastHash() + 1;
+            nextToReview = slab.hashAfter();
         }
         return null;
+    }
+
+    private void addAll(Slab slab, List<Run> sources) {
+        if (cursor == null) {
+            cursor = new RunCursor(storage.allocate(storage.settings.chunkBytes()));
+        }
+        for (Run run : sources) {
+            cursor.seek(run, slab.firstHash, slab.lastHash());
+            while (cursor.next()) {
+                add(slab, cursor.hash);
+            }
+        }
     }
 
     private void add(Slab slab, long hash) {
@@ -209,6 +242,29 @@ final class IdFilter {
         }
     }
 
+    private final class TopUp implements Job {
+        private final Slab slab;
+        private final List<Run> sources = runs.hold(runs.serving());
+
+        TopUp(Slab slab) {
+            this.slab = slab;
+        }
+
+        @Override
+        public boolean step() {
+            addAll(slab, sources);
+            return true;
+        }
+
+        @Override
+        public void end(boolean complete) {
+            runs.release(sources);
+            if (complete) {
+                nextToTopUp = slab.hashAfter();
+            }
+        }
+    }
+
     private final class Build implements Job {
         private final @Nullable Slab old;
         private final List<Run> sources = runs.hold(runs.serving());
@@ -254,16 +310,8 @@ final class IdFilter {
             IoBuffer memory = spare != null ? spare : storage.allocate(storage.settings.slabBytes());
             spare = null;
             memory.zero();
-            if (cursor == null) {
-                cursor = new RunCursor(storage.allocate(storage.settings.chunkBytes()));
-            }
             var slab = new Slab(memory, memory.view, firstHash, depth, start);
-            for (Run run : sources) {
-                cursor.seek(run, firstHash, slab.lastHash());
-                while (cursor.next()) {
-                    add(slab, cursor.hash);
-                }
-            }
+            addAll(slab, sources);
             made.add(slab);
             return slab;
         }

@@ -131,6 +131,10 @@ final class Runs {
         return serving.isEmpty() || serving.get(serving.size() - 1).end < end ? null : holeAt(end, to, serving);
     }
 
+    int formerCount() {
+        return former.size();
+    }
+
     boolean hasFormer() {
         return !former.isEmpty();
     }

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * with the public seed are hashed as in a folder of format 3 or 4.
  */
 class ConversionTest {
-    private final Replica replica = new Replica(1, HistorySettings.tiny().keepingRecent(64 << 10));
+    private Replica replica = new Replica(1, HistorySettings.tiny().keepingRecent(64 << 10));
     private final List<String> formerRuns = new ArrayList<>();
 
     @ParameterizedTest
@@ -50,6 +50,25 @@ class ConversionTest {
         replica.restart();
         replica.catchUp();
         replica.checkAll();
+    }
+
+    /** The tiny filter is so full that it rules next to nothing out, and it never grows. */
+    @ParameterizedTest
+    @ValueSource(strings = {"secret-seed", "public-seed", "both-seeds"})
+    void aFilterThatGrowsAfterTheConversionKeepsTheFormerIds(String index) throws IOException {
+        var roomy = new HistorySettings(
+                16 << 10, 8 << 10, 2 << 10, 256, 256, 256 << 10, 4 << 10, 3, 256, IdHasher.BITS, SECOND, 64 << 10);
+        replica = new Replica(1, roomy.keepingRecent(64 << 10));
+        upgrade(index);
+        replica.loop.setWorkerLatency("conversion", SECOND / 10, SECOND / 10);
+        replica.world.runFor(60 * SECOND);
+        assertThat(replica.disk.list()).doesNotContainAnyElementsOf(formerRuns);
+
+        for (int i = 0; i < 3; i++) {
+            replica.trade(500);
+            replica.world.runFor(SECOND);
+            replica.checkAll();
+        }
     }
 
     @Test
