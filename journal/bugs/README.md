@@ -227,6 +227,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Bounds and fairness
 
+- [At a first start, the gateways' offers of the directory saturated the sequencers](seed-offers-fill-the-sequencer.md)
 - [With thousands of sessions, a gateway stopped when it first heard a shard](many-sessions-drop-links.md)
 - [A session got four times its rate limit](rate-limit-for-each-interface.md)
 - [After two or three days, a spike's random IDs were rejected](aged-index-rejects-orders.md)
@@ -258,6 +259,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Replication, storage and disaster recovery
 
+- [After an upgrade, the converted index forgot some old IDs](converted-index-forgets-ids.md)
 - [A copy of a checkpoint could stall, or start again for ever](checkpoint-copy-stalls.md)
 - [A third replica that was far behind took sides by copying](copy-settles-a-dispute.md)
 - [A second emptied replica waited for one that was still fetching](copy-waits-for-backfilling-peer.md)

@@ -59,6 +59,21 @@ class SeedCheckTest {
     }
 
     @Test
+    void whileOneSeedIsInHandNoOtherIsEvenRead() {
+        List<Setting> refusedIfRead = List.of(new Setting.Listing(2, "IRON", "0", "1"));
+
+        primary.offer(seedWith(GOLD));
+        primary.define(refusedIfRead);
+
+        assertThat(primary.closed).isFalse();
+        assertThat(primary.rules()).isEqualTo(seedWith(GOLD));
+
+        primary.define(refusedIfRead);
+
+        assertThat(primary.closed).isTrue();
+    }
+
+    @Test
     void aGatewayThatHasMissedAResumeIsHeardOnlyOnRevocations() {
         primary.define(List.of(new DirectoryFence(1)));
 

@@ -306,12 +306,16 @@ public final class ShardLink implements LinkHandler {
 
     /** As a gateway would. It waits until the shard has had time to take them. */
     void define(List<Setting> definitions) {
+        offer(definitions);
+        shard.world.runFor(100 * TestShard.MS);
+    }
+
+    void offer(List<Setting> definitions) {
         byte[] bytes = Setting.encode(definitions);
         send(frame -> new DefineEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .putDefinitions(bytes, 0, bytes.length)
                 .limit());
-        shard.world.runFor(100 * TestShard.MS);
     }
 
     /** Returns each value's record, once they are matched. */

@@ -116,16 +116,18 @@ public final class Controls {
         }
     }
 
-    /** Every gateway offers the same until it hears of it, so one seed at a time is enough. */
+    /** Every gateway's worker offers the same until it hears of it. Even to read them all would fill this thread. */
+    boolean wantsSeed() {
+        return !isCheckingSeed && commands.stream().allMatch(command -> command.replies != null);
+    }
+
     void onSeed(List<Setting> offered) {
         offered.forEach(this::requireValid);
         if (!offered.stream().allMatch(Setting.Definition.class::isInstance)) {
             throw new MalformedDataException("a seed holds only definitions");
         }
-        if (!isCheckingSeed && !hasSeed()) {
-            isCheckingSeed = true;
-            matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
-        }
+        isCheckingSeed = true;
+        matcher.ask(stage -> stage.seedCheck().newsIn(offered), this::onSeedChecked);
     }
 
     private void onSeedChecked(List<Setting> fresh) {
@@ -133,10 +135,6 @@ public final class Controls {
         if (!fresh.isEmpty() && isOpen()) {
             commands.add(new Command(fresh, null));
         }
-    }
-
-    private boolean hasSeed() {
-        return commands.stream().anyMatch(command -> command.replies == null);
     }
 
     Fences fences() {

@@ -153,7 +153,9 @@ final class InboundChannel {
                 desk.files().hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
             case DefineDecoder.TEMPLATE_ID -> {
                 InboundLink.requireGateway(link);
-                desk.controls().onSeed(request.settings());
+                if (desk.controls().wantsSeed()) {
+                    desk.controls().onSeed(request.settings());
+                }
             }
             case FilterDecoder.TEMPLATE_ID -> {
                 InboundLink.requireGateway(link);
