@@ -48,11 +48,33 @@ A refused library stops. It asks for a new rank only if some shard had no part i
 Only then can the other be an earlier one that has ended.
 
 A program with saved cursors now waits one round trip for its first logon's answer, as one without them did. If no shard answers, it acts without a generation until one does.
-If another program was ranked meanwhile, it then [gets rank 0](bugs/late-offer-ousts-later.md).
-Two living programs that no shard ranked both have no order but their counts, and an operator's cut can lose a rank. Either way exactly one goes on.
+An operator's cut can lose a rank. Exactly one program then goes on.
 
 The fence stays for released clients, and for libraries that are told to share their session. A connection with a generation still raises it, and obeys one that a connection without has raised.
 `LogonOrder` and the libraries' stray logons stay too: they decide who has a session at one gateway, by their ranks once both have one.
+
+## Ages
+
+A program that starts behind a cut is [ranked after its successor](bugs/logon-that-reached-no-shard.md). So a library sends its age with each generation. The gateway knows between which two moments that was written, which bounds the start on its own clock.
+The primary widens the bounds by the link's round trip, and by 0.1% for drift. A client that gives no age started no later than its generation came, or at its logon if that asked for an offer, as FIX does.
+
+The numbers decide, unless the bounds prove them the wrong way round:
+
+| the later program, with the lower number | then |
+| --- | --- |
+| is connected, or was the last to act | The earlier one is refused. |
+| comes back after the earlier has acted | It is told so, and asks for a new offer. FIX must log on again. |
+| meets the earlier at one gateway | It keeps or takes the session. |
+
+| option | verdict |
+| --- | --- |
+| [Rank 0 for a late offer](bugs/late-offer-ousts-later.md) | Built first. It needed 1 s of slack to tell a program's own tries from a rival's, and missed invented numbers. |
+| The start as the rank | No. Shards' clocks differ, and an invented number still wins. |
+| One estimate of the start | No. A logon that a paused gateway reads late would overrule ranks that are right. Bounds also need no name for a program, since none can be later than itself. |
+| Journal the start with the generation | No. It would be compared with the next primary's clock. |
+| Bounds in the primary's memory | Taken. Gateways name their sessions to a new primary anyway. It forgets only a program that has ended, and the earlier one then goes on. |
+
+A suspended machine's monotonic clock stands still, so its program would seem young. A library whose wall clock has gained 1 s on that clock gives no age.
 
 ## Presence
 

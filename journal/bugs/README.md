@@ -127,7 +127,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The older of two clients stopped the newer, from a shard that it had never used](older-client-wins-on-unused-shard.md) †
 - [Both of a session's programs stopped](both-programs-stop.md) †
 - [A late offer let the earlier program stop the later](late-offer-ousts-later.md) †
-- [Open: a program whose logon reached no shard can outrank a later one](logon-that-reached-no-shard.md) †
+- [A program whose logon reached no shard outranked a later one](logon-that-reached-no-shard.md) †
 - [With a shard away, a starting gateway took longer than a grace period to accept a logon](starting-gateway-outlasts-grace.md)
 - [The Python client resent changes in a random order](python-resend-undoes-replace.md)
 - [The Python client stopped for good on its own late logon](python-superseded-by-itself.md)

@@ -6,13 +6,15 @@
 
 **Cause.** A's gateway kept asking for its [rank](../generations.md#ranks), so that was journaled after B's.
 
-**Fix.** A gateway that still asks 0.5 s after the logon first learns when the shard last ranked a program. It dates the logon on the shard's clock: the time of its own rank's entry, less how long it has waited.
+**First fix.** A gateway that still asks 0.5 s after the logon first learns when the shard last ranked a program. It dates the logon on the shard's clock: the time of its own rank's entry, less how long it has waited.
 If the other rank is over 1 s later than that, it offers rank 0. The program then stops for a connected rival that has acted, and asks again if the rival has ended.
 
 That fixed only Java. Python left a cut-off gateway every second, so its last logon was always recent. Until it has an offer, it now leaves one only for a gateway that reaches more shards.
 
 Giving every late offer rank 0 would be simpler. But a replacement that starts during a takeover would then lose to its predecessor.
 
-**Cost.** One more entry on each shard, and a round trip, for a late offer. A Python program that starts at a cut-off gateway, and lists no other address, waits there. [Some cases remain](logon-that-reached-no-shard.md).
+That left [three cases](logon-that-reached-no-shard.md). It also kept a Python program at a cut-off gateway when its one address, such as a balancer's, would have led to another. Its orders still got retryable rejects.
 
-**Test.** `RankedProgramsTest`, and Python's `test_it_awaits_its_offer_at_a_cut_off_gateway_until_another_reaches_a_shard`.
+**Fix.** Programs give their [ages](../generations.md#ages). The first fix is gone, on both sides.
+
+**Test.** `RankedProgramsTest`, and Python's `test_without_an_offer_it_dials_a_cut_off_address_again_and_keeps_its_age`.

@@ -10,7 +10,7 @@
 
 **Fix.** Each shard journals a connection's [rank](../generations.md#ranks) when it arrives, and a FIX logon gets a higher one.
 
-**Still open** if the earlier logon [has reached no shard](logon-that-reached-no-shard.md).
+If the earlier logon [has reached no shard](logon-that-reached-no-shard.md), its date decides.
 
 **Cost.** One entry on each shard for each FIX logon.
 

@@ -385,11 +385,9 @@ class Session:
             self._pings.on_busy()
         if better := self._scout.judge(shards):
             raise Moving(f"{better} reaches more shards")
-        # A new logon would rank it above the programs that have started since this one.
-        awaits_offer = self._sends_generations and self._generations.needs_offer
         if any(shard["reachable"] for shard in shards):
             self._reached_at = time.monotonic()
-        elif time.monotonic() - self._reached_at > _CUT_OFF_LIMIT_S and not awaits_offer:
+        elif time.monotonic() - self._reached_at > _CUT_OFF_LIMIT_S:
             raise ConnectionError("it reaches no primary")
 
     def _on_answer(self, attempt: _Attempt, message: Json) -> None:

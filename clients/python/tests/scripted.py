@@ -48,6 +48,7 @@ class ScriptedGateway:
         self.cursors: list[Json] = []
         self.defers_start = False
         self.generations: list[int] = []
+        self.ages_micros: list[int] = []
         self.offers_from_every_shard = True
         self.on_logon: Callable[[Peer], object] = self.accept
         self._peers: list[Peer] = []
@@ -127,6 +128,8 @@ class ScriptedGateway:
             peer.is_probe = not request["session"]
             self.cursors = request.get("cursors", [])
             self.defers_start = request.get("defers_start", False)
+            if "age_micros" in request:
+                self.ages_micros.append(int(request["age_micros"]))
             if "generation" in request:
                 self.generations.append(int(request["generation"]))
             if request.get("wants_generation") and any(self.reachable):

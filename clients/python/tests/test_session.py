@@ -80,15 +80,20 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.north.offers_from_every_shard = False
         await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=True)
 
-    async def test_it_awaits_its_offer_at_a_cut_off_gateway_until_another_reaches_a_shard(self) -> None:
-        self.north.reachable = self.south.reachable = [False, False]
-        await self.connect([self.north.url, self.south.url])
-        await asyncio.sleep(1.5)
-        self.assertEqual(len(self.north.sessions + self.south.sessions), 1)
+    async def test_it_goes_above_a_connected_rival_that_started_earlier(self) -> None:
+        await self.connect([self.north.url])
+        rival = {"generation": str(2**61), "connected": True, "started_earlier": True}
+        self.north.send({"type": "later_generation", "shard": 0, **rival})
+        await until(lambda: len(self.north.generations) > 1)
 
-        other = self.south if self.north.sessions else self.north
-        other.reachable = [True, True]
-        await until(lambda: other.generations)
+        self.assertGreater(self.north.generations[-1] >> 32, self.north.generations[0] >> 32)
+
+    async def test_without_an_offer_it_dials_a_cut_off_address_again_and_keeps_its_age(self) -> None:
+        self.north.reachable = [False, False]
+        await self.connect([self.north.url])
+        await until(lambda: len(self.north.ages_micros) > 1 and self.north.ages_micros[-1] > 1_000_000)
+
+        self.assertEqual(self.north.generations, [])
 
     async def assert_stops_for_a_later_generation(self, client: Client, is_connected: bool) -> None:
         self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62), "connected": is_connected})

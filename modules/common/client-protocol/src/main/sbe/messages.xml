@@ -179,6 +179,7 @@
     <field name="listingDigest" id="25" type="int64" sinceVersion="4" description="Of the Listing frames of an earlier logon, or 0. If they still hold, none is sent."/>
     <field name="lastGeneration" id="26" type="int64" sinceVersion="4" description="That of this client's last connection, or 0. Between two clients that have one, it counts in place of startedMicros."/>
     <field name="wantsGeneration" id="27" type="Bool" sinceVersion="4" description="The client has none yet, and asks for a GenerationOffer."/>
+    <field name="ageMicros" id="160" type="int64" sinceVersion="4" description="As in Generation."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -190,6 +191,7 @@
   </sbe:message>
   <sbe:message name="Generation" id="15" sinceVersion="4" description="Follows Logon, before any order. It has no answer.">
     <field name="generation" id="1" type="int64" description="1 to 2^62, and above that of each connection that the session has left."/>
+    <field name="ageMicros" id="2" type="int64" description="How long ago this client started, or 0. A client that started later then goes before a greater generation. A block of 8 bytes leaves it out."/>
   </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least once a second.">
   </sbe:message>
@@ -324,10 +326,11 @@
     <field name="resumeEra" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
   </sbe:message>
-  <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard. Close follows.">
+  <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard, or a client that started later has a lower one. Close follows.">
     <field name="generation" id="1" type="int64"/>
     <field name="shard" id="2" type="uint16"/>
     <field name="isConnected" id="3" type="Bool" description="Whether that one's client is known to be logged on."/>
+    <field name="startedEarlier" id="4" type="Bool" description="That client is known to have started before this one, which should ask for a new offer."/>
   </sbe:message>
   <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if no shard had answered by then, once one has. It counts when it is sent back in a Generation.">
     <field name="generation" id="1" type="int64" description="Add 1 for each further connection."/>

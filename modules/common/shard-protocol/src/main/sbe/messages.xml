@@ -332,10 +332,12 @@
     <field name="openForNs" id="1" type="int64" description="How long the epoch has taken attempts."/>
     <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced earlier."/>
   </sbe:message>
-  <sbe:message name="LaterGeneration" id="176" description="The session's connections of lower generations are over. It comes before the Reject of such an attempt, and when one is present with a grace period.">
+  <sbe:message name="LaterGeneration" id="176" description="A connection has been passed by another. It comes before the Reject of such an attempt, and when one is present with a grace period.">
     <field name="session" id="1" type="int32"/>
     <field name="generation" id="2" type="int64"/>
-    <field name="isConnected" id="3" type="Bool" description="Some gateway has the session in that generation, or a later one."/>
+    <field name="isConnected" id="3" type="Bool" description="Some gateway has that connection's program, or another that passes this one."/>
+    <field name="startedEarlier" id="4" type="Bool" description="That program is known to have started before this one."/>
+    <field name="passed" id="5" type="int64" description="The generation that is over."/>
   </sbe:message>
   <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period or the rank that a Presence gave the session. The gateway may ask again.">
     <field name="session" id="1" type="int32"/>

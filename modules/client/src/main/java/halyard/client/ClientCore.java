@@ -56,7 +56,7 @@ public final class ClientCore implements Duty {
     private final ReportStream reports;
     private final Queries queries;
     private final GatewayFinder finder;
-    private final Generations generations = new Generations();
+    private final Generations generations;
     /** Instruments that only earlier gateways have named. A resume may have lost them, and freed their IDs. */
     private final IntHashSet unconfirmed = new IntHashSet();
 
@@ -82,6 +82,7 @@ public final class ClientCore implements Duty {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
+        generations = new Generations(loop);
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
@@ -356,6 +357,11 @@ public final class ClientCore implements Duty {
         }
 
         @Override
+        public long ageMicros() {
+            return generations.ageMicros();
+        }
+
+        @Override
         public boolean wantsGeneration() {
             return settings.session() != 0 && !sharesSession && generations.last() == Generation.NONE;
         }
@@ -502,7 +508,7 @@ public final class ClientCore implements Duty {
 
         private void onLaterGeneration(Connection from, DirectBuffer frame) {
             var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-            if (generations.startAgain(later.shard(), later.isConnectedRaw() != 0)) {
+            if (generations.startAgain(later.shard(), later.isConnectedRaw() != 0, later.startedEarlierRaw() != 0)) {
                 // Before the rejects are read, so that those attempts are sent again.
                 from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
             } else {

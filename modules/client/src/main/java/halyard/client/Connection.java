@@ -57,6 +57,10 @@ final class Connection implements LinkHandler {
             return Generation.NONE;
         }
 
+        default long ageMicros() {
+            return 0;
+        }
+
         default boolean wantsGeneration() {
             return false;
         }
@@ -209,6 +213,7 @@ final class Connection implements LinkHandler {
             commit(new GenerationEncoder()
                     .wrapAndApplyHeader(claim(0), 0, header)
                     .generation(generation)
+                    .ageMicros(owner.ageMicros())
                     .limit());
         }
     }
@@ -365,6 +370,7 @@ final class Connection implements LinkHandler {
                 .listingDigest(instruments.digest)
                 .lastGeneration(owner.lastGeneration())
                 .wantsGeneration(Wire.bool(owner.wantsGeneration()))
+                .ageMicros(owner.ageMicros())
                 .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {

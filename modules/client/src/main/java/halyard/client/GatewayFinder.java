@@ -124,6 +124,11 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public long ageMicros() {
+        return session.ageMicros();
+    }
+
+    @Override
     public boolean wantsGeneration() {
         return session.wantsGeneration();
     }

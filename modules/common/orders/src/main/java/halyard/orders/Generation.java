@@ -20,6 +20,10 @@ public final class Generation {
         return generation >>> Integer.SIZE;
     }
 
+    public static boolean areOfOneProgram(long generation, long other) {
+        return generation >>> CONNECTION_BITS == other >>> CONNECTION_BITS;
+    }
+
     /** Programs that start at once may get the same rank, so chance orders them. */
     public static long firstOf(long rank, RandomGenerator random) {
         return rank << Integer.SIZE | random.nextLong(1L << (Integer.SIZE - CONNECTION_BITS)) << CONNECTION_BITS;

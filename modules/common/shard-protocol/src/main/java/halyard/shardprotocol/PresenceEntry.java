@@ -12,7 +12,7 @@ import halyard.orders.Setting;
  * @param graceMs for cancel-on-disconnect; 0 unless the session is connected, responsive and has asked for it
  * @param logonNs on the gateway's clock; earlier fences don't concern it
  */
-public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, long generation) {
+public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, long generation, ProgramStart start) {
     public static final int MAX_IN_A_MESSAGE = 1024;
 
     public enum Kind {
@@ -34,7 +34,7 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, l
     }
 
     public static PresenceEntry gone(int session) {
-        return new PresenceEntry(session, Kind.GONE, 0, 0, 0);
+        return new PresenceEntry(session, Kind.GONE, 0, 0, 0, ProgramStart.UNKNOWN);
     }
 
     public static PresenceEntry read(ByteReader in) {
@@ -43,7 +43,8 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, l
                 ByteReader.constant(KINDS, in.readByte()),
                 in.readVarInt(),
                 in.readWord(Long.BYTES),
-                in.readVarLong());
+                in.readVarLong(),
+                ProgramStart.read(in));
     }
 
     public void write(ByteWriter out) {
@@ -52,5 +53,6 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, l
         out.writeVarLong(graceMs);
         out.writeWord(logonNs, Long.BYTES);
         out.writeVarLong(generation);
+        start.write(out);
     }
 }

@@ -19,6 +19,7 @@ import halyard.runtime.Link;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -104,12 +105,14 @@ public final class Replies {
                 .limit());
     }
 
-    public void laterGeneration(int session, long generation, boolean isConnected) {
+    public void laterGeneration(int session, long passed, RivalProgram rival) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .session(session)
-                .generation(generation)
-                .isConnected(isConnected ? Bool.YES : Bool.NO)
+                .generation(rival.generation())
+                .isConnected(rival.isConnected() ? Bool.YES : Bool.NO)
+                .startedEarlier(rival.startedEarlier() ? Bool.YES : Bool.NO)
+                .passed(passed)
                 .limit());
     }
 

@@ -149,6 +149,7 @@ final class GatewayBenchmark implements Loop {
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
                     .wantsGeneration(Bool.NO)
+                    .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
             logon.cursorsCount(1)

@@ -168,7 +168,10 @@ final class RawClient implements LinkHandler {
                     .session(session)
                     .startedMicros(startedMicros)
                     .defersStart(defersStart ? Bool.YES : Bool.NO);
-            logon.listingDigest(listingDigest).lastGeneration(0).wantsGeneration(Bool.NO);
+            logon.listingDigest(listingDigest)
+                    .lastGeneration(0)
+                    .wantsGeneration(Bool.NO)
+                    .ageMicros(0);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()

@@ -6,7 +6,6 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,7 +38,6 @@ class MoveTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "logon-that-reached-no-shard", race = true)
     void aLogonOutranksAnInventedGenerationThatHasReachedNoShard() {
         long startedMicros = (System.currentTimeMillis() - 1000) * 1000;
 
@@ -48,7 +46,6 @@ class MoveTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "logon-that-reached-no-shard", race = true)
     void evenIfThatGenerationIsAheadOfTheClock() {
         assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD, false)).isEqualTo(PASSED);
     }

@@ -69,6 +69,7 @@ final class ScriptedClient {
                 .wrapAndApplyHeader(blank(), 0, HEADER)
                 .startedMicros(0)
                 .wantsGeneration(Bool.NO)
+                .ageMicros(0)
                 .defersStart(Bool.NO)
                 .session(session);
         var cursors = logon.cursorsCount(resuming && session > 0 ? ScriptedVenue.SHARDS : 0);

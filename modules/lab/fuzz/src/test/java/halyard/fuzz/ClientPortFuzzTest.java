@@ -36,6 +36,7 @@ class ClientPortFuzzTest {
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
                     .wantsGeneration(Bool.NO)
+                    .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(SESSION);
             message.cursorsCount(1).next().shard(0).position(3).reportNumber(0);

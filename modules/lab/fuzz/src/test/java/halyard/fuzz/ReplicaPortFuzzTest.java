@@ -11,6 +11,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.ProgramStart;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
@@ -242,7 +243,13 @@ class ReplicaPortFuzzTest {
         Stream<byte[]> changes = Actions.settings().stream().map(setting -> {
             byte[] bytes = setting instanceof Setting.Guard guard
                     ? EncodedLists.encode(
-                            List.of(new PresenceEntry(guard.session(), PresenceEntry.Kind.ARMS, guard.graceMs(), 0, 1)),
+                            List.of(new PresenceEntry(
+                                    guard.session(),
+                                    PresenceEntry.Kind.ARMS,
+                                    guard.graceMs(),
+                                    0,
+                                    1,
+                                    ProgramStart.UNKNOWN)),
                             PresenceEntry::write)
                     : Setting.encode(List.of(setting));
             return Frames.encode(frame -> setting instanceof Setting.Guard

@@ -46,6 +46,7 @@ final class Trader {
             var logon = new LogonEncoder().wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder());
             logon.startedMicros(0)
                     .wantsGeneration(Bool.NO)
+                    .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(session)
                     .cursorsCount(0);

@@ -24,6 +24,7 @@ final class PlainFrames {
                 .wrapAndApplyHeader(frame, 0, header)
                 .startedMicros(0)
                 .wantsGeneration(Bool.NO)
+                .ageMicros(0)
                 .defersStart(Bool.NO)
                 .session(session);
         out.cursorsCount(0);

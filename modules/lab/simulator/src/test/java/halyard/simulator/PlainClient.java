@@ -60,6 +60,7 @@ final class PlainClient implements LinkHandler {
                     .wrapAndApplyHeader(frame, 0, out)
                     .startedMicros(0)
                     .wantsGeneration(Bool.NO)
+                    .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(session);
             LogonEncoder.CursorsEncoder cursors = logon.cursorsCount(cursor.isPresent() ? 1 : 0);
@@ -115,6 +116,7 @@ final class PlainClient implements LinkHandler {
         send(frame -> new GenerationEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .generation(generation)
+                .ageMicros(0)
                 .limit());
         return this;
     }

@@ -10,7 +10,6 @@ import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
 import halyard.fakeruntime.FakeLoop;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.ArrayList;
@@ -19,6 +18,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue orders a session's programs, whatever their clocks say. */
 final class RankedProgramsTest extends PlainScenario {
@@ -130,7 +131,6 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("logon-that-reached-no-shard")
     void anOlderThatNoShardHeardOfYieldsAfterItHasDialledAgain() {
         Program older = startInCutOffWest();
         var newer = new Program(Site.NORTH, 0);
@@ -143,6 +143,77 @@ final class RankedProgramsTest extends PlainScenario {
         assertThat(newer.buys(1)).isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void startsThatAreCloseKeepTheirOrder(boolean isOlderCutOff, boolean olderActsFirst) {
+        network.isolate(WEST);
+        var older = new Program(isOlderCutOff ? Site.WEST : Site.NORTH, 0, 300);
+        var newer = new Program(isOlderCutOff ? Site.NORTH : Site.WEST, -1);
+        heal();
+        if (olderActsFirst) {
+            older.buys(1);
+        }
+
+        assertOnlyTheNewerGoesOn(older, newer);
+    }
+
+    @Test
+    void aNewerThatWasAwayGoesAboveAnOlderThatWasRankedLate() {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.NORTH, 0);
+        assertThat(newer.buys(2)).isTrue();
+        venue.gateway(Site.NORTH).loop().kill();
+        heal();
+        assertThat(older.buys(1)).isTrue();
+        venue.gateway(Site.NORTH).startIfDown();
+        run(2000);
+
+        assertOnlyTheNewerGoesOn(older, newer);
+    }
+
+    @Test
+    void aNewPrimaryLearnsWhichIsTheNewer() {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.SOUTH, 0);
+        assertThat(newer.buys(1)).isTrue();
+        heal();
+        setShardRunning(0, false);
+        setShardRunning(0, true);
+
+        assertThat(older.buys(1)).isFalse();
+        assertOnlyTheNewerGoesOn(older, newer);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, -1})
+    void anOlderWithoutAnOfferYieldsAtTheNewersGateway(int newersClockHours) {
+        network.isolate(WEST);
+        var older = new Program(Site.WEST, 0, Site.NORTH);
+        var newer = new Program(Site.NORTH, newersClockHours);
+        venue.gateway(Site.WEST).loop().kill();
+        heal();
+
+        assertOnlyTheNewerGoesOn(older, newer);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"NORTH", "WEST"})
+    void anOlderThatWasRankedLateYieldsWhereTheyMeet(Site lostGateway) {
+        network.isolate(WEST);
+        var older = new Program(Site.WEST, 0, Site.NORTH);
+        var newer = new Program(Site.NORTH, 0, Site.WEST);
+        network.resetLinksOf(older.loop);
+        run(1000);
+        older.loop.pause();
+        heal();
+        older.loop.resume();
+        run(2000);
+        venue.gateway(lostGateway).loop().kill();
+        run(3000);
+
+        assertOnlyTheNewerGoesOn(older, newer);
+    }
+
     @Test
     void twoIdleConnectionsWithDifferentGracePeriodsJournalNothing() {
         logOn(Site.NORTH).cancelOnDisconnect(1000);
@@ -153,6 +224,13 @@ final class RankedProgramsTest extends PlainScenario {
         run(3000);
 
         assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
+    }
+
+    private static void assertOnlyTheNewerGoesOn(Program older, Program newer) {
+        assertThat(newer.buys(1)).isTrue();
+        assertThat(older.buys(1)).isFalse();
+        assertThat(older.refusals).hasSize(1);
+        assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
     }
 
     private Program startInCutOffWest() {
@@ -185,6 +263,10 @@ final class RankedProgramsTest extends PlainScenario {
         private long lastAcked;
 
         Program(Site site, int clockHours, Site... others) {
+            this(site, clockHours, 1500, others);
+        }
+
+        Program(Site site, int clockHours, int runMs, Site... others) {
             loop = world.newLoop("program", site.ordinal());
             loop.jumpWallClock(clockHours * HOUR_MICROS);
             var settings = new ClientSettings(
@@ -202,7 +284,7 @@ final class RankedProgramsTest extends PlainScenario {
                     Cursors.NONE);
             core = new ClientCore(loop, settings, this);
             loop.start(started -> core);
-            run(1500);
+            run(runMs);
         }
 
         boolean buys(int instrument) {

@@ -157,8 +157,7 @@ public final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
-        if (generations.hasPassed(action.session, attempt.generation)) {
-            generations.tellLater(attempt.from.direct, action.session);
+        if (generations.refuses(attempt)) {
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }

@@ -38,10 +38,10 @@ public final class Attempt {
 
     private @Nullable OrderNames spareNames;
 
-    // For Fences, which judge it as it comes.
     @Nullable
     Lease lease;
 
+    // For Fences, which judge it as it comes.
     long fencesSeen;
     long connection;
 
@@ -78,6 +78,7 @@ public final class Attempt {
         resubmission = other.resubmission;
         graceMs = other.graceMs;
         generation = other.generation;
+        lease = other.lease;
         expiresNs = other.expiresNs;
         isShared = other.isShared;
         convoy = other.convoy;

@@ -4,15 +4,23 @@ import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.Generation;
 import halyard.orders.SessionValue;
+import halyard.shardprotocol.RivalProgram;
 import java.util.List;
 import java.util.Objects;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.Long2LongHashMap;
+import org.jspecify.annotations.Nullable;
 
-/** On the primary: each session's {@link Generation} as of the journal's end. */
+/**
+ * On the primary: each session's {@link Generation} as of the journal's end. Ranks follow the order in which programs
+ * reached the shards, so a higher number is also refused if a lower one's program is known to have started later.
+ */
 final class Generations {
     private final Members members;
     private final Long2LongHashMap bySession = new Long2LongHashMap(Generation.NONE);
     private final Long2LongHashMap ranks = new Long2LongHashMap(0);
+    /** The program that has acted last, if a gateway has named it to this primary. */
+    private final Int2ObjectHashMap<Program> holders = new Int2ObjectHashMap<>();
 
     Generations(Members members) {
         this.members = members;
@@ -22,8 +30,23 @@ final class Generations {
         return bySession.get(session);
     }
 
-    boolean hasPassed(int session, long generation) {
-        return generation != Generation.NONE && generation < of(session);
+    /** Its gateway is told why. */
+    boolean refuses(Attempt attempt) {
+        int session = attempt.action.session;
+        if (attempt.generation == Generation.NONE || attempt.generation == of(session)) {
+            return false;
+        }
+        Lease.Member member = attempt.lease().members.get(session);
+        Program program = member != null && member.program.owns(attempt.generation)
+                ? new Program(attempt.generation, member.program.start(), member.program.clock())
+                : Program.undated(attempt.generation);
+        return tellIfPassed(attempt.from.direct, session, program);
+    }
+
+    void onArrival(Lease.Member member) {
+        if (of(member.session) != Generation.NONE && member.program.owns(of(member.session))) {
+            holders.putIfAbsent(member.session, member.program);
+        }
     }
 
     /** Whether the next program to start would be ranked above it. */
@@ -31,18 +54,10 @@ final class Generations {
         return Generation.rankOf(generation) <= ranks.get(session);
     }
 
-    /** Tells a gateway which generation has passed its connection, and whether that one's program is still connected. */
-    void tellLater(Replies to, int session) {
-        boolean isConnected = false;
-        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
-            isConnected |= member.lease.isLive && member.generation >= of(session);
-        }
-        to.laterGeneration(session, of(session), isConnected);
-    }
-
     void reset(List<SessionValue> matched) {
         bySession.clear();
         ranks.clear();
+        holders.clear();
         matched.forEach(this::raise);
     }
 
@@ -55,11 +70,47 @@ final class Generations {
 
     /** A connection that has been passed must not keep its session's guard alive, so its gateway is told to end it. */
     boolean dismisses(Lease.Member member) {
-        boolean dismisses = member.graceMs != 0 && hasPassed(member.session, member.generation);
-        if (dismisses) {
-            tellLater(member.lease.replies, member.session);
+        return member.graceMs != 0
+                && member.program.generation() != Generation.NONE
+                && tellIfPassed(member.lease.replies, member.session, member.program);
+    }
+
+    private boolean tellIfPassed(Replies to, int session, Program program) {
+        RivalProgram rival =
+                program.generation() < of(session) ? higherRival(session, program) : laterRival(session, program);
+        if (rival != null) {
+            to.laterGeneration(session, program.generation(), rival);
         }
-        return dismisses;
+        return rival != null;
+    }
+
+    private RivalProgram higherRival(int session, Program program) {
+        boolean isConnected = false;
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            isConnected |= isContending(member);
+        }
+        return new RivalProgram(of(session), isConnected, program.startedAfter(holderOf(session)));
+    }
+
+    private @Nullable RivalProgram laterRival(int session, Program program) {
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            Program other = member.program;
+            if (isContending(member) && other.generation() < program.generation() && other.startedAfter(program)) {
+                return new RivalProgram(other.generation(), true, false);
+            }
+        }
+        return of(session) < program.generation() && holderOf(session).startedAfter(program)
+                ? new RivalProgram(of(session), false, false)
+                : null;
+    }
+
+    /** Whether it is connected, with a generation that no higher one has passed. */
+    private boolean isContending(Lease.Member member) {
+        return member.lease.isLive && member.program.generation() >= Math.max(1, of(member.session));
+    }
+
+    private Program holderOf(int session) {
+        return holders.getOrDefault(session, Program.NONE);
     }
 
     private void raise(SessionValue value) {
@@ -70,6 +121,10 @@ final class Generations {
                             .version());
         } else if (value.slot() == SessionValue.Slot.GENERATION && value.after(of(value.session())) != null) {
             bySession.put(value.session(), value.version());
+            holders.remove(value.session());
+            for (Lease.Member member = members.firstOf(value.session()); member != null; member = member.next) {
+                onArrival(member);
+            }
             for (Lease.Member member = members.firstOf(value.session()); member != null; member = member.next) {
                 dismisses(member);
             }

@@ -17,7 +17,7 @@ final class Lease {
         /** On the gateway's clock. */
         long logonNs;
 
-        long generation;
+        Program program = Program.NONE;
         /** Numbers the logons as this replica hears of them. */
         long arrival;
 
@@ -41,9 +41,11 @@ final class Lease {
         }
 
         boolean isLaterThan(Member other) {
-            boolean areNumbered = generation != Generation.NONE && other.generation != Generation.NONE;
-            return (areNumbered && generation != other.generation)
-                    ? generation > other.generation
+            long generation = program.generation();
+            long otherGeneration = other.program.generation();
+            boolean areNumbered = generation != Generation.NONE && otherGeneration != Generation.NONE;
+            return (areNumbered && generation != otherGeneration)
+                    ? generation > otherGeneration
                     : arrival > other.arrival;
         }
 

@@ -34,9 +34,10 @@ final class Leases {
                 member.arrival = ++arrivals;
             }
             admission.fences().onArrival(member, change.logonNs());
-            member.generation = change.generation();
-            if (!sequencer.generations().knowsRankOf(member.session, member.generation)) {
-                var rank = SessionValue.rank(member.session, Generation.rankOf(member.generation));
+            member.program = new Program(change.generation(), change.start(), lease.clock);
+            sequencer.generations().onArrival(member);
+            if (!sequencer.generations().knowsRankOf(member.session, change.generation())) {
+                var rank = SessionValue.rank(member.session, Generation.rankOf(change.generation()));
                 append(member, new Control.SetSessionValues(List.of(rank)), true);
             }
             if (!sequencer.generations().dismisses(member)
@@ -46,7 +47,7 @@ final class Leases {
                         member,
                         new Setting.Guard(member.session, member.graceMs),
                         change.kind() == PresenceEntry.Kind.ARMS
-                                && !member.hasMissedFence(fencesSeen, member.generation)
+                                && !member.hasMissedFence(fencesSeen, change.generation())
                                 && !yieldsGuard(member));
             }
         }

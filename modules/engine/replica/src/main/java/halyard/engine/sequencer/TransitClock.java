@@ -47,6 +47,18 @@ final class TransitClock {
         return leastAtNs < 0 ? Long.MAX_VALUE : ownNs - least + (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
     }
 
+    /** The least that this clock showed at a time on the sender's, or {@link Long#MIN_VALUE}. */
+    long leastAt(long senderNs) {
+        long ownNs = senderNs + least;
+        return leastAtNs < 0 ? Long.MIN_VALUE : ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
+    }
+
+    /** The most that it showed then, or {@link Long#MAX_VALUE}. */
+    long mostAt(long senderNs) {
+        long ownNs = senderNs + quickest;
+        return quickestAtNs < 0 ? Long.MAX_VALUE : ownNs + (Math.abs(ownNs - quickestAtNs) >> CREEP_SHIFT);
+    }
+
     long unhinderedArrival(long sentNs, long nowNs) {
         long arrivalNs = arrivalByQuickest(sentNs, nowNs);
         return leastAtNs < 0 ? arrivalNs : Math.min(arrivalNs, sentNs + least + LONGEST_TRIP_NS);

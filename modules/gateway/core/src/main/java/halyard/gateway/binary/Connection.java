@@ -32,6 +32,7 @@ import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -53,7 +54,7 @@ final class Connection implements LinkHandler, Client {
     private static final int FILLED_READ_BYTES = 64 << 10;
 
     private final BinaryServer server;
-    private final LogonOrder.Ticket ticket;
+    final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
     private final Arrival arrival;
     private final @Nullable Subscriber moved;
@@ -178,7 +179,7 @@ final class Connection implements LinkHandler, Client {
         } else if (requests.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            onLogon(requests.logon());
+            onLogon(requests.logon(server.core.context.loop()));
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
@@ -400,8 +401,8 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
-        server.sessions.laterGeneration(link, shard, generation, isConnected);
+    public void onLaterGeneration(int shard, RivalProgram rival) {
+        server.sessions.laterGeneration(link, shard, rival);
     }
 
     @Override

@@ -34,6 +34,8 @@ import halyard.orders.MassCancel;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.ProgramStart;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -92,7 +94,8 @@ final class RequestReader {
     private static final Layout START_FROM =
             new Layout("StartFrom", StartFromDecoder.BLOCK_LENGTH, List.of(), 1, Short.BYTES);
 
-    private static final Layout GENERATION = new Layout("Generation", GenerationDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+    private static final Layout GENERATION =
+            new Layout("Generation", GenerationDecoder.ageMicrosEncodingOffset(), List.of(), 0, 0);
 
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
@@ -155,7 +158,7 @@ final class RequestReader {
         return template == PollDecoder.TEMPLATE_ID;
     }
 
-    Logon logon() {
+    Logon logon(Loop loop) {
         var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         var cursors = new ArrayList<Cursor>();
         for (var cursor : logon.cursors()) {
@@ -171,10 +174,14 @@ final class RequestReader {
                 ? 0
                 : logon.listingDigest();
         boolean tellsGeneration = header.blockLength() > LogonDecoder.wantsGenerationEncodingOffset();
+        long ageMicros =
+                header.blockLength() < LogonDecoder.ageMicrosEncodingOffset() + Long.BYTES ? 0 : logon.ageMicros();
+        long nowNs = loop.nanoTime();
         var program = new LogonOrder.Program(
                 startedMicros,
                 tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
-                tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value());
+                tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value(),
+                ProgramStart.ofAge(loop.clockId(), ageMicros, nowNs, nowNs));
         return new Logon(
                 logon.session(), program, cursors, defersStart, listingDigest, logon.key(), new ClientVersion(version));
     }
@@ -223,12 +230,12 @@ final class RequestReader {
                                 .wrapAndApplyHeader(frame, 0, header)
                                 .graceMs()),
                         connection);
-            case GenerationDecoder.TEMPLATE_ID ->
-                closeFor(
-                        session.generations.take(new GenerationDecoder()
-                                .wrapAndApplyHeader(frame, 0, header)
-                                .generation()),
-                        connection);
+            case GenerationDecoder.TEMPLATE_ID -> {
+                var in = new GenerationDecoder().wrapAndApplyHeader(frame, 0, header);
+                long ageMicros = header.blockLength() < GenerationDecoder.BLOCK_LENGTH ? 0 : in.ageMicros();
+                closeFor(session.generations.take(in.generation(), ageMicros), connection);
+                connection.ticket.onStart(session.generations.start());
+            }
             default -> {} // A Ping has done its work by arriving.
         }
     }

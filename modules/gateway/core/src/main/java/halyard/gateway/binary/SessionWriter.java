@@ -24,6 +24,7 @@ import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
@@ -143,12 +144,13 @@ final class SessionWriter {
                 .limit());
     }
 
-    void laterGeneration(Link link, int shard, long generation, boolean isConnected) {
+    void laterGeneration(Link link, int shard, RivalProgram rival) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
-                .generation(generation)
+                .generation(rival.generation())
                 .shard(shard)
-                .isConnected(isConnected ? Bool.YES : Bool.NO)
+                .isConnected(rival.isConnected() ? Bool.YES : Bool.NO)
+                .startedEarlier(rival.startedEarlier() ? Bool.YES : Bool.NO)
                 .limit());
     }
 

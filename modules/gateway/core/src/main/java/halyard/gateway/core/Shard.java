@@ -30,6 +30,7 @@ import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
+import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
@@ -219,8 +220,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void onLaterGeneration(int session, long generation, boolean isConnected) {
-        connectionFence.onLaterGeneration(session, generation, isConnected);
+    public void onLaterGeneration(int session, long passed, RivalProgram rival) {
+        connectionFence.onLaterGeneration(session, passed, rival);
     }
 
     @Override

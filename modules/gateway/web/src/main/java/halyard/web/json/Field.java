@@ -39,6 +39,7 @@ public enum Field {
     STARTED_MICROS,
     GENERATION,
     WANTS_GENERATION,
+    AGE_MICROS,
     DEFERS_START,
     RESTATEMENTS,
     CLOCK_NS,

@@ -5,6 +5,8 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
+import halyard.runtime.Loop;
+import halyard.shardprotocol.ProgramStart;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
@@ -25,8 +27,8 @@ record Logon(
         boolean sameVenue,
         long graceMs,
         LogonOrder.Program program) {
-    /** Throws {@link BadRequest}. */
-    static Logon read(Fields fields, long venueId) {
+    /** The handshake was answered after {@code openedNs}. Throws {@link BadRequest}. */
+    static Logon read(Fields fields, long venueId, Loop loop, long openedNs) {
         if (!fields.text(Field.TYPE).equals("logon")) {
             throw new BadRequest("the first message must be a logon");
         }
@@ -41,7 +43,12 @@ record Logon(
                 new LogonOrder.Program(
                         fields.number(Field.STARTED_MICROS, 0, Long.MAX_VALUE, 0),
                         fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE),
-                        fields.flag(Field.WANTS_GENERATION, false)));
+                        fields.flag(Field.WANTS_GENERATION, false),
+                        ProgramStart.ofAge(
+                                loop.clockId(),
+                                fields.number(Field.AGE_MICROS, 0, Long.MAX_VALUE, 0),
+                                openedNs,
+                                loop.nanoTime())));
         fields.requireAllRead();
         if (logon.session == 0 && logon.graceMs != 0) {
             throw new BadRequest("session 0 has no orders to cancel on disconnect");

@@ -32,6 +32,7 @@ final class SocketConnection extends JsonSocket {
 
     private final SocketServer server;
     private final long serial;
+    private final long openedNs;
     final LogonOrder.Ticket ticket;
 
     private int sentSincePing;
@@ -45,6 +46,7 @@ final class SocketConnection extends JsonSocket {
         super(peer, decoder, "logon", PING_AFTER_NS);
         this.serial = serial;
         this.server = server;
+        openedNs = server.text.core.context.loop().nanoTime();
         ticket = server.logonOrder.issue(serial, peer::silenceNs);
     }
 
@@ -132,8 +134,8 @@ final class SocketConnection extends JsonSocket {
     }
 
     private void logOn(byte[] json) {
-        Logon logon =
-                Logon.read(Fields.ofJson(json), server.host.venue().current().id());
+        Logon logon = Logon.read(
+                Fields.ofJson(json), server.host.venue().current().id(), server.text.core.context.loop(), openedNs);
         String problem =
                 logon.sameVenue() ? Cursor.problem(logon.cursors(), server.shardCount) : "this is another venue";
         Login login = authenticate(logon);
@@ -172,6 +174,7 @@ final class SocketConnection extends JsonSocket {
             close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
             return;
         }
+        ticket.onStart(logon.program().start());
         peer.markHeard();
         session = new SocketSession(server, this, server.text.core, login, logon);
         session.onInput(peer.inputSinceNs());

@@ -34,6 +34,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
+import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
@@ -98,7 +99,9 @@ final class SocketSession implements Client {
             offer = new GenerationOffer(core, session, this::tellOffer);
         }
         long generation = logon.program().generation();
-        String problem = generation == Generation.NONE ? null : session.generations.take(generation);
+        String problem = generation == Generation.NONE
+                ? null
+                : session.generations.take(generation, logon.program().start());
         if (problem != null) {
             session.close();
             connection.close(Closing.MALFORMED, problem);
@@ -351,11 +354,12 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
+    public void onLaterGeneration(int shard, RivalProgram rival) {
         connection.send(JsonOut.of("later_generation")
                 .integer("shard", shard)
-                .wide("generation", generation)
-                .flag("connected", isConnected));
+                .wide("generation", rival.generation())
+                .flag("connected", rival.isConnected())
+                .flag("started_earlier", rival.startedEarlier()));
     }
 
     @Override
@@ -418,8 +422,9 @@ final class SocketSession implements Client {
             }
             case "generation" -> {
                 long generation = fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE);
+                long ageMicros = fields.number(Field.AGE_MICROS, 0, Long.MAX_VALUE, 0);
                 fields.requireAllRead();
-                String problem = session.generations.take(generation);
+                String problem = session.generations.take(generation, ageMicros);
                 if (problem != null) {
                     throw new BadRequest(problem);
                 }

@@ -7,6 +7,7 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
+import halyard.shardprotocol.RivalProgram;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -84,12 +85,11 @@ public final class ConnectionFence {
         shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, hasGeneration, raisedNs));
     }
 
-    public void onLaterGeneration(int key, long generation, boolean isConnected) {
-        shard.sessionOrderQueue.forEachMassCanceller(
-                key, each -> each.generations.onLater(shard.index, generation, isConnected));
+    public void onLaterGeneration(int key, long passed, RivalProgram rival) {
+        shard.sessionOrderQueue.forEachMassCanceller(key, each -> each.generations.onLater(shard.index, passed, rival));
         Session session = sessions.get(key);
         if (session != null) {
-            session.generations.onLater(shard.index, generation, isConnected);
+            session.generations.onLater(shard.index, passed, rival);
         }
     }
 
@@ -132,10 +132,10 @@ public final class ConnectionFence {
 
     /** What an attempt carries to have the connection announced, or 0 if there is no need. */
     long announcementOf(Session session, ReplicaLink primary) {
+        shard.lease.sendChanges(primary); // The primary must know whom to tell, and whom to refuse.
         if (!isFenced(session)) {
             return 0;
         }
-        shard.lease.sendChanges(primary); // The primary must know whom to tell, and whom to refuse.
         News news = newsOf(session);
         // Not while a fence is on its way, which would then be taken for a rival's.
         if (news.needsNewName && news.announcedIn == primary.epoch) {

@@ -45,11 +45,6 @@ public final class SessionRecords {
         reads.add(new Request(session, null, listener));
     }
 
-    /** The answer is not stale. It costs an entry: a write of a version that is never the next, and so changes nothing. */
-    public void readThroughJournal(int session, Listener listener) {
-        write(new SessionValue(session, SessionValue.Slot.OWNER, Long.MAX_VALUE, ""), listener);
-    }
-
     /** The answer is from after the write. */
     public void write(SessionValue value, Listener listener) {
         writes.add(new Request(value.session(), value, listener));

@@ -15,6 +15,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
+import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -87,8 +88,8 @@ public interface Client {
     /** An operator has listed an instrument. */
     default void onListed(List<Instrument> instruments) {}
 
-    /** A connection of that generation has acted on the shard, so this one is about to end. */
-    default void onLaterGeneration(int shard, long generation, boolean isConnected) {}
+    /** The shard refuses this connection, which is about to end. */
+    default void onLaterGeneration(int shard, RivalProgram rival) {}
 
     /** How much longer the client may stay silent. For cancel-on-disconnect, it is away while this is not positive. */
     default long responsiveForNs() {

@@ -14,6 +14,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
+import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.List;
 import java.util.function.Consumer;
@@ -181,8 +182,8 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, long generation, boolean isConnected) {
-        tell(() -> client.onLaterGeneration(shard, generation, isConnected));
+    public void onLaterGeneration(int shard, RivalProgram rival) {
+        tell(() -> client.onLaterGeneration(shard, rival));
     }
 
     @Override

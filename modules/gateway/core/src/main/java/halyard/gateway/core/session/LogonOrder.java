@@ -3,6 +3,7 @@ package halyard.gateway.core.session;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
+import halyard.shardprotocol.ProgramStart;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -33,19 +34,20 @@ public final class LogonOrder {
      * @param generation any that it has had, or {@link Generation#NONE}
      * @param isNew it asks for its first generation
      */
-    public record Program(long startedMicros, long generation, boolean isNew) {
-        /** Clocks decide only where the venue has not ranked the two. */
+    public record Program(long startedMicros, long generation, boolean isNew, ProgramStart start) {
+        /** Their own clocks decide only where the venue has not ranked the two. */
         boolean isLaterThan(Program other) {
             long rank = Generation.rankOf(generation);
             long otherRank = Generation.rankOf(other.generation);
             return (rank != 0 && otherRank != 0 && rank != otherRank)
-                    ? rank > otherRank
+                    ? start.isAfter(other.start) || (rank > otherRank && !other.start.isAfter(start))
                     : startedMicros > other.startedMicros;
         }
 
         boolean outranks(Program other) {
-            return other.generation != Generation.NONE
-                    && Generation.rankOf(generation) > Generation.rankOf(other.generation);
+            return start.isAfter(other.start)
+                    || (other.generation != Generation.NONE
+                            && Generation.rankOf(generation) > Generation.rankOf(other.generation));
         }
     }
 
@@ -85,7 +87,8 @@ public final class LogonOrder {
         private final long serial;
         private final LongSupplier silenceNs;
         private int key;
-        private Program program = new Program(0, Generation.NONE, false);
+        private Program program = new Program(0, Generation.NONE, false, ProgramStart.UNKNOWN);
+        private boolean isStartSure;
         // The latest client to be refused for this one's sake, and since when.
         private long refusedStartMicros;
         private long refusedNs;
@@ -119,14 +122,20 @@ public final class LogonOrder {
         }
 
         public void onOffer(long generation) {
-            program = new Program(program.startedMicros, generation, false);
+            program = new Program(program.startedMicros, generation, false, program.start);
+        }
+
+        /** A binary logon may have been held up, which makes its program seem younger. A later message corrects that. */
+        public void onStart(ProgramStart start) {
+            program = new Program(program.startedMicros, program.generation, program.isNew, start);
+            isStartSure = true;
         }
 
         public void release() {
             holders.remove(key, this);
         }
 
-        /** Whether it lost its session to a lower rank. The shards will stop that program, so this one must dial again. */
+        /** Whether it lost its session to a lower rank or an earlier program. The shards may stop that one, so this one must dial again. */
         public boolean outranksTaker() {
             return taker != null && program.outranks(taker.program);
         }
@@ -164,14 +173,17 @@ public final class LogonOrder {
             if (program.startedMicros == 0 || otherStart == 0 || program.startedMicros == otherStart) {
                 return serial > other.serial ? OUTRUN : null;
             }
+            boolean isOtherEarlier = isStartSure && program.start.isAfter(other.program.start);
             boolean awaitsHigherRank = program.isNew && other.program.generation != Generation.NONE;
-            if ((other.program.isLaterThan(program) && !awaitsHigherRank) || silenceNs.getAsLong() > RESPONSIVE_NS) {
+            boolean isOtherLater =
+                    awaitsHigherRank ? other.program.start.isAfter(program.start) : other.program.isLaterThan(program);
+            if ((isOtherLater && !isOtherEarlier) || silenceNs.getAsLong() > RESPONSIVE_NS) {
                 return null;
             }
             if (refusedStartMicros != otherStart) {
                 refusedStartMicros = otherStart;
                 refusedNs = nowNs;
-            } else if (other.program.isNew && !program.isNew) {
+            } else if (other.program.isNew && !program.isNew && !isOtherEarlier) {
                 return null; // It has dialled again, so it lives, and its clock is behind.
             }
             return hasLivedSince(refusedNs, nowNs) ? REPLACED : DISPUTED;

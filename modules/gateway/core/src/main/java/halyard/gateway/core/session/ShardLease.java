@@ -122,6 +122,7 @@ public final class ShardLease {
                 arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
                 entry.graceMs,
                 entry.logonNs,
-                entry.session.generations.own());
+                entry.session.generations.own(),
+                entry.session.generations.start());
     }
 }

@@ -39,11 +39,6 @@ public final class SessionStart {
         hold();
     }
 
-    /** It stays true once the logon has been answered without some shard's part in the offer. */
-    public boolean awaitsOffer() {
-        return awaitsOffer;
-    }
-
     public void onOffer() {
         awaitsOffer = false;
         releaseIfReady();

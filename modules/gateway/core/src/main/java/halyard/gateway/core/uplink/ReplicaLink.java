@@ -8,6 +8,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -214,7 +215,11 @@ public final class ReplicaLink {
                         .session());
             case LaterGenerationDecoder.TEMPLATE_ID -> {
                 var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-                listener.onLaterGeneration(later.session(), later.generation(), later.isConnectedRaw() != 0);
+                listener.onLaterGeneration(
+                        later.session(),
+                        later.passed(),
+                        new RivalProgram(
+                                later.generation(), later.isConnectedRaw() != 0, later.startedEarlierRaw() != 0));
             }
             case FencedDecoder.TEMPLATE_ID ->
                 listener.onFenced(

@@ -2,6 +2,7 @@ package halyard.gateway.core.uplink;
 
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -44,7 +45,7 @@ public interface ReplicaListener {
     /** The journal lacks the grace period that the session asked for. */
     void onUnguarded(int session);
 
-    void onLaterGeneration(int session, long generation, boolean isConnected);
+    void onLaterGeneration(int session, long passed, RivalProgram rival);
 
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);

@@ -1,0 +1,23 @@
+package halyard.engine.sequencer;
+
+import halyard.orders.Generation;
+import halyard.shardprotocol.ProgramStart;
+
+/** A client's program, as the gateway at the other end of {@code clock} has described one of its connections. */
+record Program(long generation, ProgramStart start, TransitClock clock) {
+    static final Program NONE = undated(Generation.NONE);
+
+    static Program undated(long generation) {
+        return new Program(generation, ProgramStart.UNKNOWN, new TransitClock());
+    }
+
+    boolean owns(long otherGeneration) {
+        return generation != Generation.NONE && Generation.areOfOneProgram(generation, otherGeneration);
+    }
+
+    /** False unless that is certain. */
+    boolean startedAfter(Program other) {
+        return start.isAfter(other.start)
+                || clock.leastAt(start.earliestNs()) > other.clock.mostAt(other.start.latestNs());
+    }
+}
