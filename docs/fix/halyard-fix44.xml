@@ -56,6 +56,7 @@
       <field name="Username" required="N"/>
       <field name="Password" required="N"/>
       <field name="ReplayAll" required="N"/>
+      <field name="ExactCodes" required="N"/>
       <field name="CancelOnDisconnectMs" required="N"/>
       <field name="HistoryChanged" required="N"/>
       <field name="FirstLogon" required="N"/>
@@ -613,6 +614,7 @@
     <field number="20034" name="Shard" type="INT"/>
     <field number="20035" name="Era" type="INT"/>
     <field number="20036" name="PreviousEra" type="INT"/>
+    <field number="20037" name="ExactCodes" type="BOOLEAN"/>
     <field number="20040" name="TickSize" type="PRICE"/>
     <field number="20041" name="TradingState" type="STRING"/>
     <field number="20042" name="MaxOrderQty" type="QTY"/>

@@ -150,6 +150,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Two calls with one new ID were both called a repeat](python-twin-calls-both-repeat.md)
 - [Of two calls with one ID, the later took the earlier's answer](python-twin-takes-others-answer.md) †
 - [A resubmission that a replayed report answered was not called a repeat](replayed-report-is-no-repeat.md)
+- [An order with a quote's ID got the bid's ack](order-gets-a-quotes-ack.md)
 
 ## FIX's view of an order
 
@@ -167,6 +168,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An order's session never heard the fills of another session's replace](replace-fill-wrong-session.md)
 - [An invalid FIX replace that named its own used ClOrdID was refused, not repeated](self-naming-invalid-skips-repeat.md)
 - [A status request behind its own order said Rejected](status-passes-order.md)
+- [Over FIX, the bust of a quote's side had OrdStatus B and no quantities](bust-of-a-quote-has-no-status.md)
 
 ## Where a session's reports start
 
@@ -256,6 +258,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cursor that needed unreadable history waited for ever, untold](unreadable-history-waits-untold.md)
 - [One firm's `instruments` requests froze the HTTP port](ws-instruments-freezes-port.md)
 - [A WebSocket client that read steadily was taken for silent](ws-pongs-wait-behind-stream.md)
+- [One firm could take all of a shard's protections](one-firm-takes-every-protection.md)
 
 ## Replication, storage and disaster recovery
 
@@ -347,6 +350,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [QuickFIX/J couldn't log on over TLS 1.3](quickfixj-cannot-log-on-over-tls.md)
 - [`/readyz` said 200 to HAProxy's default check at a gateway that was cut off](readyz-ok-to-options.md)
 - [On the JDK's TLS, OpenSSL's clients could not use TLS 1.2](tls12-fails-on-jdk-tls.md) †
+- [JSON and FIX clients of 0.2.0 got codes that they didn't know](new-codes-reach-released-clients.md)
+- [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
 
 ## Single causes
 

@@ -158,7 +158,7 @@ class Client:
 
     async def mass_cancel(
         self,
-        scope: Literal["account", "session", "firm"],
+        scope: Literal["account", "session", "firm", "quotes"],
         *,
         account: int | None = None,
         session: int | None = None,

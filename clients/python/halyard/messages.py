@@ -325,13 +325,17 @@ class Notice:
 def decode(kind: type[_T], message: Json) -> _T:
     """Builds one of the classes above, and ignores the fields that it doesn't have."""
     fields = _fields_of(typing.cast(Hashable, kind))
-    values = [None if (value := message.get(name)) is None else convert(value) for name, convert in fields]
+    values = [
+        None if (value := message.get(exact) or message.get(name)) is None else convert(value)
+        for name, exact, convert in fields
+    ]
     return kind(*values)
 
 
 @functools.cache
-def _fields_of(kind: Any) -> list[tuple[str, Callable[[Any], Any]]]:
-    return [(name, _converter(hint)) for name, hint in kind.__annotations__.items()]
+def _fields_of(kind: Any) -> list[tuple[str, str, Callable[[Any], Any]]]:
+    """A code that is newer than release 0.2.0 comes in a second field."""
+    return [(name, "exact_" + name, _converter(hint)) for name, hint in kind.__annotations__.items()]
 
 
 def _converter(hint: Any) -> Callable[[Any], Any]:

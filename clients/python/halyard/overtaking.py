@@ -177,8 +177,10 @@ class Overtaking:
         account = None if request["account"] is None else str(request["account"])
         if kind == "mass_quote":  # It is never sent again, so it fears nothing.
             symbols = [None, *(quote["instrument"].upper() for quote in request["quotes"])]
-            return [("new", *scope) for scope in itertools.product((account, None), symbols)], [], None
+            return list(itertools.product(("new", "quote"), (account, None), symbols)), [], None
         symbol = request["instrument"] and request["instrument"].upper()
+        if request.get("scope") == "quotes":
+            return [], [("quote", account, symbol)], ("quote", account, symbol)
         if chain is None:
             return [("sweep", account, symbol)], [("new", account, symbol)], ("new", account, symbol)
         scopes = list(itertools.product((account, None), (symbol, None)))

@@ -56,9 +56,6 @@ class Risk:
     async def unfreeze(self, account: int, instrument: str, *, client_id: str | None = None) -> bool:
         return await self._change("unfreeze", account, instrument, client_id, {})
 
-    async def pull_quotes(self, account: int, *, client_id: str | None = None) -> bool:
-        return await self._change("pull_quotes", account, None, client_id, {})
-
     async def _change(
         self, change: str, account: int | None, instrument: str | None, client_id: str | None, terms: Json
     ) -> bool:

@@ -5,7 +5,7 @@ import unittest
 from collections.abc import Coroutine
 from typing import Any
 
-from halyard import Ack, Client, Invalid, Rejected, Unanswered
+from halyard import Ack, Client, Invalid, Quote, Rejected, Unanswered
 
 from .scripted import Peer, ScriptedGateway, until
 
@@ -239,6 +239,23 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(await self.break_and_ack("after"), ["after"])
         self.assertEqual([type(end) for end in await ends], [Unanswered, Unanswered, Ack])
+
+    async def test_a_pull_of_quotes_is_resent_behind_an_order_but_not_behind_a_quote(self) -> None:
+        ends = await self.send(
+            self.client.mass_cancel("quotes", account=2, client_id="passed"),
+            self.client.mass_cancel("quotes", account=1, client_id="pull"),
+            self.client.mass_quote(2, [Quote(instrument="X", bid_price=1, bid_quantity=1)]),
+            self.new("after"),
+        )
+
+        self.gateway.requests.clear()
+        self.gateway.drop()
+        await until(lambda: "after" in self.gateway.ids())
+        self.gateway.send({**self.gateway.requests[0], "type": "mass_cancelled", "cancelled": 2})
+        self.gateway.ack("after")
+
+        self.assertEqual([type(end) for end in await ends], [Unanswered, int, Unanswered, Ack])
+        self.assertEqual(self.gateway.ids(), ["pull", "after"])
 
     async def test_a_new_order_is_rejected_while_its_mass_cancel_awaits_a_resend(self) -> None:
         ends = await self.send(self.client.mass_cancel("firm"))

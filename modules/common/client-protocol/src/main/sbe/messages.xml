@@ -130,12 +130,12 @@
       <validValue name="UNBLOCK">3</validValue>
       <validValue name="PROTECT">4</validValue>
       <validValue name="UNFREEZE">5</validValue>
-      <validValue name="PULL_QUOTES">6</validValue>
     </enum>
     <enum name="ScopeCode" encodingType="uint8">
       <validValue name="ACCOUNT">0</validValue>
       <validValue name="SESSION">1</validValue>
       <validValue name="FIRM">2</validValue>
+      <validValue name="QUOTES" sinceVersion="4">3</validValue>
     </enum>
     <enum name="StatusCode" encodingType="uint8">
       <validValue name="UNKNOWN">0</validValue>

@@ -132,6 +132,7 @@ final class Overtaking {
                     case ACCOUNT -> cancel.target() == action.account;
                     case SESSION -> cancel.target() == session;
                     case FIRM -> true;
+                    case QUOTES -> cancel.target() == action.account && action.isQuote();
                 };
     }
 

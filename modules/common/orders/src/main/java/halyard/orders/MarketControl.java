@@ -122,6 +122,11 @@ public sealed interface MarketControl extends Control {
             require(sequence >= 1 && index >= 0 && position >= 1, "there is no such trade");
             require(quantity >= 1 && quantity <= Action.MAX_QUANTITY, "the quantity must be 1 to 10^12 lots");
         }
+
+        /** Names the trade in the ack that a client of release 0.2.0 gets in place of a bust's report. */
+        public ClientId asRefId() {
+            return ClientId.of("bust:" + new TradeId(instrument, sequence, index));
+        }
     }
 
     /** Halts an instrument for good, and starts a sweep of its orders. Its ID and symbol stay taken in the {@link Directory}. */
@@ -131,7 +136,7 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** Sets an account's market-maker protection. A freeze time of 0 lasts until {@link Unfreeze}. */
+    /** Sets an account's market-maker protection, or with no limit removes it. A freeze time of 0 lasts until {@link Unfreeze}. */
     record Protect(int instrument, int account, long windowMicros, long maxVolume, long maxNet, long freezeMicros)
             implements OfInstrument {
         /** Each fill in a window is kept. */
@@ -143,6 +148,10 @@ public sealed interface MarketControl extends Control {
             requireDuration(freezeMicros);
             require(windowMicros >= 0 && windowMicros <= MAX_WINDOW_MICROS, "a window must be 0 to 60 s");
             require(maxVolume >= 0 && maxNet >= 0, "a limit can't be negative");
+        }
+
+        public boolean hasALimit() {
+            return maxVolume != UNLIMITED || maxNet != UNLIMITED;
         }
     }
 

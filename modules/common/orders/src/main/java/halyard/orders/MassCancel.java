@@ -20,7 +20,13 @@ public record MassCancel(
     public enum Scope {
         ACCOUNT,
         SESSION,
-        FIRM
+        FIRM,
+        /** An account's quotes. They all go at its start, so a later quote never keeps a side that is yet to be cancelled. */
+        QUOTES;
+
+        public boolean targetsAnAccount() {
+            return this == ACCOUNT || this == QUOTES;
+        }
     }
 
     private static final Scope[] SCOPES = Scope.values();
@@ -57,6 +63,10 @@ public record MassCancel(
         return new MassCancel(Scope.ACCOUNT, account, instrument, id);
     }
 
+    public static MassCancel ofQuotes(int account, int instrument, ClientId id) {
+        return new MassCancel(Scope.QUOTES, account, instrument, id);
+    }
+
     /** The orders that a session sent, on any account. */
     public static MassCancel ofSession(int number, int instrument, ClientId id) {
         return new MassCancel(Scope.SESSION, number, instrument, id);
@@ -81,7 +91,7 @@ public record MassCancel(
             return "its mark is out of range";
         }
         return switch (scope) {
-            case ACCOUNT -> target >= 1 ? null : "the account must be at least 1";
+            case ACCOUNT, QUOTES -> target >= 1 ? null : "the account must be at least 1";
             case SESSION -> target >= 1 && target <= SessionKey.MAX_NUMBER ? null : "the session must be 1 to 65535";
             case FIRM -> target == 0 ? null : "a mass cancel of the whole firm has the target 0";
         };
@@ -90,7 +100,7 @@ public record MassCancel(
     /** The account, {@link SessionKey} or firm whose orders it cancels. */
     public int owner(int firm) {
         return switch (scope) {
-            case ACCOUNT -> target;
+            case ACCOUNT, QUOTES -> target;
             case SESSION -> SessionKey.of(firm, target);
             case FIRM -> firm;
         };
@@ -119,7 +129,7 @@ public record MassCancel(
     public static MassCancel fromStandIn(Action action) {
         Scope scope = SCOPES[(action.instrument >>> SCOPE_SHIFT) - 1];
         int target = switch (scope) {
-            case ACCOUNT -> action.account;
+            case ACCOUNT, QUOTES -> action.account;
             case SESSION -> SessionKey.number(action.account);
             case FIRM -> 0;
         };

@@ -11,5 +11,10 @@ public enum OrderStatus {
     /** A cancel named this ID first, and the order has not come. */
     RESERVED,
     /** A quote has had this ID, which names two orders and so neither. */
-    QUOTE
+    QUOTE;
+
+    /** The nearest status that a client of release 0.2.0 knows. */
+    public OrderStatus inRelease02() {
+        return this == QUOTE ? UNKNOWN : this;
+    }
 }

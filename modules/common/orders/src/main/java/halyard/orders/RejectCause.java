@@ -17,5 +17,10 @@ public enum RejectCause {
     /** The firm has its share of the resting orders that the shard has memory for. All that can't add one is taken. */
     BOOK_FULL,
     /** The shard has been recovered from one site, and its operator has yet to open it. Cancels are taken. */
-    RECOVERING
+    RECOVERING;
+
+    /** The nearest cause that a client of release 0.2.0 knows. */
+    public RejectCause inRelease02() {
+        return this == RECOVERING ? OVERLOAD : this;
+    }
 }

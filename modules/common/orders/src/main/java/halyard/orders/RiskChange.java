@@ -28,8 +28,7 @@ public record RiskChange(
         BLOCK,
         UNBLOCK,
         PROTECT,
-        UNFREEZE,
-        PULL_QUOTES
+        UNFREEZE
     }
 
     public static RiskChange limit(int account, int instrument, long maxLong, long maxShort) {
@@ -59,11 +58,6 @@ public record RiskChange(
         return of(Kind.UNFREEZE, account, instrument);
     }
 
-    /** Cancels all of the account's quotes, as its protection would, but freezes nothing. */
-    public static RiskChange pullQuotes(int account) {
-        return of(Kind.PULL_QUOTES, account, EVERY);
-    }
-
     /** For the kinds that have no more fields. */
     public static RiskChange of(Kind kind, int account, int instrument) {
         return new RiskChange(kind, account, instrument, 0, 0, 0, 0, 0, 0);
@@ -82,7 +76,7 @@ public record RiskChange(
     /** Throws {@link IllegalArgumentException} if it is malformed. */
     public MarketControl toControl(int firm) {
         var by = MarketControl.Authority.FIRM;
-        if ((kind == Kind.BLOCK || kind == Kind.UNBLOCK || kind == Kind.PULL_QUOTES) && instrument != EVERY) {
+        if ((kind == Kind.BLOCK || kind == Kind.UNBLOCK) && instrument != EVERY) {
             throw new IllegalArgumentException("that is for all instruments, so it names none");
         }
         return switch (kind) {
@@ -93,7 +87,7 @@ public record RiskChange(
             case BLOCK, UNBLOCK -> new MarketControl.BlockAccount(by, firm, account, kind == Kind.BLOCK);
             case PROTECT ->
                 new MarketControl.Protect(instrument, account, windowMs * 1000L, maxVolume, maxNet, freezeMs * 1000L);
-            case PULL_QUOTES -> new MarketControl.PullQuotes(account);
+
             case UNFREEZE -> new MarketControl.Unfreeze(instrument, account);
         };
     }

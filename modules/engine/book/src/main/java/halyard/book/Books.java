@@ -150,6 +150,14 @@ public final class Books {
         return count;
     }
 
+    /** Cancels an account's quotes in one instrument, or with 0 in all. Returns how many sides were open. */
+    public int cancelQuotes(int account, int instrument, StepListener listener) {
+        steps.listener = listener;
+        int count = consequences.pullQuotes(account, instrument, CancelCause.MASS_CANCEL);
+        Reference.reachabilityFence(resting);
+        return count;
+    }
+
     /** Whether {@link #cancel} would find anything. Unlike {@link #isOpen}, it knows quotes. */
     public boolean hasOrderOrQuote(int account, int instrument, ClientId id) {
         boolean found = resting.index().findOrderOrQuote(account, instrument, id, 0) != Slab.NONE;
@@ -159,7 +167,9 @@ public final class Books {
 
     /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
     public void setClock(long stampMicros) {
+        long earlierMicros = markets.nowMicros();
         markets.setClock(stampMicros);
+        parts.protections().onClockMovedFrom(earlierMicros);
     }
 
     /** Each last price becomes the static reference, and bought and sold count from this position. */
@@ -227,7 +237,7 @@ public final class Books {
             return FirmRequest.Verdict.NOT_OWNED;
         }
         boolean fits = request.control() instanceof MarketControl.Protect setting
-                ? parts.protections().hasRoomFor(setting)
+                ? parts.protections().hasRoomFor(setting, owner)
                 : parts.refusals().hasRoomFor(request.control());
         return fits ? FirmRequest.Verdict.DONE : FirmRequest.Verdict.NO_ROOM;
     }
@@ -338,7 +348,16 @@ public final class Books {
 
     /** Returns false, leaving {@code out} as it was, if no open order has this name. */
     public boolean findOpen(int account, int instrument, ClientId id, OpenOrder out) {
-        int order = find(account, instrument, id);
+        return read(find(account, instrument, id), out);
+    }
+
+    /** The same for the order with this order ID, which may be a quote's side. */
+    public boolean findOpen(int account, int instrument, ClientId id, long orderId, OpenOrder out) {
+        return openOrderCount(instrument) > 0
+                && read(resting.index().findOrderOrQuote(account, instrument, id, orderId), out);
+    }
+
+    private boolean read(int order, OpenOrder out) {
         if (order == Slab.NONE) {
             return false;
         }

@@ -4,6 +4,7 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
+import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.Rules;
@@ -88,20 +89,24 @@ final class Consequences {
     /** The accounts whose protection the entry has tripped lose their quotes in the shard's other books too. */
     void endEntry() {
         while (!accountsToPull.isEmpty()) {
-            pullAllQuotes(accountsToPull.pollInt());
+            pullQuotes(accountsToPull.pollInt(), MarketControl.EVERY, CancelCause.PROTECTION);
         }
     }
 
-    void pullAllQuotes(int account) {
+    /** Returns how many sides it cancelled. */
+    int pullQuotes(int account, int instrument, CancelCause cause) {
         OrderIndex index = resting.index();
+        int count = 0;
         for (Market market : resting.markets().all()) {
-            if (index.findQuote(account, market.instrument, Side.BUY) != NONE
-                    || index.findQuote(account, market.instrument, Side.SELL) != NONE) {
+            if ((instrument == MarketControl.EVERY || instrument == market.instrument)
+                    && (index.findQuote(account, market.instrument, Side.BUY) != NONE
+                            || index.findQuote(account, market.instrument, Side.SELL) != NONE)) {
                 long book = resting.book(market.instrument);
                 expire(market, book);
-                pullQuotes(market, book, account);
+                count += pullSides(market, book, account, cause);
             }
         }
+        return count;
     }
 
     /** Returns the next that the price reaches. */
@@ -127,17 +132,20 @@ final class Consequences {
         while (!trippedAccounts.isEmpty()) {
             int account = trippedAccounts.pollInt();
             steps.listener.onNotice(new Notice.Freeze(market.instrument, Book.sequence(book), account));
-            pullQuotes(market, book, account);
+            pullSides(market, book, account, CancelCause.PROTECTION);
             accountsToPull.addInt(account);
         }
     }
 
-    private void pullQuotes(Market market, long book, int account) {
+    private int pullSides(Market market, long book, int account, CancelCause cause) {
+        int count = 0;
         for (Side side : SIDES) {
             int quote = resting.index().findQuote(account, market.instrument, side);
             if (quote != NONE) {
-                steps.cancel(book, quote, CancelCause.PROTECTION);
+                steps.cancel(book, quote, cause);
+                count++;
             }
         }
+        return count;
     }
 }

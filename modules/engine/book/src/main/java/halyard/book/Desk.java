@@ -42,7 +42,7 @@ final class Desk {
         } else if (control instanceof MarketControl.AnnounceState announce) {
             announceState(resting.markets().of(announce.instrument()));
         } else if (control instanceof MarketControl.PullQuotes pull) {
-            consequences.pullAllQuotes(pull.account());
+            consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
         } else if (!parts.refusals().hasRoomFor(control)) {
             steps.decline(0, Notice.Reason.TOO_MANY);
         } else {
@@ -109,7 +109,9 @@ final class Desk {
             market.interruptionMicros = length.minimumMicros();
         } else if (control instanceof MarketControl.Unfreeze reset) {
             parts.protections().unfreeze(market.instrument, reset.account());
-        } else if (!parts.protections().set((MarketControl.Protect) control)) {
+        } else if (control instanceof MarketControl.Protect setting
+                && !parts.protections()
+                        .set(setting, rules.definitions().directory().firmOf(setting.account()))) {
             steps.decline(market.instrument, Notice.Reason.TOO_MANY);
         }
     }

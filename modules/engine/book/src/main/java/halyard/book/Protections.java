@@ -5,6 +5,7 @@ import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl.Protect;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,8 +25,11 @@ final class Protections {
     private static final class Window {
         final Protect setting;
 
+        /** Whose share it takes: the account's owner when it was set. */
+        final int firm;
+
         /** Each fill's time, and then its quantity, which is negative for a sale. */
-        final LongArrayQueue fills = new LongArrayQueue();
+        LongArrayQueue fills = new LongArrayQueue();
 
         final WideSum volume = new WideSum();
         final WideSum net = new WideSum();
@@ -33,10 +37,11 @@ final class Protections {
         final long frozenUntilMicros;
         boolean isFilled;
 
-        Window(Protect setting, long frozenUntilMicros) {
+        Window(Protect setting, int firm, long frozenUntilMicros) {
             this.setting = setting;
+            this.firm = firm;
             this.frozenUntilMicros = frozenUntilMicros;
-            settingHash = Hashing.hash(Hashing.hash(setting) + frozenUntilMicros) | 1;
+            settingHash = Hashing.hash(Hashing.hash(Hashing.hash(setting) + firm) + frozenUntilMicros) | 1;
         }
 
         long hash() {
@@ -45,6 +50,7 @@ final class Protections {
     }
 
     private final Markets markets;
+    private final Quota quota = new Quota(MAX_SETTINGS);
     private final Long2ObjectHashMap<Window> windows = new Long2ObjectHashMap<>();
 
     /** By the step or the uncross under way. */
@@ -57,19 +63,34 @@ final class Protections {
     }
 
     /** A new setting counts from nothing, and ends no freeze. Returns false if there is no room for it. */
-    boolean set(Protect setting) {
+    boolean set(Protect setting, int firm) {
         Window old = windows.get(key(setting.instrument(), setting.account()));
-        if (!hasRoomFor(setting)) {
+        if (!hasRoomFor(setting, firm)) {
             return false;
         }
         if (old == null || !old.setting.equals(setting)) {
-            restart(setting, old == null ? 0 : old.frozenUntilMicros);
+            removeIfIdle(restart(setting, firm, old == null ? 0 : old.frozenUntilMicros));
         }
         return true;
     }
 
-    boolean hasRoomFor(Protect setting) {
-        return windows.size() < MAX_SETTINGS || windows.containsKey(key(setting.instrument(), setting.account()));
+    boolean hasRoomFor(Protect setting, int firm) {
+        return !setting.hasALimit()
+                || windows.containsKey(key(setting.instrument(), setting.account()))
+                || !quota.isUsedUpBy(SessionKey.of(firm, 0));
+    }
+
+    /** Once a minute it lets go of what has run out, which an account that quotes no more would else keep for ever. */
+    void onClockMovedFrom(long earlierMicros) {
+        if (!windows.isEmpty()
+                && earlierMicros / Protect.MAX_WINDOW_MICROS != markets.nowMicros() / Protect.MAX_WINDOW_MICROS) {
+            for (Window window : List.copyOf(windows.values())) {
+                if (dropOldFills(window) && window.fills.isEmpty()) {
+                    window.fills = new LongArrayQueue();
+                }
+                removeIfIdle(window);
+            }
+        }
     }
 
     @Nullable
@@ -81,10 +102,11 @@ final class Protections {
     void unfreeze(int instrument, int account) {
         Window old = windows.get(key(instrument, account));
         if (old != null) {
-            Window window = restart(old.setting, 0);
+            Window window = restart(old.setting, old.firm, 0);
             while (!old.fills.isEmpty()) {
                 add(window, old.fills.pollLong(), old.fills.pollLong());
             }
+            removeIfIdle(window);
         }
     }
 
@@ -112,12 +134,12 @@ final class Protections {
             Window window = filled.get(i);
             Protect setting = window.setting;
             window.isFilled = false;
-            while (!window.fills.isEmpty() && nowMicros - window.fills.peekLong() >= setting.windowMicros()) {
-                window.fills.pollLong();
-                total(window, window.fills.pollLong(), -1);
-            }
+            dropOldFills(window);
             if (window.volume.clamped() > setting.maxVolume() || Math.abs(window.net.clamped()) > setting.maxNet()) {
-                restart(setting, setting.freezeMicros() == 0 ? Long.MAX_VALUE : nowMicros + setting.freezeMicros());
+                restart(
+                        setting,
+                        window.firm,
+                        setting.freezeMicros() == 0 ? Long.MAX_VALUE : nowMicros + setting.freezeMicros());
                 tripped.addInt(setting.account());
             }
         }
@@ -132,6 +154,7 @@ final class Protections {
         out.writeVarLong(windows.size());
         for (Window window : windows.values()) {
             window.setting.write(out);
+            out.writeVarLong(window.firm);
             out.writeVarLong(window.frozenUntilMicros);
             out.writeVarLong(window.fills.size() / 2);
             window.fills.forEachLong(word -> out.writeWord(word, Long.BYTES));
@@ -140,7 +163,8 @@ final class Protections {
 
     void read(ByteReader in) {
         for (int left = in.readVarInt(); left > 0; left--) {
-            Window window = restart(Control.read(in, Protect.class), in.readVarLong());
+            Window window =
+                    restart(Control.read(in, Protect.class), in.readVarInt() & SessionKey.MAX_FIRM, in.readVarLong());
             for (int fills = in.readVarInt(); fills > 0; fills--) {
                 add(window, readWord(in), readWord(in));
             }
@@ -155,11 +179,37 @@ final class Protections {
         return word;
     }
 
-    private Window restart(Protect setting, long frozenUntilMicros) {
-        var window = new Window(setting, frozenUntilMicros);
+    private Window restart(Protect setting, int firm, long frozenUntilMicros) {
+        var window = new Window(setting, firm, frozenUntilMicros);
         Window old = windows.put(key(setting.instrument(), setting.account()), window);
-        hash += window.hash() - (old == null ? 0 : old.hash());
+        if (old != null) {
+            count(old, -1);
+        }
+        count(window, 1);
         return window;
+    }
+
+    private void removeIfIdle(Window window) {
+        if (!window.setting.hasALimit() && markets.nowMicros() >= window.frozenUntilMicros) {
+            windows.remove(key(window.setting.instrument(), window.setting.account()));
+            count(window, -1);
+        }
+    }
+
+    private void count(Window window, int change) {
+        quota.count(SessionKey.of(window.firm, 0), change);
+        hash += change * window.hash();
+    }
+
+    /** Returns whether there were any. */
+    private boolean dropOldFills(Window window) {
+        int before = window.fills.size();
+        while (!window.fills.isEmpty()
+                && markets.nowMicros() - window.fills.peekLong() >= window.setting.windowMicros()) {
+            window.fills.pollLong();
+            total(window, window.fills.pollLong(), -1);
+        }
+        return window.fills.size() < before;
     }
 
     private void add(Window window, long timeMicros, long bought) {

@@ -98,8 +98,8 @@ final class EntryScanner {
         }
         if (result.outcome == Outcome.RESERVED) {
             add(action.account, action.refId, place, Place.RESERVATION);
-        } else if (result.filledQuantity > 0 && result.openQuantity == 0 && action.hasRef()) {
-            add(action.account, action.refId, place, Place.ENDING);
+        } else if (result.filledQuantity > 0 && result.openQuantity == 0 && (action.hasRef() || action.isQuote())) {
+            add(action.account, action.hasRef() ? action.refId : action.clientId, place, Place.ENDING);
         }
     }
 

@@ -16,6 +16,8 @@ import java.util.TreeMap;
 final class Findings {
     private static final long NONE = -1;
 
+    private record EndedSide(long place, OrderEnding ending) {}
+
     private final OrderEnding firstAck = new OrderEnding();
     private final OrderEnding laterEnding = new OrderEnding();
     private long actionPlace = NONE;
@@ -25,16 +27,20 @@ final class Findings {
     /** By place, since one may be met twice. */
     private final TreeMap<Long, MarketControl.Bust> busts = new TreeMap<>();
 
+    /** If the ID is a quote's: its sides that have traded and ended, by their order IDs. */
+    private final TreeMap<Long, EndedSide> sides = new TreeMap<>();
+
     void clear() {
         actionPlace = NONE;
         reserved = false;
         endingPlace = NONE;
         busts.clear();
+        sides.clear();
     }
 
     /** An order's ending shows that it was sequenced, however far back its action lies. */
     IdState state() {
-        return actionPlace != NONE || endingPlace != NONE
+        return actionPlace != NONE || endingPlace != NONE || !sides.isEmpty()
                 ? IdState.SEQUENCED
                 : reserved ? IdState.RESERVED : IdState.ABSENT;
     }
@@ -60,10 +66,11 @@ final class Findings {
         if (event.kind == EventKind.FILL) {
             Fill fill = event.fill;
             if (key.is(fill.makerAccount, key.instrument, fill.makerId)) { // See IdHasher for the instrument.
-                endingPlace = place;
+
                 laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity, fill.makerTrail.value);
                 laterEnding.value.add(fill.price, fill.quantity);
                 laterEnding.latestId.set(fill.makerTrail.latestId);
+                keepEnding(place, fill.makerDetails.terms.quote);
             }
         } else if (event.kind == EventKind.CUT) {
             examineCut(key, place, event.cut.order);
@@ -78,16 +85,17 @@ final class Findings {
                     firstAck.set(action.isQuote() ? OrderStatus.QUOTE : OrderStatus.UNKNOWN);
                 }
             }
-        } else if (key.is(action.account, action.instrument, action.refId)) {
+        } else if (key.is(action.account, action.instrument, action.hasRef() ? action.refId : action.clientId)) {
             if (Place.kind(place) == Place.RESERVATION) {
                 reserved = true;
             } else {
-                endingPlace = place;
+
                 laterEnding.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
                 laterEnding.latestId.set(
                         result.outcome == Outcome.CANCELLED || action.isByVenue()
                                 ? result.trail.latestId
                                 : action.clientId);
+                keepEnding(place, action.isQuote() || result.details.terms.quote);
             }
         }
     }
@@ -96,6 +104,9 @@ final class Findings {
         reserved |= other.reserved;
         if (!other.busts.isEmpty()) {
             busts.putAll(other.busts);
+        }
+        if (!other.sides.isEmpty()) {
+            sides.putAll(other.sides);
         }
         if (other.actionPlace != NONE) {
             actionPlace = other.actionPlace;
@@ -107,33 +118,65 @@ final class Findings {
         }
     }
 
-    /** For an order that is known not to be open. */
-    void describeEnding(OrderEnding out) {
+    /** For an order that is known not to be open. A quote's ID names two, and so neither unless {@code orderId} is one's. */
+    void describeEnding(long orderId, OrderEnding out) {
         if (actionPlace == NONE) {
             out.set(reserved ? OrderStatus.RESERVED : OrderStatus.UNKNOWN);
+        } else if (firstAck.status == OrderStatus.QUOTE && orderId != 0) {
+            describeSide(orderId, out);
+        } else if (endingPlace != NONE && firstAck.orderId != 0) {
+            out.set(laterEnding);
+            undoBusts(endingPlace, true, out);
+        } else {
+            out.set(firstAck);
+            undoBusts(actionPlace, false, out);
+        }
+    }
+
+    private void describeSide(long orderId, OrderEnding out) {
+        EndedSide side = sides.get(orderId);
+        if (side == null) {
+            out.set(OrderStatus.CANCELLED);
+            out.orderId = orderId;
+        } else {
+            out.set(side.ending);
+            undoBusts(side.place, true, out);
+        }
+    }
+
+    /** The event at the place knows of the busts before it. An order's first ack has only the fills of its own step. */
+    private void undoBusts(long place, boolean hasEveryFill, OrderEnding out) {
+        if (busts.isEmpty() || out.orderId == 0) {
             return;
         }
-        // A quote's ID names two orders, and so neither.
-        boolean endedLater = endingPlace != NONE && firstAck.orderId != 0;
-        out.set(endedLater ? laterEnding : firstAck);
-        if (!busts.isEmpty() && out.orderId != 0) {
-            // The event that this comes from knows of the busts before it.
-            for (MarketControl.Bust bust :
-                    busts.tailMap(endedLater ? endingPlace : actionPlace).values()) {
-                if (endedLater || bust.sequence() == out.orderId) {
-                    out.filledQuantity -= bust.quantity();
-                    out.value.subtract(bust.price(), bust.quantity());
-                }
+        for (MarketControl.Bust bust : busts.tailMap(place).values()) {
+            boolean isParty =
+                    bust.buyer().orderId() == out.orderId || bust.seller().orderId() == out.orderId;
+            if (isParty && (hasEveryFill || bust.sequence() == out.orderId)) {
+                out.filledQuantity -= bust.quantity();
+                out.value.subtract(bust.price(), bust.quantity());
             }
-            out.status = out.filledQuantity == 0 ? OrderStatus.CANCELLED : out.status;
+        }
+        out.status = out.filledQuantity == 0 ? OrderStatus.CANCELLED : out.status;
+    }
+
+    /** For what has just been put in {@link #laterEnding}. */
+    private void keepEnding(long place, boolean isOfQuote) {
+        if (isOfQuote) {
+            var side = new EndedSide(place, new OrderEnding());
+            side.ending.set(laterEnding);
+            sides.put(laterEnding.orderId, side);
+        } else {
+            endingPlace = place;
         }
     }
 
     private void examineCut(IdKey key, long place, OpenOrder order) {
         if (key.is(order.account, order.instrument, order.clientId)) {
-            endingPlace = place;
+
             laterEnding.set(OrderStatus.CANCELLED, order.orderId, order.filledQuantity, order.trail.value);
             laterEnding.latestId.set(order.trail.latestId);
+            keepEnding(place, order.details.terms.quote);
         }
     }
 

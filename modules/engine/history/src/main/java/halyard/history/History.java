@@ -243,9 +243,14 @@ public final class History implements AutoCloseable {
 
     /** Tells what became of an ID whose order, if it made one, is not open. Returns false if that is pending. */
     public boolean readEnding(int account, int instrument, ClientId id, OrderEnding out) {
+        return readEnding(account, instrument, id, 0, out);
+    }
+
+    /** The same, where an order ID other than 0 picks a side if the ID is a quote's. */
+    public boolean readEnding(int account, int instrument, ClientId id, long orderId, OrderEnding out) {
         Findings findings = index.find(account, instrument, id);
         if (findings != null) {
-            findings.describeEnding(out);
+            findings.describeEnding(orderId, out);
         }
         return findings != null;
     }

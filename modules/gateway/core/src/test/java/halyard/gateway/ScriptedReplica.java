@@ -544,6 +544,7 @@ final class ScriptedReplica implements Duty {
             var id = new ClientId();
             ByteReader idAndNames = bytesAt(query.buffer(), query.limit());
             id.read(idAndNames);
+            idAndNames.readVarLong(); // The order ID.
             if (idAndNames.hasMore() && !tellFirstId(query, idAndNames, id)) {
                 return;
             }

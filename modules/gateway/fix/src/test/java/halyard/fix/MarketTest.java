@@ -152,10 +152,10 @@ class MarketTest extends SharedVenue {
             maker.ask("35=U1|11=u|20060=6|1=5|55=" + symbol).has("35=U2");
             maker.send(massQuote("q3", 5, List.of(symbol)));
             maker.ask("35=Z|117=all|298=4|1=5").has("117=q3|297=0");
-            assertThat(IntStream.range(0, 5)
+            assertThat(IntStream.range(0, 3)
                             .mapToObj(i -> maker.next())
                             .map(message -> message.get(297) + message.get(150)))
-                    .containsExactlyInAnyOrder("4", "4", "4", "6", "6");
+                    .containsExactlyInAnyOrder("4", "4", "4");
         }
     }
 

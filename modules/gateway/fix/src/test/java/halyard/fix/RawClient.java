@@ -71,7 +71,7 @@ public final class RawClient implements AutoCloseable {
         for (long endMs = System.currentTimeMillis() + 30_000; ; pause(100)) {
             try {
                 var client = new RawClient(sockets, address, session);
-                client.logOn(key, "141=Y").has("35=A");
+                client.logOn(key, "141=Y|20037=Y").has("35=A");
                 return client;
             } catch (UncheckedIOException | AssertionError e) {
                 if (System.currentTimeMillis() > endMs) {

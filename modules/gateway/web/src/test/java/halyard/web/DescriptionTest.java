@@ -15,6 +15,7 @@ import halyard.orders.TradingState;
 import halyard.web.json.Terms;
 import halyard.web.socket.Closing;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
@@ -22,15 +23,23 @@ import org.junit.jupiter.api.Test;
 class DescriptionTest {
     @Test
     void everyValueOfAnEnumIsListed() {
-        assertListed("Outcome", Outcome.class);
-        assertListed("Ack/properties/cancel_cause", CancelCause.class);
+        assertListed("ExactOutcome", Outcome.class);
+        assertListed("Outcome", EnumSet.range(Outcome.RESTED, Outcome.REFUSED_PRICE_BAND));
+        assertSplit(
+                "Ack/properties/cancel_cause",
+                "Ack/properties/exact_cancel_cause",
+                EnumSet.range(CancelCause.NONE, CancelCause.END_OF_DAY));
         assertListed("SelfTradeMode", SelfTradeMode.class);
         assertListed("ChangeRisk/properties/change", RiskChange.Kind.class);
         assertListed("TradingState", TradingState.class);
-        assertListed("Cause", RejectCause.class);
+        assertSplit(
+                "Cause", "Reject/properties/exact_cause", EnumSet.range(RejectCause.OVERLOAD, RejectCause.BOOK_FULL));
         assertListed("Ack/properties/kind", ActionKind.class);
         assertListed("NewOrder/properties/time_in_force", Terms.Life.class);
-        assertListed("OrderStatus/properties/status", OrderStatus.class);
+        assertSplit(
+                "OrderStatus/properties/status",
+                "OrderStatus/properties/exact_status",
+                EnumSet.range(OrderStatus.UNKNOWN, OrderStatus.RESERVED));
         assertListed("Update/properties/events/items/properties/kind", FeedUpdate.Kind.class);
         assertListed("Close/properties/cause", Closing.class);
     }
@@ -72,5 +81,10 @@ class DescriptionTest {
                 .containsExactlyInAnyOrderElementsOf(values.stream()
                         .map(value -> value.name().toLowerCase(Locale.ROOT))
                         .toList());
+    }
+
+    private static <E extends Enum<E>> void assertSplit(String schema, String exactSchema, EnumSet<E> released) {
+        assertListed(schema, released);
+        assertListed(exactSchema, EnumSet.complementOf(released));
     }
 }

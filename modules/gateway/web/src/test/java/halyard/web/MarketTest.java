@@ -20,14 +20,14 @@ class MarketTest extends VenueTest {
                 Stream released = north.session(2)) {
             assertHas(
                     current.ask(with(order(101, "I3", "a", "buy", "2", "market"), "'type':'new','stop_price':'10'")),
-                    "{'outcome':'parked','stop_price':'10'}");
+                    "{'exact_outcome':'parked','stop_price':'10'}");
             assertHas(
                     current.ask(
                             "{'type':'replace','account':101,'instrument':'I3','client_id':'a2','ref_id':'a','quantity':'2','price':'market','stop_price':'11'}"),
-                    "{'outcome':'parked','stop_price':'11'}");
+                    "{'exact_outcome':'parked','stop_price':'11'}");
             north.post("/v1/orders", with(order(102, "I3", "b", "buy", "1", "9"), "'session':2,'stop_price':'11'"))
                     .ok();
-            assertHas(released.next(), "{'outcome':'parked','report_number':'1'}");
+            assertHas(released.next(), "{'exact_outcome':'parked','report_number':'1'}");
             assertHas(
                     south.get("/v1/orders/status?account=101&instrument=I3&client_id=a")
                             .ok(),
@@ -62,7 +62,7 @@ class MarketTest extends VenueTest {
         assertHas(
                 north.post("/v1/orders", with(order(103, "I4", "b", "buy", "1", "5"), "'time_in_force':'auction'"))
                         .ok(),
-                "{'outcome':'refused_phase'}");
+                "{'exact_outcome':'refused_phase'}");
     }
 
     @Test
@@ -77,7 +77,7 @@ class MarketTest extends VenueTest {
                     .ok();
             assertHas(
                     stream.next(),
-                    "{'type':'ack','client_id':null,'ref_id':'rest','cancel_cause':'self_trade','report_number':'3'}");
+                    "{'type':'ack','client_id':null,'ref_id':'rest','cancel_cause':'mass_cancel','exact_cancel_cause':'self_trade','report_number':'3'}");
         }
     }
 
@@ -131,8 +131,8 @@ class MarketTest extends VenueTest {
         change(limit);
         rival.post("/v1/risk", "{" + limit + "}").refuses(400, "not the firm's");
         assertHas(north.place(107, "I10", "a", "buy", "10", "5"), "{'outcome':'rested'}");
-        assertHas(north.place(107, "I10", "b", "buy", "1", "5"), "{'outcome':'refused_risk'}");
-        assertHas(north.place(107, "I11", "c", "sell", "21", "5"), "{'outcome':'refused_risk'}");
+        assertHas(north.place(107, "I10", "b", "buy", "1", "5"), "{'exact_outcome':'refused_risk'}");
+        assertHas(north.place(107, "I11", "c", "sell", "21", "5"), "{'exact_outcome':'refused_risk'}");
         try (Stream stream = south.session(0)) {
             assertHas(
                     stream.ask("{'type':'risk','account':107,'instrument':'I10'}"),
@@ -168,7 +168,9 @@ class MarketTest extends VenueTest {
             assertHas(
                     seller.next(),
                     "{'type':'bust','client_id':'s','trade_id':'14-2-0','quantity':'2','sequence':'3','report_number':'3'}");
-            assertHas(buyer.next(), "{'type':'ack','client_id':'venue:3','order_id':'0','report_number':'3'}");
+            assertHas(
+                    buyer.next(),
+                    "{'type':'ack','client_id':'venue:3','ref_id':'bust:14-2-0','order_id':'0','report_number':'3'}");
             JsonNode page = north.get("/v1/fills?account=110").ok();
             assertThat(page.get("fills")).hasSize(1);
             assertHas(page.at("/busts/0"), "{'client_id':'b','trade_sequence':'2','side':'buy'}");

@@ -32,7 +32,7 @@ final class Holdings {
     List<Long> orderIdsOf(MassCancels.Asked asked) {
         MassCancel request = asked.request();
         long session = request.scope() == MassCancel.Scope.SESSION ? request.target() : ANY;
-        boolean ofAccount = request.scope() == MassCancel.Scope.ACCOUNT;
+        boolean ofAccount = request.scope().targetsAnAccount();
         int first = ofAccount ? request.target() : asked.firstAccount();
         int last = ofAccount ? request.target() : Math.max(first, asked.lastAccount());
         return all

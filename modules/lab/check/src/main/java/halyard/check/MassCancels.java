@@ -23,7 +23,7 @@ final class MassCancels {
             return account >= firstAccount
                     && account <= lastAccount
                     && switch (request.scope()) {
-                        case ACCOUNT -> account == request.target();
+                        case ACCOUNT, QUOTES -> account == request.target();
                         case SESSION -> session == request.target();
                         case FIRM -> true;
                     };

@@ -2,6 +2,7 @@ package halyard.check;
 
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
+import halyard.orders.MassCancel;
 import halyard.referencebook.RestingOrder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,7 +46,7 @@ final class SweepAudit {
 
     /** The instrument had no further action before this position, if {@code gapless}. */
     void passTo(long position, boolean gapless, @Nullable KnownBook book) {
-        while (!coming.isEmpty() && coming.getFirst().part().start() < position) {
+        while (!coming.isEmpty() && coming.getFirst().part().start() <= position) {
             running.add(new Running(coming.removeFirst(), sequence, gapless));
         }
         for (Running sweep : running) {
@@ -80,7 +81,9 @@ final class SweepAudit {
         MassCancels.Asked asked = sweep.done.asked();
         for (RestingOrder order : book.ordersOf(asked)) {
             RestingOrder.Owner owner = order.owner();
-            if (order.id() <= sweep.lastCovered && asked.isOwner(owner.account(), owner.session())) {
+            boolean isOfItsKind =
+                    order.instructions().quote() || asked.request().scope() != MassCancel.Scope.QUOTES;
+            if (isOfItsKind && order.id() <= sweep.lastCovered && asked.isOwner(owner.account(), owner.session())) {
                 evidence.findings.report(
                         Promise.RIGHT,
                         sweep.done.seenAt(),

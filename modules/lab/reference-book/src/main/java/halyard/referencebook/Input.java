@@ -168,7 +168,11 @@ public sealed interface Input {
     }
 
     /** The account's protection has tripped on another shard. */
-    record PullQuotes(int account) implements Input {}
+    record PullQuotes(int account, int instrument) implements Input {
+        public PullQuotes(int account) {
+            this(account, 0);
+        }
+    }
 
     private static void requireQuoteSide(long size, long price) {
         require(size >= 0 && size <= Action.MAX_QUANTITY, "a quote's size must be 0 to 10^12 lots");

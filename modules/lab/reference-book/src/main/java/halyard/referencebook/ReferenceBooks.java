@@ -34,14 +34,14 @@ public final class ReferenceBooks {
         } else if (input instanceof Input.BlockAccount block) {
             block(block);
         } else if (input instanceof Input.PullQuotes pull) {
-            pullQuotes(pull.account());
+            pullQuotes(pull.account(), pull.instrument());
         } else if (input instanceof Input.EndOfDay) {
             endDay();
         } else {
             throw new IllegalArgumentException("no rule takes " + input);
         }
         while (!shard.accountsToPull.isEmpty()) {
-            pullQuotes(shard.accountsToPull.remove());
+            pullQuotes(shard.accountsToPull.remove(), 0);
         }
         return shard.steps;
     }
@@ -115,8 +115,10 @@ public final class ReferenceBooks {
         markets.values().forEach(market -> market.sweeps.start(cause, covers));
     }
 
-    private void pullQuotes(int account) {
+    /** The instrument 0 is each. */
+    private void pullQuotes(int account, int instrument) {
         List<Market> quoted = markets.values().stream()
+                .filter(market -> instrument == 0 || instrument == market.instrument)
                 .filter(market -> market.quotes.hasAny(account))
                 .sorted(Comparator.comparingInt(market -> market.instrument))
                 .toList();

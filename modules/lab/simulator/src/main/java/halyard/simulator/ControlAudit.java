@@ -172,8 +172,8 @@ final class ControlAudit {
                                 .anyMatch(sweep -> sweep.cause == event.cancelCause
                                         && sweep.covers(action.instrument, owner, event.result.orderId)),
                         action + " belongs to no sweep");
-                uncounted++;
             }
+            uncounted += isSwept || event.cancelCause == CancelCause.MASS_CANCEL ? 1 : 0;
         }
 
         private void onControl(EventReader event, Control control) {
@@ -184,6 +184,7 @@ final class ControlAudit {
                     case ACCOUNT -> owner.account() == request.target();
                     case SESSION -> SessionKey.number(owner.session()) == request.target();
                     case FIRM -> true;
+                    case QUOTES -> false; // Its start has all its cancels, which the rules foretell.
                 });
             } else if (control instanceof Control.Disconnect gone) {
                 List<Integer> swept =

@@ -95,7 +95,12 @@ final class RandomControls {
         MassCancel cancel = switch (random.nextInt(sent.isEmpty() ? 5 : 7)) {
             case 0 -> MassCancel.ofFirm(instrument, id);
             case 1, 2 -> MassCancel.ofSession(random.nextInt(1, venue.clients.size() + 1), instrument, id);
-            case 3, 4 -> MassCancel.ofAccount(random.nextInt(1, SimulatedVenue.ACCOUNTS + 1), instrument, id);
+            case 3, 4 ->
+                new MassCancel(
+                        venue.hasMarket && random.nextBoolean() ? MassCancel.Scope.QUOTES : MassCancel.Scope.ACCOUNT,
+                        random.nextInt(1, SimulatedVenue.ACCOUNTS + 1),
+                        instrument,
+                        id);
             default -> sent.get(Math.max(0, sent.size() - 1 - random.nextInt(3)));
         };
         sent.add(cancel);

@@ -6,6 +6,7 @@ import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
+import halyard.orders.MassCancel;
 import halyard.orders.Notice;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -38,11 +39,11 @@ final class StepAudit {
         this.tally = tally;
     }
 
-    /** A trigger may find its owner blocked too. */
+    /** A trigger may find its owner blocked too, and a mass cancel of quotes has them in its start. */
     private boolean isSwept(EventReader event) {
         return switch (event.cancelCause) {
-            case MASS_CANCEL, DISCONNECT, END_OF_DAY, DELISTING -> true;
-            case BLOCK -> !hasEntry;
+            case DISCONNECT, END_OF_DAY, DELISTING -> true;
+            case BLOCK, MASS_CANCEL -> !hasEntry;
             default -> false;
         };
     }
@@ -159,6 +160,10 @@ final class StepAudit {
             return new Input.BlockAccount(Input.Authority.valueOf(block.by().name()), block.account(), block.blocked());
         } else if (control instanceof MarketControl.PullQuotes pull) {
             return new Input.PullQuotes(pull.account());
+        } else if (control instanceof Control.StartMassCancel start
+                && start.request().scope() == MassCancel.Scope.QUOTES) {
+            return new Input.PullQuotes(
+                    start.request().target(), start.request().instrument());
         }
         return control instanceof Setting setting ? new Input.Configure(setting) : null;
     }

@@ -127,7 +127,7 @@ final class OrderTypesTest extends MarketScenario {
                         "taker NEW  CANCELLED_SELF_TRADE",
                         "MASS_CANCEL CANCEL small CANCELLED",
                         "venue:6 REDUCE large RESTED",
-                        "venue:7 REDUCE venue:7 REFUSED_NO_OPEN_ORDER"));
+                        "venue:7 REDUCE bust:1-4-0 REFUSED_NO_OPEN_ORDER"));
     }
 
     /** The larger answer spans several blocks. */

@@ -1,7 +1,9 @@
 package halyard.admin;
 
 import halyard.orders.ClientId;
+import halyard.orders.Directory;
 import halyard.orders.MarketControl;
+import halyard.orders.SessionKey;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
@@ -62,6 +64,9 @@ public final class DeskCommand {
                 throw new ParameterException(spec.commandLine(), "SEQUENCE and FILL count from 1");
             }
             Instrument instrument = operator.instrument(symbol);
+            Directory firms = operator.rules(operator.shardOf(instrument.id()))
+                    .definitions()
+                    .directory();
             MarketDesk.Busted busted = new MarketDesk(operator).bust(instrument.id(), sequence, fill - 1);
             MarketControl.Bust trade = busted.trade();
             out.println("The trade of %s %s at %s, which account %d bought from account %d, %s at sequence number %d."
@@ -73,6 +78,15 @@ public final class DeskCommand {
                             trade.seller().account(),
                             busted.isRepeat() ? "was already busted" : "is busted",
                             busted.sequence()));
+            out.println("It is reported to %s, and to %s."
+                    .formatted(nameOf(trade.buyer(), firms), nameOf(trade.seller(), firms)));
+            out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
+                    + trade.asRefId() + ", and keeps the trade in its position.");
+        }
+
+        private static String nameOf(MarketControl.Party party, Directory firms) {
+            return "session " + SessionKey.number(party.session()) + " of "
+                    + firms.nameOf(SessionKey.firm(party.session()));
         }
     }
 }

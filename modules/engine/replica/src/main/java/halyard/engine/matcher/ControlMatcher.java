@@ -85,7 +85,12 @@ final class ControlMatcher {
         Rules rules = state.books.rules();
         if (control instanceof Control.StartMassCancel start) {
             MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
-            sweep(state, CancelCause.MASS_CANCEL, start.session(), request);
+            Sweep sweep = Sweep.start(state.position, CancelCause.MASS_CANCEL, start.session(), request, state.books);
+            state.sweeps.add(sweep);
+            if (request.scope() == MassCancel.Scope.QUOTES
+                    && sweep.reaches(request.target(), rules.definitions().directory())) {
+                sweep.cancelled = state.books.cancelQuotes(request.target(), request.instrument(), events);
+            }
         } else if (control instanceof Control.Disconnect gone) {
             disconnect(gone, state);
         } else if (control instanceof Control.RestoreTrail past) {

@@ -113,6 +113,7 @@ final class Queries {
     void queryOrder(long request, int account, int instrument, ByteReader idAndNames) {
         var query = new OrderQuery(request, account, instrument);
         query.id.read(idAndNames);
+        query.orderId = idAndNames.hasMore() ? idAndNames.readVarLong() : 0;
         if (idAndNames.hasMore()) {
             query.names.read(idAndNames);
         }
@@ -280,9 +281,11 @@ final class Queries {
             replies.queryFailed(query.request);
         } else if (query.names.size() > 0) {
             return answerByNames(query);
-        } else if (state.books.findOpen(query.account, query.instrument, query.id, order)) {
+        } else if (query.orderId == 0
+                ? state.books.findOpen(query.account, query.instrument, query.id, order)
+                : state.books.findOpen(query.account, query.instrument, query.id, query.orderId, order)) {
             replies.openOrder(query.request, state.position, order);
-        } else if (parts.history().readEnding(query.account, query.instrument, query.id, ending)) {
+        } else if (parts.history().readEnding(query.account, query.instrument, query.id, query.orderId, ending)) {
             replies.endedOrder(query.request, state.position, ending);
         } else {
             return false;
@@ -307,6 +310,9 @@ final class Queries {
         private final ClientId id = new ClientId();
         /** Empty once {@link #id} is the order's first. */
         private final NameList names = new NameList();
+
+        /** It tells a quote's sides apart, or is 0. */
+        private long orderId;
 
         OrderQuery(long request, int account, int instrument) {
             this.request = request;

@@ -50,6 +50,9 @@ public final class Sweep {
     }
 
     public static Sweep start(long position, CancelCause cause, int session, MassCancel request, Books books) {
+        if (request.scope() == MassCancel.Scope.QUOTES) {
+            return new Sweep(position, cause, session, request, new int[0], new long[0]);
+        }
         IntStream asked = request.instrument() == 0
                 ? IntStream.range(1, books.instrumentLimit())
                 : IntStream.of(request.instrument());
@@ -88,8 +91,15 @@ public final class Sweep {
         return index >= 0
                 && order.orderId <= sequences[index]
                 && (order.forTheDay || cause != CancelCause.END_OF_DAY)
-                && request.touches(order.account)
-                && !spares(order.account, directory);
+                && reaches(order.account, directory);
+    }
+
+    boolean coversNoBook() {
+        return instruments.length == 0;
+    }
+
+    boolean reaches(int account, Directory directory) {
+        return request.touches(account) && !spares(account, directory);
     }
 
     /** A firm can't cancel on accounts that it has lost. The venue's own sweeps can. */

@@ -40,7 +40,7 @@ final class SweepRound {
         unended = new ArrayDeque<>(parts);
         for (SweepPart part : parts) {
             var table = switch (part.sweep().request.scope()) {
-                case ACCOUNT -> byAccount;
+                case ACCOUNT, QUOTES -> byAccount;
                 case SESSION -> bySession;
                 case FIRM -> byFirm;
             };

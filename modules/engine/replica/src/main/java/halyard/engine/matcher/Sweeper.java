@@ -141,11 +141,18 @@ public final class Sweeper {
         MatchedState state = matcher.state();
         seenChanges = state.sweeps.changes();
         begun.removeIf(id -> state.sweeps.find(id) == null);
+        var ends = new ArrayList<Control>();
         for (Sweep sweep : state.sweeps.all()) {
-            if (begun.add(sweep.id)) {
+            if (!begun.add(sweep.id)) {
+                continue;
+            }
+            if (sweep.coversNoBook()) {
+                ends.add(new Control.EndSweep(sweep.id));
+            } else {
                 sweep.split().forEach(this::queue);
             }
         }
+        journal(ends);
         for (int firm : List.copyOf(waiting.keySet())) {
             if (rounds.size() < MAX_ROUNDS
                     && rounds.stream().filter(round -> round.firm == firm).count() < MAX_ROUNDS_OF_A_FIRM) {

@@ -21,8 +21,8 @@ record ClientVersion(int number) {
     }
 
     RejectCause nearestTo(RejectCause cause) {
-        boolean isKnown = cause == RejectCause.BOOK_FULL ? !isOldest() : cause != RejectCause.RECOVERING || knowsCuts();
-        return isKnown ? cause : RejectCause.OVERLOAD;
+        RejectCause nearest = knowsCuts() ? cause : cause.inRelease02();
+        return isOldest() && nearest == RejectCause.BOOK_FULL ? RejectCause.OVERLOAD : nearest;
     }
 
     boolean knowsCuts() {
@@ -43,7 +43,7 @@ record ClientVersion(int number) {
     }
 
     OrderStatus nearestTo(OrderStatus status) {
-        return status == OrderStatus.QUOTE && !knowsTerms() ? OrderStatus.UNKNOWN : status;
+        return knowsTerms() ? status : status.inRelease02();
     }
 
     CancelCause nearestTo(CancelCause cause) {

@@ -257,7 +257,7 @@ final class ReportWriter {
         link.commit(openOrders.limit());
     }
 
-    /** Takes up a report's number with a refused reduce that names no order. */
+    /** Takes up a bust's report number with a refused reduce, which names the trade in place of an order. */
     private void passOver(Link link, ClientVersion version, EventReader event, OwnFill own) {
         beginUnaskedAck(link, event, own.reportNumber)
                 .orderId(0)
@@ -267,8 +267,7 @@ final class ReportWriter {
                 .kind(KindCode.REDUCE)
                 .outcome(OutcomeCode.REFUSED_NO_OPEN_ORDER)
                 .cancelCause(CancelCauseCode.NONE);
-        ClientId id = standInId(own.reportNumber);
-        endAck(link, version, id, id);
+        endAck(link, version, standInId(own.reportNumber), event.bust().asRefId());
     }
 
     private AckEncoder beginUnaskedAck(Link link, EventReader event, long reportNumber) {

@@ -285,7 +285,7 @@ final class RequestReader {
     private void massCancel(Session session, Connection connection) {
         var message = new MassCancelDecoder().wrapAndApplyHeader(frame, 0, header);
         if (message.scopeRaw() >= SCOPES.length) {
-            connection.onInvalid(message.request(), "the scope must be 0 to 2");
+            connection.onInvalid(message.request(), "the scope must be 0 to " + (SCOPES.length - 1));
             return;
         }
         readId(message.limit(), action.clientId);

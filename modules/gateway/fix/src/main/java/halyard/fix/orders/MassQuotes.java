@@ -11,10 +11,9 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.session.Session;
+import halyard.orders.MassCancel;
 import halyard.orders.MassQuote;
 import halyard.orders.RejectCause;
-import halyard.orders.RiskChange;
-import halyard.orders.StepKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -79,10 +78,7 @@ final class MassQuotes {
                 && !Fields.required(message, Tag.SYMBOL).contentEquals("[N/A]")) {
             throw new Invalid(Refusals.OTHER, "QuoteCancelType 4 (all) takes no Symbol; 1 does");
         } else {
-            request.body = () -> risk.send(
-                    request,
-                    RiskChange.pullQuotes(request.action.account),
-                    repeat -> beginAck(request, CANCELLED_ALL, repeat));
+            request.massCancel = MassCancel.ofQuotes(request.action.account, 0, request.action.clientId);
         }
         while (!recent.isEmpty() && !requests.isUnanswered(recent.element())) {
             recent.remove();
@@ -95,19 +91,20 @@ final class MassQuotes {
         }
     }
 
+    void onAllCancelled(Request request, boolean repeat) {
+        beginAck(request, CANCELLED_ALL, repeat);
+        context.sender().send();
+    }
+
     void onAnswer(long number, EventReader event, boolean repeat, boolean isOriginal) {
         Sent one = sent.remove(number);
         if (one == null) {
             return;
         }
         one.call.isRepeat &= !isOriginal;
-        if (event.stepKind == StepKind.BID) {
-            one.entry.onBid(event);
-            awaitingOffer[slotOf(event, repeat)] = one;
-        } else {
-            one.entry.onInvalid(QuoteEntry.DUPLICATE, "an order or amendment has had this ID");
-            one.call.onEntryAnswered();
-        }
+
+        one.entry.onBid(event);
+        awaitingOffer[slotOf(event, repeat)] = one;
     }
 
     void onOffer(EventReader event, boolean repeat) {
@@ -124,7 +121,10 @@ final class MassQuotes {
         Sent one = sent.remove(number);
         if (one != null) {
             one.entry.onSetback(
-                    cause == null || one.call.isFromBeforeLogon() ? Refusals.IN_DOUBT : cause.name(), retryAfterMs);
+                    cause == null || one.call.isFromBeforeLogon()
+                            ? Refusals.IN_DOUBT
+                            : context.logon().codes().of(cause),
+                    retryAfterMs);
             one.call.onEntryAnswered();
         }
     }

@@ -189,7 +189,9 @@ public final class OrderEntry extends QuietClient {
     @Override
     public void onMassCancelled(long number, MassCancelResult result) {
         Request request = requests.take(number);
-        if (request != null) {
+        if (request != null && request.type == MsgType.QUOTE_CANCEL) {
+            quotes.onAllCancelled(request, result.repeat());
+        } else if (request != null) {
             writer.massCancelled(request, result);
         }
     }
@@ -220,10 +222,8 @@ public final class OrderEntry extends QuietClient {
     private void takeAnswer(long number, EventReader event, boolean repeat, boolean isOriginal) {
         if (MassQuotes.owns(number)) {
             quotes.onAnswer(number, event, repeat, isOriginal);
-        } else if (event.action.isQuote()) {
-            onInvalid(number, "a quote has had this ID");
         }
-        if (repeat && (MassQuotes.owns(number) || event.action.isQuote())) {
+        if (repeat && MassQuotes.owns(number)) {
             withholdsRepeat = true;
         } else {
             takeAck(event, repeat, isOriginal);
@@ -369,11 +369,12 @@ public final class OrderEntry extends QuietClient {
 
     /** The session's reports don't show whether another session has ended the order. */
     private void refuseWithStatusOf(Name meant, Request invalid) {
-        queries.ask(meant, marks.of(meant.instrument).toldUpTo(), () -> openRequests.has(invalid), (status, state) -> {
-            if (requests.take(invalid.number) != null) {
-                refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
-            }
-        });
+        queries.ask(
+                meant, 0, marks.of(meant.instrument).toldUpTo(), () -> openRequests.has(invalid), (status, state) -> {
+                    if (requests.take(invalid.number) != null) {
+                        refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
+                    }
+                });
     }
 
     private void deliver(HeldReports.Held held) {

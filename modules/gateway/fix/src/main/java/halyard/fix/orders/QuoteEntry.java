@@ -13,7 +13,6 @@ final class QuoteEntry {
     // Values of QuoteEntryRejectReason. Its 1 to 3 are as in OrdRejReason, and stock dictionaries have none for
     // "other".
 
-    static final int DUPLICATE = 6;
     static final int WRONG_SPREAD = 7;
     static final int WRONG_PRICE = 8;
 

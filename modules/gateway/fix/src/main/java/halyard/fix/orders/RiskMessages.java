@@ -23,7 +23,7 @@ record RiskMessages(
         RequestReader.readClOrdId(message, request.action.clientId);
         RiskChange change = readChange(message);
         request.action.instrument = change.instrument();
-        request.body = () -> send(request, change, repeat -> begin(MsgType.RISK_CHANGE_ACK, request, repeat));
+        request.body = () -> send(request, change);
         requests.add(request, context.core().awakeNs());
     }
 
@@ -47,8 +47,7 @@ record RiskMessages(
         requests.add(request, context.core().awakeNs());
     }
 
-    /** {@code writer} begins the message that confirms it. */
-    void send(Request request, RiskChange change, RiskRequests.Confirmation writer) {
+    private void send(Request request, RiskChange change) {
         if (context.logon().follows(request.number, request.type)) {
             // The client may have given it up, and set something else since.
             requests.take(request.number);
@@ -58,7 +57,7 @@ record RiskMessages(
         new RiskRequests(context.core(), session)
                 .change(request.number, request.action.clientId, change, request.deadline, repeat -> {
                     if (requests.take(request.number) != null) {
-                        writer.onChanged(repeat);
+                        begin(MsgType.RISK_CHANGE_ACK, request, repeat);
                         context.sender().send();
                     }
                 });

@@ -113,7 +113,8 @@ public final class HeldReports {
 
     private void askForFirstThatExists(List<Name> names, Held held, ArrayDeque<Held> line) {
         Name name = names.get(0);
-        queries.ask(name, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
+        long orderId = held.own == null ? 0 : held.own.orderId;
+        queries.ask(name, orderId, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
             if (state.orderId == 0 && names.size() > 1) {
                 askForFirstThatExists(names.subList(1, names.size()), held, line);
                 return;

@@ -41,9 +41,14 @@ public final class OrderQueries {
     }
 
     /** It may be called from inside the core. The caller bounds how many wait. See {@link Session#queryOrder} for {@code from}. */
-    public void ask(Name order, long from, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+    public void ask(
+            Name order,
+            long orderId,
+            long from,
+            BooleanSupplier isWanted,
+            BiConsumer<OrderStatus, OpenOrder> listener) {
         add(new Query(
-                number -> session.queryOrder(number, order.account, order.instrument, order.id, from),
+                number -> session.queryOrder(number, order.account, order.instrument, order.id, orderId, from),
                 isWanted,
                 listener));
     }

@@ -5,6 +5,7 @@ import halyard.fix.orders.OrderFields;
 import halyard.fix.orders.Refusals;
 import halyard.fix.orders.Request;
 import halyard.fix.orders.RequestReader;
+import halyard.fix.session.Codes;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MsgType;
@@ -105,7 +106,7 @@ public final class ReportWriter {
         if (type == RESTATED) {
             out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET).putChar(Tag.WORKING_INDICATOR, 'Y');
         } else if (event.action.isByVenue()) {
-            out.put(Tag.CANCEL_CAUSE, event.cancelCause.name());
+            out.put(Tag.CANCEL_CAUSE, codes().of(event.cancelCause));
         }
         putOutcome(out, event);
         send(out, event, event.action.session, event.reportNumber);
@@ -138,7 +139,7 @@ public final class ReportWriter {
                             execId(event).append("-C"),
                             order.latestId,
                             Outcomes.explain(event.result.outcome))
-                    .put(Tag.OUTCOME, event.result.outcome.name());
+                    .put(Tag.OUTCOME, codes().of(event.result.outcome));
             send(out, event, event.action.session, 0);
         }
     }
@@ -166,7 +167,7 @@ public final class ReportWriter {
         if (order.open > 0) {
             out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE);
         } else {
-            out.put(Tag.CANCEL_CAUSE, event.cutCause().name());
+            out.put(Tag.CANCEL_CAUSE, codes().of(event.cutCause()));
         }
         send(out, event, event.cut.order.session, event.reportNumber);
     }
@@ -178,7 +179,7 @@ public final class ReportWriter {
         MarketControl.Bust trade = event.bust();
         Instrument instrument = context.instrument(trade.instrument());
         String party = own.maker ? "-M" : "-T";
-        String text = order.status == Order.CALCULATED ? "the quote's quantities are unknown" : "";
+        String text = order.status == Order.CALCULATED ? "the order's quantities are unknown" : "";
         Draft out = execution(order, order, TRADE_CANCEL, execId(event).append(party), order.latestId, text)
                 .put(
                         Tag.EXEC_REF_ID,
@@ -372,8 +373,12 @@ public final class ReportWriter {
         sender.send();
     }
 
-    private static void putOutcome(Draft out, EventReader event) {
-        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, event.result.outcome.name());
+    private Codes codes() {
+        return context.logon().codes();
+    }
+
+    private void putOutcome(Draft out, EventReader event) {
+        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, codes().of(event.result.outcome));
         if (event.result.fillCount > 0) {
             out.put(Tag.FILL_COUNT, event.result.fillCount);
         }

@@ -197,7 +197,7 @@ public final class Reports {
         boolean isAmended = writer.delivery == ReportWriter.Delivery.FIRST && !present.latestId.equals(known.latestId);
         return present.id == known.id
                 && present.filled == known.filled
-                && (present.status == Order.CANCELLED || isAmended);
+                && ((present.status == Order.CANCELLED && known.status != Order.CANCELLED) || isAmended);
     }
 
     private void onVenueCancel(EventReader event, Order order) {

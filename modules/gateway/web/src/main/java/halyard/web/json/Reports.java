@@ -35,8 +35,8 @@ public final class Reports {
                 .id("client_id", id)
                 .id("ref_id", action.refId)
                 .name("kind", action.kind)
-                .name("outcome", result.outcome)
-                .name("cancel_cause", event.cancelCause)
+                .outcome(result.outcome)
+                .cancelCause(event.cancelCause)
                 .wide("order_id", result.orderId)
                 .decimal("open_quantity", instrument.lot(), result.openQuantity)
                 .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
@@ -90,7 +90,7 @@ public final class Reports {
 
     public static JsonOut reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         return JsonOut.of("reject")
-                .name("cause", cause)
+                .code("cause", cause.inRelease02(), "exact_cause", cause)
                 .integer("retry_after_ms", retryAfterMs)
                 .name("try_site", trySite);
     }
@@ -111,7 +111,7 @@ public final class Reports {
                 .integer("account", name.account())
                 .id("client_id", name.clientId())
                 .wide("position", position)
-                .name("status", status)
+                .code("status", status.inRelease02(), "exact_status", status)
                 .wide("order_id", order.orderId)
                 .name("side", open ? order.side : null)
                 .text("price", open ? instrument.tick().format(order.price) : null)

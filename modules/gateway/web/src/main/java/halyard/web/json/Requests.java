@@ -153,7 +153,7 @@ public final class Requests {
     public static MassCancel massCancel(Fields fields, GatewayCore core) {
         MassCancel.Scope scope = fields.choice(Field.SCOPE, MassCancel.Scope.class);
         long target = switch (scope) {
-            case ACCOUNT -> fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
+            case ACCOUNT, QUOTES -> fields.number(Field.ACCOUNT, 1, Integer.MAX_VALUE);
             case SESSION -> fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER);
             case FIRM -> 0;
         };

@@ -52,7 +52,7 @@ public final class Restatements {
                         .id("client_id", stays ? standInId(event.reportNumber) : new ClientId())
                         .id("ref_id", order.clientId)
                         .name("kind", stays ? ActionKind.REDUCE : ActionKind.CANCEL)
-                        .name("cancel_cause", stays ? CancelCause.NONE : event.cutCause());
+                        .cancelCause(stays ? CancelCause.NONE : event.cutCause());
         return Reports.stamp(out, event, instrument, shard)
                 .integer("account", order.account)
                 .wide("order_id", order.orderId)
@@ -80,13 +80,13 @@ public final class Restatements {
                 .flag("repeat", false);
     }
 
-    /** A refused cancel of no order, which changes nothing. */
+    /** A refused cancel that names the trade in place of an order. */
     public static JsonOut inPlaceOfBust(EventReader event, OwnFill own, Instrument instrument, int shard) {
         ClientId id = standInId(own.reportNumber);
         return Reports.stamp(JsonOut.of("ack"), event, instrument, shard)
                 .integer("account", own.account)
                 .id("client_id", id)
-                .id("ref_id", id)
+                .id("ref_id", event.bust().asRefId())
                 .name("kind", ActionKind.CANCEL)
                 .name("outcome", Outcome.REFUSED_NO_OPEN_ORDER)
                 .name("cancel_cause", CancelCause.NONE)

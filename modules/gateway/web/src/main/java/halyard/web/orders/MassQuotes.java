@@ -141,9 +141,7 @@ public final class MassQuotes {
     /** For the ack that answers an entry. One in a repeat comes outside the session's stream. */
     public void onAnswer(long number, EventReader event, boolean inRepeat, boolean wasUsed) {
         Entry entry = sent.remove(number);
-        if (entry != null && event.stepKind != StepKind.BID) {
-            entry.end("invalid", out -> out.text("reason", "an order or amendment has had this ID"));
-        } else if (entry != null) {
+        if (entry != null) {
             entry.bid = QuotedSide.of(event.result);
             entry.repeat = wasUsed;
             awaitingOffer[slotOf(event, inRepeat)] = entry;

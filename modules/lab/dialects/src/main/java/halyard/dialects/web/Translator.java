@@ -67,7 +67,8 @@ final class Translator {
     }
 
     static <E extends Enum<E>> E choice(JsonNode message, String name, Class<E> type) {
-        return Objects.requireNonNull(Names.find(type, message.required(name).asText()), message::toString);
+        JsonNode value = message.has("exact_" + name) ? message.get("exact_" + name) : message.required(name);
+        return Objects.requireNonNull(Names.find(type, value.asText()), message::toString);
     }
 
     JsonOut write(JsonOut out, Action action, boolean resubmission) {

@@ -35,6 +35,12 @@ final class Json {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
+    /** A field's text, or nothing if it is null. A newer code lies beside the nearest old one. */
+    static String exact(JsonNode message, String field) {
+        return message.path(message.has("exact_" + field) ? "exact_" + field : field)
+                .asText("");
+    }
+
     static ObjectNode of(Request request) {
         Action action = request.action;
         ObjectNode fields = object().put("account", action.account)

@@ -22,9 +22,7 @@ final class JsonReportAudit {
                 TextVenue.instrumentOf(report.path("instrument").asText()),
                 report.path("epoch").asInt(),
                 report.path("sequence").asLong());
-        if (report.path(report.has("reason") ? "reason" : "cancel_cause")
-                .asText()
-                .equals("self_trade")) {
+        if (Json.exact(report, report.has("reason") ? "reason" : "cancel_cause").equals("self_trade")) {
             return ofAction + "-X" + report.path("order_id").asText();
         }
         return report.has("fill_index")
@@ -88,7 +86,7 @@ final class JsonReportAudit {
     }
 
     private void expect(JsonNode heard, String field, Object value) {
-        String said = heard.hasNonNull(field) ? heard.path(field).asText() : "";
+        String said = Json.exact(heard, field);
         venue.findings.require(
                 said.equals(value.toString()),
                 Promise.TRUE_REPORTS,

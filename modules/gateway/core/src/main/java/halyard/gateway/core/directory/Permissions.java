@@ -79,7 +79,7 @@ public final class Permissions {
 
     public boolean admitMassCancel(long request, MassCancel cancel) {
         return admitUnless(session.login.barToTrading(), request)
-                && (cancel.scope() != MassCancel.Scope.ACCOUNT || admitAccount(request, cancel.target()))
+                && (!cancel.scope().targetsAnAccount() || admitAccount(request, cancel.target()))
                 && (cancel.instrument() == 0 || admitInstrument(request, cancel.instrument()));
     }
 

@@ -178,20 +178,6 @@ public final class AttemptTable {
         return oldest;
     }
 
-    List<Attempt> quotesOf(Session session) {
-        var quotes = new ArrayList<Attempt>();
-        int left = session.pendingAttempts[shard];
-        for (Attempt at = newest; at != null && left > 0; at = at.older) {
-            if (session.equals(at.session)) {
-                left--;
-                if (at.action.isQuote()) {
-                    quotes.add(at);
-                }
-            }
-        }
-        return quotes;
-    }
-
     /** Deadlines are nearly in the order of age. One that had waited before it came here may be found a little late. */
     void forEachOverdue(long busyNs, Consumer<Attempt> remover) {
         boolean looksAtAll = busyNs >= nextFullLookNs;

@@ -94,6 +94,13 @@ public final class Repeats {
 
     public void send(Attempt attempt, RepeatedGroup group) {
         Session session = attempt.owner();
+        if (attempt.action.isQuote() != group.first().action.isQuote()) {
+            // The answer to one would be misread as the other's.
+            session.client.onInvalid(
+                    attempt.request,
+                    (attempt.action.isQuote() ? "an order or amendment" : "a quote") + " has had this ID");
+            return;
+        }
         group.request = attempt.request;
         Firm firm = firms.computeIfAbsent(session.firmId(), (int absent) -> new Firm());
         int fills = group.laterEvents();

@@ -12,7 +12,6 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -113,13 +112,6 @@ public final class Router {
             hold(attempt);
         }
         return true;
-    }
-
-    /** Holds back the session's quotes from now until the pull is over. */
-    public PullTurn placePull(Session session, BooleanSupplier isOver) {
-        var pull = new PullTurn(sessionOrderQueue.nextTurn(), table.quotesOf(session), isOver);
-        sessionOrderQueue.add(session.key, pull);
-        return pull;
     }
 
     /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
@@ -301,7 +293,6 @@ public final class Router {
         ReplicaLink primary = replicas.primary();
         if (handover.isUnderWay() && attempt.action.kind != ActionKind.CANCEL) {
             if (sessionOrderQueue.hasMassCancelBefore(attempt)
-                    || sessionOrderQueue.isQuoteBehindPull(attempt)
                     || sessionOrderQueue.blocks(attempt.action.session, attempt.turn)) {
                 return false;
             }
@@ -340,7 +331,7 @@ public final class Router {
         if (!owner.isOpen() && sessions.containsKey(owner.key)) {
             return ConnectionFence.Verdict.REFUSE;
         }
-        if (sessionOrderQueue.blocks(owner.key, attempt.turn) || sessionOrderQueue.isQuoteBehindPull(attempt)) {
+        if (sessionOrderQueue.blocks(owner.key, attempt.turn)) {
             return ConnectionFence.Verdict.WAIT;
         }
         return attempt.action.kind.isUrgent()

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a session's actions and mass cancels on one shard in turn while one of them can't be sent. A session has a line
- * here only while an attempt waits, a pull of quotes is unanswered, or a mass cancel is not known to be sequenced.
+ * here only while an attempt waits, or a mass cancel is not known to be sequenced.
  * Its next connection shares that line.
  */
 public final class SessionOrderQueue {
@@ -32,7 +32,7 @@ public final class SessionOrderQueue {
         final TreeMap<Long, Long> attempts = new TreeMap<>();
 
         final List<MassCancel> massCancels = new ArrayList<>();
-        final List<PullTurn> pulls = new ArrayList<>();
+
         final int session;
         boolean keepsTopic;
 
@@ -70,15 +70,6 @@ public final class SessionOrderQueue {
 
     void add(MassCancel cancel) {
         open(cancel.session().key).massCancels.add(cancel);
-    }
-
-    void add(int session, PullTurn pull) {
-        open(session).pulls.add(pull);
-    }
-
-    boolean isQuoteBehindPull(Attempt attempt) {
-        Line line = attempt.action.isQuote() ? lineOf(attempt.action.session) : null;
-        return line != null && !line.pulls.isEmpty() && line.pulls.get(0).turn < attempt.turn;
     }
 
     /** Does nothing if it isn't here. */
@@ -137,12 +128,11 @@ public final class SessionOrderQueue {
     void release(Predicate<Attempt> takes) {
         for (var each = lines.values().iterator(); each.hasNext(); ) {
             Line line = each.next();
-            line.pulls.removeIf(PullTurn::isOver);
             Attempt first = firstOf(line);
             while (first != null && takes.test(first)) {
                 first = firstOf(line);
             }
-            if (first == null && line.massCancels.isEmpty() && line.pulls.isEmpty()) {
+            if (first == null && line.massCancels.isEmpty()) {
                 each.remove();
                 if (line.keepsTopic) {
                     eventFilter.release(line.session);

@@ -1,15 +1,12 @@
 package halyard.gateway.core.queries;
 
 import halyard.gateway.core.Shard;
-import halyard.gateway.core.orders.PullTurn;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.FirmRequest;
-import halyard.orders.MarketControl;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -61,18 +58,9 @@ final class RiskChangeCall {
 
     private final class Part extends Query {
         private final Replicas replicas;
-        private final @Nullable PullTurn turn;
 
         Part(Shard shard) {
             replicas = shard.replicas;
-            boolean keepsPlace =
-                    change.control() instanceof MarketControl.PullQuotes && SessionKey.number(session.key) != 0;
-            turn = keepsPlace ? shard.router.placePull(session, () -> state == State.DONE) : null;
-        }
-
-        @Override
-        public boolean isReady() {
-            return turn == null || turn.hasCome();
         }
 
         @Override
@@ -87,8 +75,7 @@ final class RiskChangeCall {
 
         @Override
         public boolean isAbandoned() {
-            // A client may pull its quotes and leave.
-            return turn == null ? !session.isOpen() : session.isRevoked();
+            return !session.isOpen();
         }
 
         @Override

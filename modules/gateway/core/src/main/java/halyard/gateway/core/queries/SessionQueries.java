@@ -30,6 +30,7 @@ public final class SessionQueries {
             int account,
             int instrument,
             ClientId id,
+            long orderId,
             @Nullable RequestNote note,
             long from,
             Deadline deadline) {
@@ -40,6 +41,7 @@ public final class SessionQueries {
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
             new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
+                    .withOrderId(orderId)
                     .start(from, core.context.answerByNs(deadline));
         }
     }

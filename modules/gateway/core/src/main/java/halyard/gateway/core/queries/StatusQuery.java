@@ -30,6 +30,9 @@ final class StatusQuery extends Query implements Freshness {
 
     private final NameList names = new NameList();
 
+    /** It tells a quote's sides apart, or is 0. */
+    private long orderId;
+
     StatusQuery(
             Session session,
             Shard shard,
@@ -45,6 +48,11 @@ final class StatusQuery extends Query implements Freshness {
         this.instrument = instrument;
         this.clientId = clientId;
         this.note = note;
+    }
+
+    StatusQuery withOrderId(long id) {
+        orderId = id;
+        return this;
     }
 
     void start(long from, long busyNs) {
@@ -96,7 +104,7 @@ final class StatusQuery extends Query implements Freshness {
     @Override
     public void ask(ReplicaRequests replica, long id) {
         names.expected.clear();
-        replica.queryOrder(id, account, instrument, clientId, names.size() == 0 ? null : names);
+        replica.queryOrder(id, account, instrument, clientId, orderId, names.size() == 0 ? null : names);
     }
 
     @Override

@@ -225,17 +225,20 @@ public final class Session {
     }
 
     public void queryOrder(long request, int account, int instrument, ClientId id, Deadline deadline) {
-        queries.order(request, account, instrument, id, null, NO_POSITION, deadline);
+        queries.order(request, account, instrument, id, 0, null, NO_POSITION, deadline);
     }
 
-    /** The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. */
-    public void queryOrder(long request, int account, int instrument, ClientId id, long from) {
-        queries.order(request, account, instrument, id, null, from, deadlineFromNow());
+    /**
+     * The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. An order ID other
+     * than 0 picks a quote's side.
+     */
+    public void queryOrder(long request, int account, int instrument, ClientId id, long orderId, long from) {
+        queries.order(request, account, instrument, id, orderId, null, from, deadlineFromNow());
     }
 
     /** Asks about the order that a text client's request means. The answer has its first ID. */
     public void queryOrder(long request, int account, int instrument, RequestNote note, Deadline deadline) {
-        queries.order(request, account, instrument, note.named(), note, NO_POSITION, deadline);
+        queries.order(request, account, instrument, note.named(), 0, note, NO_POSITION, deadline);
     }
 
     /**

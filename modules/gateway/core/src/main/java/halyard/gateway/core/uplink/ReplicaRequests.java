@@ -263,7 +263,8 @@ public final class ReplicaRequests extends LinkRequests {
                 .limit());
     }
 
-    public void queryOrder(long request, int account, int instrument, ClientId id, @Nullable NameList names) {
+    public void queryOrder(
+            long request, int account, int instrument, ClientId id, long orderId, @Nullable NameList names) {
         MutableDirectBuffer frame = claim(ROOM + NameList.MAX_ENCODED_LENGTH);
         var query = new QueryOrderEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
@@ -271,6 +272,7 @@ public final class ReplicaRequests extends LinkRequests {
                 .account(account)
                 .instrument(instrument);
         id.write(out.wrap(frame, query.limit() + LENGTH_PREFIX));
+        out.writeVarLong(orderId);
         if (names != null) {
             names.write(out);
         }

@@ -1,0 +1,82 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Cursors;
+import halyard.client.Failure;
+import halyard.client.Reply;
+import halyard.orders.ClientId;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
+import halyard.orders.Site;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mass cancel of an account's quotes takes those that were sent before it, and nothing else. */
+final class QuotePullTest extends MarketScenario {
+    private final List<String> answers = new ArrayList<>();
+
+    @Test
+    void itSparesOrdersAndTheSameQuoteRightBehindIt() {
+        ReportLog maker = makerWithAQuote();
+        maker.send(buy(1, "order", 1, 50));
+
+        pull(maker);
+
+        assertThat(maker.send(quote("later", 1, 90))).containsExactly("RESTED 0, RESTED 0");
+        assertThat(cancelledOf(maker)).containsExactly("earlier", "earlier");
+        pull(maker);
+        assertThat(maker.send(sell(2, "hit", 1, 90))).containsExactly("TRADED 1");
+        assertThat(cancelledOf(maker)).hasSize(2);
+        assertThat(answers).containsExactly("2", "2 before");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 40, 100})
+    void oneThatIsSentAgainToTheNextPrimarySparesLaterQuotes(int afterMs) {
+        ReportLog maker = makerWithAQuote();
+        venue.replica(Site.NORTH, 0).loop().pause();
+        run(afterMs);
+
+        pull(maker);
+        for (int i = 0; i < 600; i++) {
+            maker.core.submit(quote("later" + i, 2, 90), 100 + i);
+            run(1);
+        }
+        run(1500);
+
+        assertThat(cancelledOf(maker)).containsExactly("earlier", "earlier");
+        assertThat(maker.reports).contains("later599 BID RESTED 500");
+        assertThat(answers).containsExactly("2");
+    }
+
+    private ReportLog makerWithAQuote() {
+        var maker = new ReportLog(venue, Site.SOUTH, 1, Cursors.NONE);
+        maker.send(quote("earlier", 1, 90));
+        return maker;
+    }
+
+    private static List<String> cancelledOf(ReportLog session) {
+        return session.reports.stream()
+                .filter(report -> report.contains("CANCELLED"))
+                .map(report -> report.substring(0, report.indexOf(' ')))
+                .toList();
+    }
+
+    private void pull(ReportLog session) {
+        session.core.massCancel(MassCancel.ofQuotes(1, 0, ClientId.of("pull")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult result) {
+                answers.add(result.cancelled() + (result.repeat() ? " before" : ""));
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                answers.add(failure.toString());
+            }
+        });
+    }
+}

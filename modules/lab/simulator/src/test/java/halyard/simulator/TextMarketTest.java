@@ -1,0 +1,124 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Cursors;
+import halyard.events.EventKind;
+import halyard.orders.ClientId;
+import halyard.orders.Control;
+import halyard.orders.MarketControl;
+import halyard.orders.Site;
+import halyard.venue.Service;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What FIX, HTTP and WebSocket clients are told of quotes, busts and risk limits. */
+final class TextMarketTest extends MarketScenario {
+    private static final String ORDER = "'account': 1, 'instrument': 'I1', 'side': 'buy', 'quantity': 1, 'price': 5";
+
+    @BeforeEach
+    void serveText() {
+        venue.gateway(Site.NORTH).serveText();
+        run(500);
+    }
+
+    @Test
+    void anOrderWithAQuotesIdIsInvalid() {
+        session(1).send(quote("q", 1, 90));
+        TextCaller socket = connect(Service.HTTP);
+        socket.becomeWebSocket();
+        run(50);
+        socket.sendMessage("'type': 'logon', 'session': 2, 'key': '" + SimulatedVenue.KEY + "'");
+        run(300);
+
+        socket.sendMessage("'type': 'new', 'client_id': 'q', " + ORDER);
+
+        assertThat(post("q")).startsWith("HTTP/1.1 400").contains("a quote has had this ID");
+        assertThat(socket.heard).contains("a quote has had this ID").doesNotContain("\"ack\"");
+    }
+
+    @Test
+    void outcomesAndCausesKeepTheValuesOfRelease02BesideTheExactOnes() {
+        TextCaller released = fix(1, "");
+        TextCaller current = fix(2, "|20037=Y");
+        released.sendFix(1, "D", "11=a|1=1|55=I1|54=1|38=1|40=2|44=5");
+        current.sendFix(2, "D", "11=b|1=1|55=I1|54=1|38=1|40=2|44=5");
+        run(100);
+        command(
+                new MarketControl.LimitRisk(
+                        MarketControl.Authority.OPERATOR, 1, 1, 1, new MarketControl.RiskLimit(0, 0)),
+                new MarketControl.Cancel(1, 1, ClientId.of("a"), 0),
+                new MarketControl.Cancel(1, 1, ClientId.of("b"), 0));
+
+        released.sendFix(1, "D", "11=c|1=1|55=I1|54=1|38=1|40=2|44=5");
+        current.sendFix(2, "D", "11=d|1=1|55=I1|54=1|38=1|40=2|44=5");
+
+        assertThat(post("e").replace('"', '\''))
+                .contains("'outcome':'refused_too_large','exact_outcome':'refused_risk'");
+        assertThat(released.heard)
+                .contains("20016=MASS_CANCEL", "20007=REFUSED_TOO_LARGE", "over a risk limit")
+                .doesNotContain("OPERATOR", "REFUSED_RISK");
+        assertThat(current.heard).contains("20016=OPERATOR", "20007=REFUSED_RISK");
+    }
+
+    @Test
+    void aBustHasTheStateOfAQuotesSideFromBeforeTheLogon() {
+        ReportLog maker = session(1);
+        ReportLog other = session(2);
+        other.send(buy(2, "meets-offer", 600, 100));
+        maker.send(quote("q1", 1, 90));
+        other.send(sell(2, "hits-bid", 7, 90), sell(2, "hits-again", 3, 90));
+        maker.send(quote("q2", 1, 80));
+        other.send(sell(2, "a", 5, 80), sell(2, "b", 495, 80), buy(2, "c", 2, 90), buy(2, "d", 4, 90));
+        command(new MarketControl.Cancel(1, 1, ClientId.of("q2"), 0));
+        maker.send(quote("q3", 1, 70));
+        other.send(buy(2, "e", 1, 80), buy(2, "f", 8, 80));
+        maker.core.close();
+        TextCaller later = fix(1, "");
+        var trades = new ArrayList<Control>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.FILL) {
+                trades.add(event.bustOfFill(0));
+            }
+        });
+
+        command(trades.get(0), trades.get(1), trades.get(3), trades.get(5), trades.get(7));
+
+        List<String> busts = Stream.of(later.heard.toString().split("8=FIX"))
+                .filter(message -> message.contains("|150=H|"))
+                .toList();
+        assertThat(busts).hasSize(5);
+        assertThat(busts.get(0)).contains("|11=q1|", "|54=2|", "|39=4|", "|151=0|14=0|");
+        assertThat(busts.get(1)).contains("|11=q1|", "|54=1|", "|39=4|", "|151=0|14=3|6=90|");
+        assertThat(busts.get(2)).contains("|11=q2|", "|54=1|", "|39=2|", "|151=0|14=495|6=80|");
+        assertThat(busts.get(3)).contains("|11=q2|", "|54=2|", "|39=4|", "|151=0|14=4|6=90|");
+        assertThat(busts.get(4)).contains("|11=q3|", "|54=2|", "|39=1|", "|151=591|14=8|6=80|");
+    }
+
+    private String post(String id) {
+        TextCaller caller = connect(Service.HTTP);
+        caller.post("", "'client_id': '" + id + "', " + ORDER);
+        run(300);
+        return caller.heard.toString();
+    }
+
+    private TextCaller fix(int session, String more) {
+        TextCaller caller = connect(Service.FIX);
+        caller.sendFix(session, "A", "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY + more);
+        run(300);
+        return caller;
+    }
+
+    private TextCaller connect(Service service) {
+        var caller = new TextCaller(venue, Site.NORTH, service);
+        run(5);
+        return caller;
+    }
+
+    private ReportLog session(int number) {
+        return new ReportLog(venue, Site.NORTH, number, Cursors.NONE);
+    }
+}
