@@ -62,7 +62,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [earlier-figures](earlier-figures.md) | Runs on 0.1.0 and before it, with their methods. |
 | [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
 | [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
-| [caveats](caveats.md) | Where the manual promised less than the brief, and what became of each place. |
+| [caveats](caveats.md) | Where the manual promised less than was required, and what became of each place. |
 | [the firms' manual](firms-manual.md) | How the firms' pages were made readable, and the gateway's details that they leave out. |
 | [gateway-cost](gateway-cost.md) | Few sessions on one thread, a cheaper uplink, attempts in order, and plans of cores. |
 | [uplink](uplink.md) | One set of links, credit and events for all of a gateway's threads, and what its hops cost. |

@@ -1,4 +1,4 @@
-# Where the manual promised less than the brief
+# Where the manual promised less than was required
 
 A model reader of the manual at 7131027 listed 28 caveats. Another model held each against today's manual, code and [bugs](bugs).
 An *issue* is in the README's known issues, and a *limit* in its limits. What is *by design* breaks no promise, and is only in the manual.

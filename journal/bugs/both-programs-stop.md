@@ -1,6 +1,6 @@
 # Both of a session's programs stopped
 
-**Found by** a tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** Program A is idle. Its successor B trades at another gateway, and then pauses for 3 s. A's gateway dies meanwhile, and A moves to B's. B woke to SUPERSEDED and stopped. A's next order got `LaterGeneration`, and A stopped too.
 

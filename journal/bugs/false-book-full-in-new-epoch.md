@@ -1,6 +1,6 @@
 # A new epoch gave BOOK_FULL to a firm that was well under its share
 
-**Found by** the tester of the core.
+**Found by** the model tester of the core.
 
 **How it showed.** While another firm sent `ioc` orders, a firm with 40,000 of its 49,152 orders got `BOOK_FULL` for a trip to West after each election.
 

@@ -10,4 +10,4 @@
 
 **Cost.** A held report is encoded and decoded once more.
 
-**Test.** `HeldReportsTest` takes up the firm's room, and replays 200 refusals. Without the gateway's limit, all are held at once. The tester's script was the check on a small heap.
+**Test.** `HeldReportsTest` takes up the firm's room, and replays 200 refusals. Without the gateway's limit, all are held at once. The model tester's script was the check on a small heap.

@@ -1,6 +1,6 @@
 # Two FIX connections both traded on a shard that was away at the later logon
 
-**Found by** a tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **Cause.** [Generations](../generations.md) were taken once, before the Logon's answer. A shard that answered later had none for the connection's life.
 

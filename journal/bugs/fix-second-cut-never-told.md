@@ -2,7 +2,7 @@
 
 ## Found by
 
-The tester of old venues and recovery, before the release.
+The model tester of old venues and recovery, before the release.
 
 ## How it showed
 

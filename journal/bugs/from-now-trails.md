@@ -3,7 +3,7 @@
 **Found by** the simulator, and a model tester on real processes.
 
 **How it showed.** In 51 of 150 seeds, a session with no cursor got a report at a position that some client had heard of before that logon. Nothing was lost.
-Answering the logon at a fresh position left 23 of 312 seeds. The tester got fills that were 15 s old after two engines restarted, and 60 s old with one slow clock.
+Answering the logon at a fresh position left 23 of 312 seeds. The model tester got fills that were 15 s old after two engines restarted, and 60 s old with one slow clock.
 
 **Cause.** Now was the position of the gateway's stream, which trails. After the first fix there were four more:
 

@@ -1,6 +1,6 @@
 # With a hung archive, an abandoned replay stopped every resuming session of its gateway
 
-**Found by** the tester of the core. That an old cursor itself waited with no limit was known from reading.
+**Found by** the model tester of the core. That an old cursor itself waited with no limit was known from reading.
 
 **How it showed.** Two readers asked for a replay and hung up. A minute later, a session that resumed from a cursor one second old got no fills, while heartbeats said that all was well.
 

@@ -3,7 +3,7 @@
 **Found by** the model tester of the fixes for reused IDs. It is what [binding references](reused-id-redirects-open-request.md) left.
 
 **How it showed.** A replace B of order A is invalid, and so is a replace C that names B. B is then used for a replace of Z, at another gateway or interface. A cancel of C cancels Z, 6 times of 6.
-The tester showed the same at one port where B had been an order. That is fixed: the cancel reaches no order.
+The model tester showed the same at one port where B had been an order. That is fixed: the cancel reaches no order.
 
 **Cause.** A port hears only of its own reuses. The history shows that B is Z's, but not whether it became so before or after C came.
 

@@ -11,7 +11,7 @@ Its client also read nothing until it had sent all. An `IN_DOUBT` within 2 s, wi
 **Fix.** The test was replaced. It first sends as many cancels in small batches, and then the same storm at the same pace, reading meanwhile.
 It now requires a refusal with the order's true status for every cancel, and no reject; the old one required only the last cancel's answer, and no `IN_DOUBT`.
 It passed 3 times of 3 on those cores. A model that hadn't written it reviewed it: with the bug put back it failed, and without it the slowest refusal took 0.16 s on 32 busy cores.
-The reviewer saw that a starved host sends too slowly to show the bug, in the old test too, and asked for such a pass to count as skipped. It does. Warming FIX up in the node would be speed work, and was not done.
+The model reviewer saw that a starved host sends too slowly to show the bug, in the old test too, and asked for such a pass to count as skipped. It does. Warming FIX up in the node would be speed work, and was not done.
 
 **Cost.** Nothing checks how fast a gateway's very first FIX storm is served.
 

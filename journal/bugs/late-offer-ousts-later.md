@@ -1,6 +1,6 @@
 # A late offer let the earlier program stop the later
 
-**Found by** a tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **How it showed.** Program A logs on in West while that is cut off. Its replacement B logs on in North 3 s later, and trades. When West came back, A traded and B stopped.
 

@@ -33,7 +33,7 @@ Another model, which wrote none of them, judged the changes that came after that
 | change | verdict | shown by | now |
 | --- | --- | --- | --- |
 | `RoomTest` expects books to overflow, not a refusal | As strict | Both cases fail without the overflow. | |
-| `MemoryBudgetTest` measures through a helper | As strict | Reading. | |
+| `MemoryBudgetTest` measures through a shared method | As strict | Reading. | |
 | It rests 10 million orders, not 12 | **Looser** | 12 million fails: that budget holds 10.3 million, and held 12.8. | It stays, as [the cost of trails](known-07-reports-lack-history.md#cost). |
 | `GatewayBenchmark` had credit for all | **Looser** | `GarbageTest` no longer went through the gateway's queue. | It gives credit back, and a second case queues half of each batch. That fails with garbage planted in `Backlog.add`. |
 | `LateLogonTest` and `ReportsTest` wait 600 ms for SUPERSEDED, not 5 | **Looser** | Both passed with every client told 300 ms late. | `SupersededTest` allows 5 ms: from the logon if both say when they started, and otherwise from the rival's sign of life. The rest is [that fix's cost](dead-logon-stops-successor.md#cost). |

@@ -1,6 +1,6 @@
 # A connection that was left switched cancel-on-disconnect back on behind a FIX logon
 
-**Found by** a tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **How it shows.** A library has the option and has not acted, and its gateway is paused. The session places orders over FIX without the option. When the gateway goes on, they are cancelled.
 

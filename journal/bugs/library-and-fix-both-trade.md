@@ -1,6 +1,6 @@
 # A library and a later FIX connection both traded
 
-**Found by** a tester, on real processes.
+**Found by** a model tester, on real processes.
 
 **How it shows.** A library that had reconnected once since its last order traded in turn with a later FIX connection of its session. After more reconnections, it logged that one out.
 

@@ -8,6 +8,6 @@
 
 **Fix.** When a connection ends, an unheard shard gets the cursor that would have been saved: its start, with the reports before the first logon left out.
 
-**Cost.** That shard's whole history is replayed, as after such a restart. Testers saw a new fill come 4 s late behind 6 million positions, and 30 s late behind 900,000 of the session's own orders. A logon that names a time would be quicker, but needs a new field.
+**Cost.** That shard's whole history is replayed, as after such a restart. Model testers saw a new fill come 4 s late behind 6 million positions, and 30 s late behind 900,000 of the session's own orders. A logon that names a time would be quicker, but needs a new field.
 
 **Test.** `ReportStreamTest.aSecondLogonBeforeAShardWasHeardResumesItFromTheFirst`, which replaces an assertion that required the bug, and `test_so_does_a_second_logon_before_it_was_heard` in Python.

@@ -1,6 +1,6 @@
 # A program whose logon reached no shard outranked a later one
 
-**Found by** review of the [ranks](../generations.md#ranks) and their tests.
+**Found by** a model's review of the [ranks](../generations.md#ranks) and their tests.
 
 **How it showed.** The earlier of a session's two programs won in these cases:
 

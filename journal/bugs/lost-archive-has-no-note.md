@@ -1,6 +1,6 @@
 # A lost archive that nobody read had no note
 
-**Found by** a tester, as a lead.
+**Found by** a model tester, as a lead.
 
 **How it showed.** A minute after the archive's files were lost, `status` said nothing.
 

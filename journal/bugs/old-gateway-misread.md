@@ -14,5 +14,5 @@ template numbers, which they refuse; the newer side then reads the reason from t
 
 **Test.** `ShardReplicaTest.aNodeOfAnotherReleaseIsRefusedByName`.
 
-**Left.** A tester found two places that refuse rightly but don't name the cause. Against engines of 0.1.0 a gateway logs only that the link closed,
+**Left.** A model tester found two places that refuse rightly but don't name the cause. Against engines of 0.1.0 a gateway logs only that the link closed,
 and `halyard journal` says of another release's replicas only that none has answered.

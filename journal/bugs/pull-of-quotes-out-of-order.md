@@ -1,6 +1,6 @@
 # A pull of quotes missed earlier quotes and took later ones
 
-**Found by** a tester of quotes, and again by a model that read the first fix. No release had it.
+**Found by** a model tester of quotes, and again by a model that read the first fix. No release had it.
 
 **How it showed.** With no fault, a FIX QuoteCancel of type 4 cancelled the MassQuote sent after it, 10 times in 10. A confirmed pull over WebSocket left 70 earlier quotes open in 2,000 tries.
 

@@ -3,7 +3,7 @@
 **Found by** a model that read the code, and then the model tester of names.
 
 **How it showed.** A new A and its replace B were rejected, and A was then used for a replace of Z. A cancel of B was sent as a cancel of A. And while a replace B of A was open, an invalid B of Z turned a cancel of B into one of Z.
-The tester showed the like where the ID was used again over HTTP, which the library never sees.
+The model tester showed the like where the ID was used again over HTTP, which the library never sees.
 
 **Cause.** The client named a failed action's order by its first ID, which is a guess about what the venue has.
 

@@ -6,7 +6,7 @@
 
 **Cause.** A gateway offered its file's listings once it had heard every shard's at any time in the past.
 
-**Fix.** It offers them to a seeded shard only while it has [caught up with every shard](rejoining-gateway-calls-acked-invalid.md), and so has seen the contradiction. Shards share no journal, so a command and a gateway that list one symbol from different files at nearly the same moment could still both succeed. That was not seen; a later tester, by reading, put the window at hundreds of milliseconds.
+**Fix.** It offers them to a seeded shard only while it has [caught up with every shard](rejoining-gateway-calls-acked-invalid.md), and so has seen the contradiction. Shards share no journal, so a command and a gateway that list one symbol from different files at nearly the same moment could still both succeed. That was not seen; a later model tester, by reading, put the window at hundreds of milliseconds.
 
 **Cost.** A listing in the venue file waits while any shard has no primary.
 

@@ -10,4 +10,4 @@
 
 **Cost.** An offer may go 50 ms later.
 
-**Test.** None of its own, since only a time shows it. The tester's script was run again.
+**Test.** None of its own, since only a time shows it. The model tester's script was run again.

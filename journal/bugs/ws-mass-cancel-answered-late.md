@@ -1,6 +1,6 @@
 # A mass cancel that came with a WebSocket's logon was answered after 2.2 s
 
-**Found by** the model tester who checked a record against the promises. The tester of the clients read the same for a replace.
+**Found by** the model tester who checked a record against the promises. The model tester of the clients read the same for a replace.
 
 **How it showed.** During a cut, a logon, a replace and a mass cancel were sent together. The mass cancel's `unknown` came after 2.2 to 2.4 s.
 
