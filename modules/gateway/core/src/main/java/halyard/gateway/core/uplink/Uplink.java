@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
  * thread.
  */
 public final class Uplink {
-    /** From this many near gateways on, each has half the credit, since all of it may wait at one matcher. */
-    private static final int MANY_GATEWAYS = 8;
+    /** With more near gateways than this, each has half the credit, since all of it may wait at one matcher. */
+    private static final int MANY_GATEWAYS = 16;
     /** Far credit spends nearly all its time on the way. */
     private static final int FAR_CREDIT_TIMES = 8;
 
@@ -87,7 +87,7 @@ public final class Uplink {
         long near = venue.gateways().stream()
                 .filter(node -> node.site() != Site.WEST)
                 .count();
-        int parts = near < MANY_GATEWAYS ? 1 : 2;
+        int parts = near <= MANY_GATEWAYS ? 1 : 2;
         return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
     }
 
