@@ -22,6 +22,12 @@ public final class Mailbox {
     private static final int HEADER_LENGTH = 8;
     private static final int SPARE_CHUNKS = 16;
 
+    /**
+     * ZGC keeps arrays of over 256 KB in pages of 32 MB. Each thread that touches one while it is being moved takes a new
+     * page, and they wait for each other. See journal/bugs/collector-stalls-gateway.md.
+     */
+    private static final int MAX_USUAL_CHUNK_BYTES = 255 << 10;
+
     private static final class Chunk {
         final UnsafeBuffer bytes;
         volatile int published;
@@ -32,17 +38,40 @@ public final class Mailbox {
         }
     }
 
+    /** Read chunks of one size, on their way back to the sender. */
+    private static final class Spares {
+        final int chunkBytes;
+        private final Queue<Chunk> chunks = new OneToOneConcurrentArrayQueue<>(SPARE_CHUNKS);
+
+        Spares(int chunkBytes) {
+            this.chunkBytes = chunkBytes;
+        }
+
+        Chunk take() {
+            Chunk spare = chunks.poll();
+            return spare != null ? spare : new Chunk(chunkBytes);
+        }
+
+        void giveBack(Chunk chunk) {
+            chunk.published = 0;
+            chunk.next = null;
+            chunks.offer(chunk);
+        }
+    }
+
     public final Sender sender;
     public final Receiver receiver;
 
-    private final int chunkBytes;
-    private final Queue<Chunk> spares = new OneToOneConcurrentArrayQueue<>(SPARE_CHUNKS);
+    private final Spares usual;
+    private final Spares large;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private volatile Runnable wakeReceiver = () -> {};
 
-    public Mailbox(int chunkBytes) {
-        this.chunkBytes = chunkBytes;
-        var first = new Chunk(chunkBytes);
+    /** A message makes garbage only if it is longer than this. */
+    public Mailbox(int reusedBytes) {
+        usual = new Spares(Math.min(reusedBytes, MAX_USUAL_CHUNK_BYTES));
+        large = new Spares(reusedBytes);
+        Chunk first = usual.take();
         sender = new Sender(first);
         receiver = new Receiver(first);
     }
@@ -55,6 +84,10 @@ public final class Mailbox {
     /** In place of that, for a receiver that shares the sender's loop. */
     public void onFlush(Runnable notice) {
         wakeReceiver = notice;
+    }
+
+    private @Nullable Spares sparesFor(int bytes) {
+        return bytes <= usual.chunkBytes ? usual : bytes <= large.chunkBytes ? large : null;
     }
 
     /** For the sending loop alone. */
@@ -110,8 +143,8 @@ public final class Mailbox {
         }
 
         private void startChunk(int needed) {
-            Chunk next = needed <= chunkBytes ? spares.poll() : null;
-            next = next != null ? next : new Chunk(Math.max(needed, chunkBytes));
+            Spares spares = sparesFor(needed);
+            Chunk next = spares != null ? spares.take() : new Chunk(needed);
             chunk.published = end;
             chunk.next = next;
             chunk = next;
@@ -161,10 +194,9 @@ public final class Mailbox {
                 if (at < limit || next == null) {
                     return at < limit;
                 }
-                if (chunk.bytes.capacity() == chunkBytes) {
-                    chunk.published = 0;
-                    chunk.next = null;
-                    spares.offer(chunk);
+                Spares spares = sparesFor(chunk.bytes.capacity());
+                if (spares != null) {
+                    spares.giveBack(chunk);
                 }
                 chunk = next;
                 at = 0;

@@ -3,6 +3,9 @@ package halyard.runtime;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +59,36 @@ class MailboxTest {
 
         assertThat(mailbox.receiver.peek()).isEqualTo(3);
         assertThat(mailbox.receiver.message().getLong(0)).isEqualTo(7);
+    }
+
+    @Test
+    void smallMessagesLieInArraysThatTheCollectorCountsAsSmall() {
+        var mailbox = new Mailbox(288 << 10);
+
+        for (int i = 0; i < 1000; i++) {
+            assertThat(arrayThatCarries(mailbox, 1000).length).isLessThan((256 << 10) - 16);
+        }
+    }
+
+    @Test
+    void arraysAreReusedForMessagesOfEverySizeUpToTheLimit() {
+        var mailbox = new Mailbox(288 << 10);
+        Set<byte[]> arrays = Collections.newSetFromMap(new IdentityHashMap<>());
+
+        for (int i = 0; i < 1000; i++) {
+            arrays.add(arrayThatCarries(mailbox, i % 5 == 0 ? 280 << 10 : 100 << 10));
+        }
+
+        assertThat(arrays.size()).isLessThanOrEqualTo(4);
+    }
+
+    private static byte[] arrayThatCarries(Mailbox mailbox, int length) {
+        mailbox.sender.claim(length);
+        mailbox.sender.commit(1, length);
+        mailbox.sender.flush();
+        assertThat(mailbox.receiver.peek()).isEqualTo(1);
+        mailbox.receiver.remove();
+        return mailbox.receiver.message().byteArray();
     }
 
     private static int lengthOf(int message) {
