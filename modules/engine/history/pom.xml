@@ -10,6 +10,11 @@
   <artifactId>halyard-history</artifactId>
   <description>Every event on disk, and the index of client IDs over it.</description>
 
+  <properties>
+    <!-- Its tests use one thread, and most modules wait for them. -->
+    <forkCount>0.0625C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>com.github.luben</groupId>

@@ -10,6 +10,11 @@
   <artifactId>halyard-fix</artifactId>
   <description>FIX 4.4 order entry and drop copy.</description>
 
+  <properties>
+    <!-- Its tests mostly wait, and later modules wait for them. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>

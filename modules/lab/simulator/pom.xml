@@ -10,6 +10,11 @@
   <artifactId>halyard-simulator</artifactId>
   <description>The whole venue on the fake runtime, replayable from a seed.</description>
 
+  <properties>
+    <!-- Most of its tests use one thread, and the cluster tests wait for them. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>halyard</groupId>
