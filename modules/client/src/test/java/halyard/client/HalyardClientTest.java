@@ -150,7 +150,7 @@ class HalyardClientTest {
     @Test
     void manyThreadsMaySubmitAtOnce() {
         loop.execute(() -> gateway.onAttempt = gateway::ack);
-        try (HalyardClient client = builder.connect()) {
+        try (HalyardClient client = builder.patience(Duration.ofSeconds(20)).connect()) {
             List<CompletableFuture<Receipt>> receipts = IntStream.range(0, 20_000)
                     .parallel()
                     .mapToObj(i -> client.submit(order("a-" + i)))

@@ -4,6 +4,7 @@ import halyard.fakeruntime.FreePorts;
 import halyard.runtime.Address;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.function.BooleanSupplier;
@@ -14,15 +15,16 @@ final class Cable implements AutoCloseable {
     volatile boolean losesRequests;
     volatile boolean losesAnswers;
 
-    private final Socket far;
+    private final Socket far = new Socket();
     private final ServerSocket listener;
 
     Cable(Address to) throws IOException {
-        far = new Socket(to.host(), to.port());
         listener = new ServerSocket(address.port(), 1, InetAddress.getLoopbackAddress());
         start(() -> {
             try (listener) {
                 Socket near = listener.accept();
+                // Only now, since a gateway doesn't wait long for a Logon.
+                far.connect(new InetSocketAddress(to.host(), to.port()));
                 start(() -> carry(near, far, () -> losesRequests));
                 start(() -> carry(far, near, () -> losesAnswers));
             }

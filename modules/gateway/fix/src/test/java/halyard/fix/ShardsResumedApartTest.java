@@ -18,8 +18,7 @@ class ShardsResumedApartTest {
     @Test
     void itIsLoggedOutToBeToldOfTheSecondCut() {
         try (var venue = new TestVenue(folder);
-                RawClient between = logOnAfterTheFirstCut(venue)) {
-            between.confirms = false;
+                RawClient between = logOnAfterTheFirstCut(venue, false)) {
             resumeTheSecondShard(venue);
 
             between.next().has("35=5").says("resumed a shard");
@@ -33,7 +32,7 @@ class ShardsResumedApartTest {
     @Test
     void itIsNotToldAgainOfTheCutThatItHasConfirmed() {
         try (var venue = new TestVenue(folder)) {
-            logOnAfterTheFirstCut(venue).logOut();
+            logOnAfterTheFirstCut(venue, true).logOut();
             resumeTheSecondShard(venue);
 
             try (RawClient after = logOn(venue)) {
@@ -70,7 +69,7 @@ class ShardsResumedApartTest {
         }
     }
 
-    private static RawClient logOnAfterTheFirstCut(TestVenue venue) {
+    private static RawClient logOnAfterTheFirstCut(TestVenue venue, boolean confirms) {
         RawClient before = logOn(venue);
         before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
         before.ask(order("b", 1, "S2", "buy", "1", "5")).has("150=0");
@@ -81,6 +80,7 @@ class ShardsResumedApartTest {
         venue.resumeShard(0);
         venue.restartGateway(SOUTH); // One that knew the second shard's old era would end its sessions anyway.
         RawClient between = logOn(venue);
+        between.confirms = confirms;
         between.next().has("35=B|20034=0");
         between.ask(order("d", 1, "S1", "buy", "1", "5")).has("150=0");
         return between;

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.orders.Site;
+import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -23,7 +24,7 @@ class SiteLossTest {
     void aStockInitiatorLosesNoReportAndMakesNoSecondOrder(boolean published, @TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var seller = venue.rival(SOUTH);
-                var cable = new Cable(venue.address(NORTH));
+                var cable = cableToNorth(venue);
                 var client = new StockInitiator(
                         folder.resolve("store"),
                         List.of(cable.address, venue.address(SOUTH), venue.address(WEST)),
@@ -79,7 +80,14 @@ class SiteLossTest {
             Received reject = client.next().has("35=j|380=4|372=D|379=b");
             assertThat(reject.get(20020)).isIn("NO_PRIMARY", "UNREACHABLE", "IN_DOUBT");
             client.next().has("35=5").says("use another");
-            assertThatThrownBy(() -> new RawClient(venue.address(NORTH), 1)).hasCauseInstanceOf(ConnectException.class);
+            // Another thread has the port, and may be a turn behind.
+            assertThatThrownBy(() -> {
+                        for (int dials = 0; dials < 100; dials++) {
+                            new RawClient(venue.address(NORTH), 1).close();
+                            RawClient.pause(10);
+                        }
+                    })
+                    .hasCauseInstanceOf(ConnectException.class);
             List.of(Site.values()).forEach(venue::startEngine);
             venue.trader(NORTH).logOut();
         }
@@ -168,5 +176,11 @@ class SiteLossTest {
                 again.ask(ChainsTest.cancel("c", "a", symbol)).has("35=8|150=4|11=c");
             }
         }
+    }
+
+    /** An initiator whose first Logon was refused would go on without the cable, so this waits until North takes them. */
+    private static Cable cableToNorth(TestVenue venue) throws IOException {
+        venue.rival(NORTH).close();
+        return new Cable(venue.address(NORTH));
     }
 }

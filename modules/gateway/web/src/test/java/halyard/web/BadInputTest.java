@@ -76,9 +76,12 @@ class BadInputTest extends VenueTest {
                 // As UTF-8, since anything else ends the connection.
                 byte[] text = damage(MESSAGES.get(i % MESSAGES.size())).getBytes(StandardCharsets.UTF_8);
                 socket.frame(new String(text, StandardCharsets.ISO_8859_1));
+                // A client that gets too far ahead of the gateway is closed.
+                if (i % 100 == 99) {
+                    socket.frame("{'type':'instruments'}");
+                    assertThat(socket.readThrough("\"type\":\"instruments\"")).contains("\"type\":\"invalid\"");
+                }
             }
-            socket.frame("{'type':'instruments'}");
-            assertThat(socket.readThrough("\"type\":\"instruments\"")).contains("\"type\":\"invalid\"");
         }
         assertHas(north.place(102, "I4", "after", "buy", "1", "1"), "{'outcome':'rested'}");
     }

@@ -135,7 +135,9 @@ class ClearingTest extends VenueTest {
                 ClearingReader orders = fromNow("orders");
                 Stream feed = north.session(0)) {
             feed.ask("{'type':'subscribe','instruments':['I4']}");
-            assertHas(feed.next(), "{'type':'snapshot'}");
+            for (int shard = 0; shard < TestVenue.SHARDS; shard++) {
+                assertHas(feed.await(message -> message.path("last").asBoolean()), "{'type':'snapshot'}");
+            }
             north.place(105, "I4", "sweep", "buy", "1200", "10");
 
             assertThat(idsAcrossAMove(trades, "trades")).isEqualTo(ids);

@@ -6,12 +6,18 @@ import static halyard.web.RawSocket.get;
 import static halyard.web.RawSocket.post;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.client.HalyardClient;
+import halyard.client.Request;
+import halyard.client.Retries;
+import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.web.net.Peers;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -125,18 +131,25 @@ class ConnectionsTest extends VenueTest {
     void aFeedReaderThatFallsBehindMissesNothing() throws IOException {
         int count = 30_000;
         try (var reader = new RawSocket(north.address());
-                var trader = new RawSocket(north.address())) {
+                HalyardClient trader = HalyardClient.builder()
+                        .gateway(
+                                Site.NORTH,
+                                venue.venue().gateways().get(0).address().toString())
+                        .key("key-1")
+                        .session(9)
+                        .retries(Retries.ALL)
+                        .patience(Duration.ofSeconds(30))
+                        .silence(Duration.ofSeconds(30))
+                        .connect()) {
             reader.upgrade().frame("{'type':'logon','key':'key-1'}").frame("{'type':'subscribe','instruments':['I9']}");
-            reader.readThrough("\"type\":\"snapshot\"");
+            for (int shard = 0; shard < TestVenue.SHARDS; shard++) {
+                reader.readThrough("\"last\":true"); // Of its snapshot.
+            }
             for (int sent = 0; sent < count; sent += 1000) {
-                var batch = new StringBuilder();
-                for (int i = sent; i < sent + 1000; i++) {
-                    batch.append(post("/v1/orders", order(109, "I9", "n" + i, "buy", "1", "1")));
-                }
-                trader.write(batch.toString());
-                for (int i = 0; i < 1000; i++) {
-                    assertThat(trader.response()).startsWith("HTTP/1.1 200");
-                }
+                IntStream.range(sent, sent + 1000)
+                        .mapToObj(i -> trader.submit(Request.limit(109, "I9", "n" + i, Side.BUY, 1, 1)))
+                        .toList()
+                        .forEach(CompletableFuture::join);
                 reader.frame("{'type':'ping'}");
             }
 

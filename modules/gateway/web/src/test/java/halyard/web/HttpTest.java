@@ -144,11 +144,14 @@ class HttpTest extends VenueTest {
     @Test
     void aSweepComesWithAllItsFillsAndSoDoesItsRepeat() throws Exception {
         try (var socket = new RawSocket(north.address())) {
-            for (int i = 0; i < 1000; i++) {
-                socket.write(RawSocket.post("/v1/orders", order(107, "I5", "s" + i, "sell", "1", "5")));
-            }
-            for (int i = 0; i < 1000; i++) {
-                assertThat(socket.response()).startsWith("HTTP/1.1 200").contains("\"s" + i + "\"");
+            // Few at a time, since an order that waits a second in its socket expires.
+            for (int sent = 0; sent < 1000; sent += 50) {
+                for (int i = sent; i < sent + 50; i++) {
+                    socket.write(RawSocket.post("/v1/orders", order(107, "I5", "s" + i, "sell", "1", "5")));
+                }
+                for (int i = sent; i < sent + 50; i++) {
+                    assertThat(socket.response()).startsWith("HTTP/1.1 200").contains("\"s" + i + "\"");
+                }
             }
         }
 

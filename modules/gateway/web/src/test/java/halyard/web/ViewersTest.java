@@ -9,13 +9,22 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.HashMap;
 import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 class ViewersTest extends VenueTest {
+    @BeforeAll
+    void theFirstViewerStartsTheFeedThread() {
+        try (Stream viewer = watch("I13", "top")) {
+            assertHas(viewer.next(), "{'type':'market_top','bids':[],'asks':[]}");
+        }
+    }
+
     @Test
     void mergedUpdatesNameTheSequenceNumbersThatTheyCover() {
         north.place(101, "ODD", "a", "buy", "1.5", "100.25");
         north.place(101, "ODD", "b", "buy", "1", "100.25");
+        awaitFeedThread("ODD");
         try (Stream top = watch("ODD", "top");
                 Stream depth = watch("ODD", "depth")) {
             assertHas(top.next(), "{'first_sequence':'1','bids':[['100.25','2.500',2]],'asks':[]}");
@@ -38,6 +47,7 @@ class ViewersTest extends VenueTest {
         north.place(101, "I5", "a", "sell", "2", "10");
         north.place(101, "I5", "b", "sell", "5", "12");
         rival.place(201, "I5", "c", "buy", "3", "12");
+        awaitFeedThread("I5");
         try (Stream viewer = watch("I5", "trades")) {
             assertThat(viewer.next().findValuesAsText("trade_id")).containsExactly("5-3-0", "5-3-1");
             rival.place(201, "I5", "d", "buy", "4", "12");
@@ -68,6 +78,7 @@ class ViewersTest extends VenueTest {
     @Test
     void theSameComesAsServerSentEvents() {
         north.place(101, "I7", "a", "sell", "2", "10");
+        awaitFeedThread("I7");
         var request = HttpRequest.newBuilder(URI.create(
                         "http://" + north.address() + "/v1/market?instruments=I7&instruments=I9&channels=depth"))
                 .header("Authorization", "Bearer key-1")
@@ -114,6 +125,11 @@ class ViewersTest extends VenueTest {
             north.place(101, "I11", "a", "sell", "2", "10");
             assertHas(viewer.next(), "{'type':'market_top','instrument':'I11','sequence':'1'}");
         }
+    }
+
+    /** A stream begins with what that thread has read, but a query waits until that is all that was acked. */
+    private void awaitFeedThread(String symbol) {
+        north.get("/v1/ticker?instrument=" + symbol).ok();
     }
 
     private Stream watch(String symbol, String channels) {
