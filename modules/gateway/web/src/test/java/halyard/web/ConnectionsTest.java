@@ -145,15 +145,17 @@ class ConnectionsTest extends VenueTest {
             for (int shard = 0; shard < TestVenue.SHARDS; shard++) {
                 reader.readThrough("\"last\":true"); // Of its snapshot.
             }
+            var feed = new StringBuilder();
             for (int sent = 0; sent < count; sent += 1000) {
                 IntStream.range(sent, sent + 1000)
                         .mapToObj(i -> trader.submit(Request.limit(109, "I9", "n" + i, Side.BUY, 1, 1)))
                         .toList()
                         .forEach(CompletableFuture::join);
-                reader.frame("{'type':'ping'}");
+                // It reads a quarter, since one that reads nothing for 5 s is closed.
+                feed.append(reader.frame("{'type':'ping'}").readThrough("\"order_id\":\"" + (sent + 1000) / 4 + "\""));
             }
 
-            String feed = reader.readThrough("\"order_id\":\"" + count + "\"");
+            feed.append(reader.readThrough("\"order_id\":\"" + count + "\""));
             assertThat(Pattern.compile("\"order_id\":\"([0-9]+)")
                             .matcher(feed)
                             .results()

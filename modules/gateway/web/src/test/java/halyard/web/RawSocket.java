@@ -84,7 +84,7 @@ final class RawSocket implements AutoCloseable {
         while (text.indexOf(end, text.length() - end.length()) < 0) {
             int next = in.read();
             if (next < 0) {
-                throw new EOFException();
+                throw new EOFException("after: " + text.substring(Math.max(0, text.length() - 300)));
             }
             text.append((char) next);
         }
