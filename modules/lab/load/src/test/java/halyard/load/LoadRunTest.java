@@ -307,7 +307,7 @@ class LoadRunTest {
     void machinesSendOneFlowBetweenThemAndTheirReportsMerge(@TempDir Path folder) throws IOException {
         Profile profile =
                 Profile.of(1, Phase.of(8_000, 0.5)).withScope(new FlowScope(FlowScope.DEFAULT.instruments(), 1, 2000));
-        Instant start = Instant.now().plusSeconds(3);
+        Instant start = Instant.now().plusSeconds(8);
         var pool = Executors.newCachedThreadPool();
         var runs = new ArrayList<CompletableFuture<LoadReport>>();
         var files = new ArrayList<Path>();
