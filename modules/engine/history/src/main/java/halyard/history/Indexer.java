@@ -4,7 +4,10 @@ import halyard.orders.ClientId;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the runs, the filter and the ranges up with the log, one job at a time on one helper thread. */
+/**
+ * Keeps the runs and the filter up with the log on one helper thread, and the ranges on another. Matching waits only for the first. While
+ * the ranges lag, new IDs depend on the filter.
+ */
 final class Indexer {
     /** The rest after each chunk written, while there is no hurry. It leaves the disk to the journals. */
     private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -22,6 +25,7 @@ final class Indexer {
     private final RangesCatchUp rangesCatchUp;
     private final BatchIndexer batches;
     private final JobLane lane;
+    private final JobLane rangesLane;
 
     private RunScreen own;
     private long stalledAtRepairs = -1;
@@ -44,8 +48,9 @@ final class Indexer {
         rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
         HistorySettings settings = storage.settings;
         filter = new IdFilter(storage, runs, settings.filterBytes() + settings.rangesBytes() - ranges.layout.bytes());
-        batches = new BatchIndexer(storage, log.segments, runs, filter, ranges);
+        batches = new BatchIndexer(storage, log.segments, runs, filter);
         lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
+        rangesLane = new JobLane(storage, "ranges", REST_NS, this::nextRangesJob, damage -> afterRangesJob());
         own = screenFor(ownReader);
     }
 
@@ -99,7 +104,7 @@ final class Indexer {
     }
 
     long work(long nowNs) {
-        return lane.work(nowNs, isInHurry());
+        return Math.min(lane.work(nowNs, isInHurry()), rangesLane.work(nowNs, ranges.end() < runs.end()));
     }
 
     private RunScreen screenFor(IdRanges.Reader reader) {
@@ -112,20 +117,28 @@ final class Indexer {
 
     private @Nullable Job nextJob() {
         boolean canReadLog = stalledAtRepairs != repair.repairs();
-        Job next = isInHurry() && canReadLog && !rangesFile.hasDraft() ? nextBatch() : null;
+        Job next = isInHurry() && canReadLog ? nextBatch() : null;
         if (next == null && hasCaughtUp()) {
             next = filter.nextJob();
-        }
-        if (next == null) {
-            next = rangesFile.nextJob();
         }
         if (next == null && canReadLog) {
             next = nextBatch();
         }
-        if (next == null && runs.isWhole() && ranges.end() < runs.end()) {
-            next = rangesCatchUp.nextJob(runs.end());
-        }
         return next;
+    }
+
+    private @Nullable Job nextRangesJob() {
+        Job next = rangesFile.nextJob();
+        long target = Math.max(runs.end(), Math.min(recent.indexTarget(), writer.durableEnd()));
+        return next == null && ranges.end() < target ? rangesCatchUp.nextJob(target) : next;
+    }
+
+    private void afterRangesJob() {
+        boolean lagged = ranges.end() < runs.end();
+        ranges.publish();
+        if (lagged) {
+            onRunsChanged();
+        }
     }
 
     private @Nullable Job nextBatch() {
@@ -146,7 +159,6 @@ final class Indexer {
     }
 
     private void afterJob(@Nullable DamageException damage) {
-        ranges.publish();
         onRunsChanged();
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);
