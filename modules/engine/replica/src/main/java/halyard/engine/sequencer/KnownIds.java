@@ -26,7 +26,6 @@ public final class KnownIds {
     private final History history;
     private final long[] ownHashes = new long[GROUP];
     private final long[] refHashes = new long[GROUP];
-    private final int[] cancelsInGroup = new int[GROUP];
     private final long[] screenHashes = new long[GROUP];
     private final int[] screenAccounts = new int[GROUP];
     private final int[] screened = new int[GROUP];
@@ -100,11 +99,9 @@ public final class KnownIds {
             attempt.refInHistory = IdState.PENDING;
             ownHashes[i] = attempt.ownHash;
             refHashes[cancels] = attempt.refHash;
-            cancelsInGroup[cancels] = i;
             cancels += action.kind == ActionKind.CANCEL ? 1 : 0;
         }
         loaded += latest.warm(ownHashes, count, refHashes, cancels);
-        warmHistoryForTargets(group, cancels);
         while (!screenOwnIds(group, count)) {
             Thread.onSpinWait();
         }
@@ -194,20 +191,6 @@ public final class KnownIds {
         } else if (known == IdState.SEQUENCED) {
             latest.keepFound(refHash, action.refId);
         }
-    }
-
-    /** An order that is old, or was rejected, is not among the latest. In an overload most cancels name such a one. */
-    private void warmHistoryForTargets(Attempt[] group, int cancels) {
-        IdScreen screen = history.screen();
-        int absent = 0;
-        for (int i = 0; i < cancels; i++) {
-            if (!latest.isLikelyHere(refHashes[i])) {
-                Action cancel = group[cancelsInGroup[i]].action;
-                screenHashes[absent] = screen.hash(cancel.account, cancel.instrument, cancel.refId);
-                screenAccounts[absent++] = cancel.account;
-            }
-        }
-        loaded += screen.warm(screenHashes, screenAccounts, absent, true);
     }
 
     private boolean historyLacks(Action scope, ClientId id) {

@@ -132,13 +132,6 @@ public final class SequencedIds {
         return sum;
     }
 
-    /** A quick guess, which may err either way. */
-    boolean isLikelyHere(long hash) {
-        long line = lineAt((int) hash);
-        int slots = slotsTagged(line, hash);
-        return slots != 0 && isLive(numberIn(line, Integer.numberOfTrailingZeros(slots)));
-    }
-
     IdState find(long hash, Action scope, ClientId id) {
         IdState state = IdState.ABSENT;
         for (int step = 0; step <= lineMask; step++) {
