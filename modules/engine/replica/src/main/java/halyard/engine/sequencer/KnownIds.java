@@ -193,10 +193,15 @@ public final class KnownIds {
         }
     }
 
+    /** Of an ID that is not among the latest. In an overload many cancels name such a one, since its order was rejected. */
     private boolean historyLacks(Action scope, ClientId id) {
         IdScreen screen = history.screen();
+        boolean withRecent = numberBefore(screen.recentFrom()) < latest.oldest();
+        if (!withRecent && screen.isPlainlyRecent(id)) {
+            return history.isCurrent(screen);
+        }
         long hash = screen.hash(scope.account, scope.instrument, id);
-        return !screen.mayHold(hash, scope.account, scope.instrument, id, true) && history.isCurrent(screen);
+        return !screen.mayHold(hash, scope.account, scope.instrument, id, withRecent) && history.isCurrent(screen);
     }
 
     /** Returns false if the screen changed meanwhile. The history's recent part is skipped while all of it is here. */
