@@ -9,17 +9,19 @@ final class BatchIndexer {
 
     private final Runs runs;
     private final @Nullable IdFilter filter;
+    private final @Nullable IdRanges ranges;
     private final LogReader reader;
 
     private final Batch batch;
 
     private @Nullable IoBuffer output;
 
-    BatchIndexer(Storage storage, Segments segments, Runs runs, @Nullable IdFilter filter) {
+    BatchIndexer(Storage storage, Segments segments, Runs runs, @Nullable IdFilter filter, @Nullable IdRanges ranges) {
         this.storage = storage;
 
         this.runs = runs;
         this.filter = filter;
+        this.ranges = ranges;
         reader = LogReader.withArchive(storage, segments, storage.settings.chunkBytes());
 
         batch = new Batch(storage.settings.batchEntries() + EntryScanner.MAX_ENTRIES);
@@ -57,7 +59,7 @@ final class BatchIndexer {
     }
 
     private RunWriter prepare(Runs.Hole hole, IdHasher hasher) {
-        var scanner = new EntryScanner(hasher, null);
+        var scanner = new EntryScanner(hasher, ranges == null ? null : ranges::add);
         scanner.resume(hole.instrument());
         long end = scan(scanner, hole.start(), hole.end());
         batch.sort();
@@ -80,12 +82,18 @@ final class BatchIndexer {
             while (offset < end && batch.count() <= storage.settings.batchEntries()) {
                 int block = reader.load(offset);
                 int length = EventBlock.length(reader.buffer(), block);
+                if (ranges != null) {
+                    ranges.beginBlock(offset, length);
+                }
                 scanner.scan(reader.buffer(), block, offset);
                 batch.add(scanner);
                 offset += length;
             }
         } finally {
             reader.close();
+            if (ranges != null) {
+                ranges.flush();
+            }
         }
         return offset;
     }

@@ -38,7 +38,7 @@ final class Converter {
             return null;
         }
         if (batches == null) {
-            batches = new BatchIndexer(storage, log.segments, runs, null);
+            batches = new BatchIndexer(storage, log.segments, runs, null, null);
         }
         return batches.fill(hole);
     }

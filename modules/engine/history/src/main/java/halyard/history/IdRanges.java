@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * For each account, ranges that cover every ID it has used or reserved, in memory that doesn't grow with age. An ID
- * outside them is new. One thread adds the log's IDs in order, while others ask through a {@link Reader}.
+ * outside them is new. The indexer's thread adds the log's IDs in order, while others ask through a {@link Reader}.
  */
 final class IdRanges {
     /**
@@ -112,7 +112,7 @@ final class IdRanges {
         end = added;
     }
 
-    /** How far their own thread has added. */
+    /** How far the indexer's thread has added. */
     long added() {
         return added;
     }

@@ -4,10 +4,7 @@ import halyard.orders.ClientId;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps the runs and the filter up with the log on one helper thread, and the ranges on another. Matching waits only for the first. While
- * the ranges lag, new IDs depend on the filter.
- */
+/** Keeps the runs, the filter and the ranges up with the log, one job at a time on one helper thread. */
 final class Indexer {
     /** The rest after each chunk written, while there is no hurry. It leaves the disk to the journals. */
     private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -25,7 +22,6 @@ final class Indexer {
     private final RangesCatchUp rangesCatchUp;
     private final BatchIndexer batches;
     private final JobLane lane;
-    private final JobLane rangesLane;
 
     private RunScreen own;
     private long stalledAtRepairs = -1;
@@ -48,9 +44,8 @@ final class Indexer {
         rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
         HistorySettings settings = storage.settings;
         filter = new IdFilter(storage, runs, settings.filterBytes() + settings.rangesBytes() - ranges.layout.bytes());
-        batches = new BatchIndexer(storage, log.segments, runs, filter);
+        batches = new BatchIndexer(storage, log.segments, runs, filter, ranges);
         lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
-        rangesLane = new JobLane(storage, "ranges", REST_NS, this::nextRangesJob, damage -> afterRangesJob());
         own = screenFor(ownReader);
     }
 
@@ -104,7 +99,7 @@ final class Indexer {
     }
 
     long work(long nowNs) {
-        return Math.min(lane.work(nowNs, isInHurry()), rangesLane.work(nowNs, ranges.end() < runs.end()));
+        return lane.work(nowNs, isInHurry());
     }
 
     private RunScreen screenFor(IdRanges.Reader reader) {
@@ -117,28 +112,20 @@ final class Indexer {
 
     private @Nullable Job nextJob() {
         boolean canReadLog = stalledAtRepairs != repair.repairs();
-        Job next = isInHurry() && canReadLog ? nextBatch() : null;
+        Job next = isInHurry() && canReadLog && !rangesFile.hasDraft() ? nextBatch() : null;
         if (next == null && hasCaughtUp()) {
             next = filter.nextJob();
+        }
+        if (next == null) {
+            next = rangesFile.nextJob();
         }
         if (next == null && canReadLog) {
             next = nextBatch();
         }
-        return next;
-    }
-
-    private @Nullable Job nextRangesJob() {
-        Job next = rangesFile.nextJob();
-        long target = Math.max(runs.end(), Math.min(recent.indexTarget(), writer.durableEnd()));
-        return next == null && ranges.end() < target ? rangesCatchUp.nextJob(target) : next;
-    }
-
-    private void afterRangesJob() {
-        boolean lagged = ranges.end() < runs.end();
-        ranges.publish();
-        if (lagged) {
-            onRunsChanged();
+        if (next == null && runs.isWhole() && ranges.end() < runs.end()) {
+            next = rangesCatchUp.nextJob(runs.end());
         }
+        return next;
     }
 
     private @Nullable Job nextBatch() {
@@ -159,6 +146,7 @@ final class Indexer {
     }
 
     private void afterJob(@Nullable DamageException damage) {
+        ranges.publish();
         onRunsChanged();
         if (damage != null && damage.run != null) {
             runs.dropDamaged(damage.run);

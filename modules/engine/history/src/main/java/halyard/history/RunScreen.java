@@ -11,7 +11,7 @@ final class RunScreen {
     private final StemMarks stems;
     private final IdRanges.Reader ranges;
 
-    /** The ranges may lag the files, after a start or in a spike. */
+    /** After a start, the ranges lag the files. */
     private final long rangesEnd;
 
     RunScreen(long end, IdFilter.View filter, IdRanges ranges, IdRanges.Reader reader) {

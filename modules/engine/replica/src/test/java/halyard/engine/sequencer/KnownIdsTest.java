@@ -11,12 +11,9 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Result;
-import halyard.runtime.ForwardingLoop;
-import halyard.runtime.Loop;
-import halyard.runtime.Worker;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KnownIdsTest {
     private static final int ORDERS = 1500;
@@ -24,19 +21,11 @@ class KnownIdsTest {
     private final FakeWorld world = new FakeWorld(1);
     private final FakeLoop loop = world.newLoop("replica", 0);
 
-    private record WithStuckRanges(Loop loop) implements ForwardingLoop {
-        @Override
-        public Worker worker(String name) {
-            return name.equals("history-ranges") ? (task, then) -> {} : loop.worker(name);
-        }
-    }
-
     /** With 16 places the sequencer seldom has all of the history's recent part, and with 1,024 always. */
     @ParameterizedTest
-    @CsvSource({"16, false", "128, false", "1024, false", "128, true"})
-    void aCancelsTargetIsNeverTakenForUnusedAtAnyAge(int places, boolean rangesAreStuck) {
-        var history = new History(
-                rangesAreStuck ? new WithStuckRanges(loop) : loop, world.newDisk(), HistorySettings.tiny(), 1, 1, 0);
+    @ValueSource(ints = {16, 128, 1024})
+    void aCancelsTargetIsNeverTakenForUnusedAtAnyAge(int places) {
+        var history = new History(loop, world.newDisk(), HistorySettings.tiny(), 1, 1, 0);
         loop.start(unused -> history::work);
         var events = new EventWriter((block, length) -> history.append(block, 0, length));
         var ids = new KnownIds(new SequencedIds(places, 7), history);
@@ -61,8 +50,7 @@ class KnownIdsTest {
             provedUnused += stateOfTarget(ids, 2 * number - 1) == IdState.ABSENT ? 1 : 0;
         }
 
-        // Without the ranges, only the filter can prove it, and only until its first generation ends.
-        assertThat(provedUnused).isGreaterThan(rangesAreStuck ? ORDERS / 4 : ORDERS * 99 / 100);
+        assertThat(provedUnused).isGreaterThan(ORDERS * 99 / 100);
     }
 
     private static IdState stateOfTarget(KnownIds ids, int counter) {
