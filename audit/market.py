@@ -72,7 +72,7 @@ class MarketTrial:
             book.uncross()
         if book.trades and number % 2:
             trade = self._chance.choice(book.trades[-10:])
-            await halyard("desk bust", self._symbol, str(trade.sequence), str(trade.fill + 1))
+            await halyard("desk bust", self._symbol, f"--trade={self._instrument}-{trade.sequence}-{trade.fill}")
             book.bust(trade)
         await self._hear(b"")
 

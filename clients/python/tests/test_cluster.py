@@ -69,7 +69,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             self.assertEqual((await own.new(40, "I0040", "buy", 2, 10)).outcome, "refused_risk")
             await own.new(40, "I0040", "buy", 1, 10)
             await until(lambda: bool(news and feed))
-            await asyncio.to_thread(self.cluster.run, "desk bust", "I0040", str(news[0].sequence), "1")
+            await asyncio.to_thread(self.cluster.run, "desk bust", "I0040", f"--trade=40-{news[0].sequence}-0")
             await until(lambda: len(news) == 2 and isinstance(feed[-1], Notice))
 
             self.assertEqual([type(report) for report in news], [Restated, Bust])

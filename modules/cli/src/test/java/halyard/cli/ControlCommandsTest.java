@@ -33,6 +33,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.orders.TimeInForce;
+import halyard.orders.TradeId;
 import halyard.orders.TradingState;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPlan;
@@ -407,11 +408,22 @@ class ControlCommandsTest {
                     .hasMessageContaining("not the firm's");
             assertThat(buy(client, "Gone", "a", 11, 5)).isEqualTo(Outcome.REFUSED_RISK);
             buy(client, "Gone", "b", 6, 5);
-            client.submit(Request.limit(account + 1, "Gone", "s", Side.SELL, 2, 5))
-                    .join();
+            TradeId trade = client.submit(Request.limit(account + 1, "Gone", "s", Side.SELL, 2, 5))
+                    .join()
+                    .fills()
+                    .get(0)
+                    .tradeId();
 
-            run("desk bust Gone 2 1").failsWith("there is no such trade");
-            assertThat(run("desk bust Gone 3 1").succeeds()).contains("2 Gone at 5", "is busted at sequence number 4");
+            run("desk bust Gone 3 1").failsWith("Unmatched arguments");
+            run("desk bust Gone --sequence 2 --fill 1").failsWith("there is no such trade");
+            run("desk bust Gone --trade " + new TradeId(trade.instrument(), 3, 1))
+                    .failsWith("there is no such trade");
+            run("desk bust Gone --trade 3-0").failsWith("not a trade ID");
+            run("desk bust I0001 --trade " + trade).failsWith("is not one of I0001");
+            assertThat(run("desk bust Gone --trade " + trade).succeeds())
+                    .contains("2 Gone at 5", "is busted at sequence number 4");
+            assertThat(run("desk bust Gone --sequence 3 --fill 1").succeeds())
+                    .contains("was already busted at sequence number 4");
             assertThat(client.risk(account, "Gone").join().longUse()).isEqualTo(4);
             assertThat(run("risk show " + account + " gone").succeeds())
                     .containsPattern("use +4 +0\\s+firm +50 +7 +open\\s+operator +10 +none");
@@ -425,6 +437,7 @@ class ControlCommandsTest {
             run("instrument delist Gone").succeeds();
             assertThat(cancellations.take().cause()).isEqualTo(CancelCause.DELISTING);
             run("instrument open Gone").failsWith("halted for good");
+            assertThat(run("instrument open --all").succeeds()).doesNotContain("Gone");
             assertThat(run("instrument show Gone").succeeds()).contains("delisted");
         }
     }

@@ -4,10 +4,14 @@ import halyard.orders.ClientId;
 import halyard.orders.Directory;
 import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
+import halyard.orders.TradeId;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
@@ -47,27 +51,48 @@ public final class DeskCommand {
         }
     }
 
-    @Command(name = "bust", description = "Undoes a trade, for good. Nothing returns to the book.")
-    static final class Bust extends Verb {
-        @Parameters(index = "1", paramLabel = "SEQUENCE", description = "The trade's sequence number.")
+    /** A trade ID counts fills from 0 and the export from 1, so a bare number could bust the neighbouring trade. */
+    static final class TradeName {
+        @Option(
+                names = "--trade",
+                paramLabel = "ID",
+                description = "Its ID as firms and clearing have it, such as 7-1042-0.")
+        @Nullable
+        String id;
+
+        @ArgGroup(exclusive = false)
+        ExportedRow row = new ExportedRow();
+    }
+
+    static final class ExportedRow {
+        @Option(
+                names = "--sequence",
+                required = true,
+                paramLabel = "N",
+                description = "Its sequence in 'journal trades'.")
         long sequence;
 
-        @Parameters(
-                index = "2",
-                paramLabel = "FILL",
-                description = "Which of that number's fills, from 1, as in 'journal trades'.")
+        @Option(
+                names = "--fill",
+                required = true,
+                paramLabel = "N",
+                description = "Its fill in 'journal trades', which counts from 1.")
         int fill;
+    }
+
+    @Command(name = "bust", description = "Undoes a trade, for good. Nothing returns to the book.")
+    static final class Bust extends Verb {
+        @ArgGroup(multiplicity = "1")
+        TradeName named = new TradeName();
 
         @Override
         void run(Venue venue, VenueOperator operator, PrintWriter out) {
-            if (sequence < 1 || fill < 1) {
-                throw new ParameterException(spec.commandLine(), "SEQUENCE and FILL count from 1");
-            }
             Instrument instrument = operator.instrument(symbol);
+            TradeId id = tradeIn(instrument);
             Directory firms = operator.rules(operator.shardOf(instrument.id()))
                     .definitions()
                     .directory();
-            MarketDesk.Busted busted = new MarketDesk(operator).bust(instrument.id(), sequence, fill - 1);
+            MarketDesk.Busted busted = new MarketDesk(operator).bust(id.instrument(), id.sequence(), id.fillIndex());
             MarketControl.Bust trade = busted.trade();
             out.println("The trade of %s %s at %s, which account %d bought from account %d, %s at sequence number %d."
                     .formatted(
@@ -82,6 +107,22 @@ public final class DeskCommand {
                     .formatted(nameOf(trade.buyer(), firms), nameOf(trade.seller(), firms)));
             out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
                     + trade.asRefId() + ", and keeps the trade in its position.");
+        }
+
+        private TradeId tradeIn(Instrument instrument) {
+            if (named.id == null) {
+                if (named.row.sequence < 1 || named.row.fill < 1) {
+                    throw new ParameterException(spec.commandLine(), "--sequence and --fill count from 1");
+                }
+                return new TradeId(instrument.id(), named.row.sequence, named.row.fill - 1);
+            }
+            TradeId id = TradeId.parse(named.id)
+                    .orElseThrow(() -> new ParameterException(
+                            spec.commandLine(), "'" + named.id + "' is not a trade ID, such as 7-1042-0"));
+            if (id.instrument() != instrument.id()) {
+                throw new ClusterException("the trade " + id + " is not one of " + instrument.symbol());
+            }
+            return id;
         }
 
         private static String nameOf(MarketControl.Party party, Directory firms) {

@@ -10,6 +10,7 @@ import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -113,7 +114,7 @@ public final class InstrumentCommand {
         void requireObeyed(List<Instrument> named, VenueOperator operator) {}
 
         /** Names the instruments that a change of all has left as they were. */
-        void showExceptions(PrintWriter out) {}
+        void showExceptions(VenueOperator operator, PrintWriter out) {}
 
         /** Throws if the setting doesn't suit one of the instruments (null for all), before any shard obeys. */
         void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {}
@@ -139,7 +140,7 @@ public final class InstrumentCommand {
                                 .filter(subject -> subject != Setting.AskedState.VENUE)
                                 .collect(Collectors.toSet());
                 out.println("Instruments changed: " + changed.size() + ".");
-                showExceptions(out);
+                afterChange(() -> showExceptions(operator, out));
                 long unlisted = venue.instruments().stream()
                         .filter(each -> !changed.contains(each.id()))
                         .count();
@@ -166,7 +167,8 @@ public final class InstrumentCommand {
     /** By name, the state holds at once and becomes the instrument's own. For all, see {@link VenueState}. */
     abstract static class SetState extends Change {
         private final TradingState state;
-        private final Map<String, TradingState> stricter = new ConcurrentSkipListMap<>();
+        private final Map<Instrument, TradingState> stricter =
+                new ConcurrentSkipListMap<>(Comparator.comparing(Instrument::symbol));
         private @Nullable TradingState leftOnVenue;
 
         SetState(TradingState state) {
@@ -185,7 +187,7 @@ public final class InstrumentCommand {
             settings.forEach(planned::apply);
             for (Instrument each : instruments) {
                 TradingState result = planned.stateOf(each.id());
-                stricter.compute(each.symbol(), (symbol, earlier) -> result == state ? null : result);
+                stricter.compute(each, (same, earlier) -> result == state ? null : result);
             }
             return settings;
         }
@@ -214,9 +216,13 @@ public final class InstrumentCommand {
         }
 
         @Override
-        void showExceptions(PrintWriter out) {
-            stricter.forEach(
-                    (symbol, own) -> out.println(symbol + " stays " + own.word() + " until it is opened by name."));
+        void showExceptions(VenueOperator operator, PrintWriter out) {
+            Map<Integer, MarketStatus> markets = operator.markets(List.copyOf(stricter.keySet()));
+            stricter.forEach((each, own) -> {
+                if (!Objects.requireNonNull(markets.get(each.id())).isDelisted()) {
+                    out.println(each.symbol() + " stays " + own.word() + " until it is opened by name.");
+                }
+            });
         }
 
         /** Read once, before any shard that asks for it has changed. */
