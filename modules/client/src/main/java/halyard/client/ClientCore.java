@@ -1,37 +1,19 @@
 package halyard.client;
 
-import halyard.clientprotocol.sbe.AckDecoder;
-import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
 import halyard.clientprotocol.sbe.CutDecoder;
-import halyard.clientprotocol.sbe.EarlierDecoder;
-import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.GenerationOfferDecoder;
-import halyard.clientprotocol.sbe.HeartbeatDecoder;
-import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
-import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
-import halyard.clientprotocol.sbe.OpenOrdersDecoder;
-import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
-import halyard.clientprotocol.sbe.OriginalDecoder;
-import halyard.clientprotocol.sbe.RejectDecoder;
-import halyard.clientprotocol.sbe.RiskChangedDecoder;
-import halyard.clientprotocol.sbe.RiskReplyDecoder;
-import halyard.clientprotocol.sbe.UnknownDecoder;
-import halyard.clientprotocol.sbe.UnsubscribeEncoder;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
-import halyard.orders.RejectCause;
 import halyard.orders.RiskChange;
 import halyard.orders.Setting;
-import halyard.orders.Sharding;
-import halyard.orders.Site;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import java.util.List;
@@ -39,7 +21,6 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,13 +38,11 @@ public final class ClientCore implements Duty {
     private final Queries queries;
     private final GatewayFinder finder;
     private final Generations generations;
-    /** Instruments that only earlier gateways have named. A resume may have lost them, and freed their IDs. */
-    private final IntHashSet unconfirmed = new IntHashSet();
+    private final KnownListing listing = new KnownListing();
+    private final FeedSubscription feed;
 
     private @Nullable Connection connection;
     private @Nullable HistoryChange historyChange;
-    private @Nullable Listing listing;
-    private @Nullable FeedStream feed;
     /** Queries and subscriptions count down from -1, and attempts are positive. */
     private long lastRequest;
 
@@ -85,7 +64,8 @@ public final class ClientCore implements Duty {
         generations = new Generations(loop);
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
-        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), unconfirmed::contains);
+        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
+        feed = new FeedSubscription(() -> --lastRequest);
         finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
     }
 
@@ -174,17 +154,12 @@ public final class ClientCore implements Duty {
     /** Starts the public feed, in place of any earlier subscription. */
     public void subscribe(Subscription subscription, FeedListener feedListener) {
         beginRequest();
-        feed = new FeedStream(subscription, feedListener);
-        requestFeed();
+        feed.start(subscription, feedListener);
     }
 
     public void unsubscribe() {
         onNews.run();
-        feed = null;
-        if (connection != null) {
-            var out = new UnsubscribeEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
-            connection.commit(out.limit());
-        }
+        feed.end();
     }
 
     /** Covers every report that has been delivered, the one in a callback included. */
@@ -193,7 +168,7 @@ public final class ClientCore implements Duty {
     }
 
     public Cursors feedCursors() {
-        return feed == null ? Cursors.NONE : feed.cursors();
+        return feed.cursors();
     }
 
     /** The position up to which a shard's reports have all been delivered, or -1. */
@@ -203,7 +178,7 @@ public final class ClientCore implements Duty {
 
     /** The position up to which a shard's feed has all been delivered, or -1. */
     public long feedPosition(int shard) {
-        return feed == null ? -1 : feed.position(shard);
+        return feed.position(shard);
     }
 
     /** The gateway that the session is logged on to, if any. */
@@ -262,9 +237,10 @@ public final class ClientCore implements Duty {
     }
 
     boolean hasEveryCursor() {
-        return listing != null
+        return listing.isKnown()
                 && (settings.session() == 0
-                        || IntStream.range(0, listing.shardCount()).allMatch(shard -> reportPosition(shard) >= 0));
+                        || IntStream.range(0, listing.get().shardCount())
+                                .allMatch(shard -> reportPosition(shard) >= 0));
     }
 
     /** The patience counts from {@code submittedNs}, and an order's life from {@code firstNs}. */
@@ -283,11 +259,11 @@ public final class ClientCore implements Duty {
 
     /** Without a cursor, a broken connection could lose an action's reports for good. */
     private boolean hasCursorFor(int instrument) {
-        return listing != null && reportPosition(Sharding.shardOf(instrument, listing.shardCount())) >= 0;
+        return listing.isKnown() && reportPosition(listing.shardOf(instrument)) >= 0;
     }
 
     private boolean maySendFor(int instrument) {
-        return hasCursorFor(instrument) && !unconfirmed.contains(instrument);
+        return hasCursorFor(instrument) && !listing.isUnconfirmed(instrument);
     }
 
     private static void requireNo(@Nullable String problem) {
@@ -297,8 +273,7 @@ public final class ClientCore implements Duty {
     }
 
     private void onActed(int instrument) {
-        generations.onActed(
-                Sharding.shardOf(instrument, Objects.requireNonNull(listing).shardCount()));
+        generations.onActed(listing.shardOf(instrument));
     }
 
     private void requestGuard() {
@@ -320,36 +295,18 @@ public final class ClientCore implements Duty {
         }
     }
 
-    private void requestFeed() {
-        if (feed == null || connection == null) {
-            return;
-        }
-        if (feed.suits(connection.listing())) {
-            feed.request(connection, --lastRequest);
-        } else {
-            refuseFeed("the feed's cursors are from another venue");
-        }
-    }
-
-    private void refuseFeed(String reason) {
-        FeedStream refused = Objects.requireNonNull(feed);
-        unsubscribe();
-        refused.refuse(reason);
-    }
-
     private void detach() {
         connection = null;
+        feed.onDisconnected();
         reports.onDisconnected();
         queries.onDisconnected();
         submissions.onDisconnected();
     }
 
-    /** Hands what the current gateway says to the part that it concerns. */
+    /** Begins and ends the session on each connection. */
     private final class Session implements Connection.Owner {
-        private final MessageHeaderDecoder header = new MessageHeaderDecoder();
-        private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
-        private final RejectDecoder reject = new RejectDecoder();
-        private final UnknownDecoder unknown = new UnknownDecoder();
+        private final Answers answers =
+                new Answers(reports, submissions, queries, feed, listing, site -> finder.suggest(site));
 
         @Override
         public long lastGeneration() {
@@ -373,7 +330,7 @@ public final class ClientCore implements Duty {
 
         @Override
         public long longestPingIntervalNs() {
-            return feed == null ? Pings.longestIntervalNs(graceMs) : 0;
+            return feed.stream() == null ? Pings.longestIntervalNs(graceMs) : 0;
         }
 
         @Override
@@ -385,13 +342,13 @@ public final class ClientCore implements Duty {
         public void onAccepted(Connection accepted) {
             boolean isDeferred = defersStart();
             Listing latest = accepted.listing();
-            if (listing == null) {
+            if (!listing.isKnown()) {
                 if (!settings.cursors().suit(latest)) {
                     accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
                     return;
                 }
                 reports.layOut(latest, accepted.firstLogon(), loop.nanoTime());
-            } else if (listing.venueId() != latest.venueId()) {
+            } else if (listing.get().venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
             }
@@ -399,6 +356,7 @@ public final class ClientCore implements Duty {
                 return;
             }
             connection = accepted;
+            feed.onConnected(accepted);
             if (isDeferred) {
                 reports.startUnheardShards(accepted);
             }
@@ -406,43 +364,25 @@ public final class ClientCore implements Duty {
             requestGuard();
             submissions.onConnected(accepted);
             queries.onConnected(accepted);
-            requestFeed();
-            listener.onConnected(accepted.gateway, Objects.requireNonNull(listing));
+            feed.request();
+            listener.onConnected(accepted.gateway, listing.get());
         }
 
         @Override
         public void onMessage(Connection from, int templateId, DirectBuffer frame) {
             switch (templateId) {
-                case AckDecoder.TEMPLATE_ID -> reports.onAck(frame);
-                case OriginalDecoder.TEMPLATE_ID -> reports.onOriginal();
-                case EarlierDecoder.TEMPLATE_ID -> reports.onEarlier();
-                case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
-                case BustReportDecoder.TEMPLATE_ID -> reports.onBust(frame, Objects.requireNonNull(listing));
-                case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
-                case RejectDecoder.TEMPLATE_ID -> onReject(frame);
-                case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
                 case GenerationOfferDecoder.TEMPLATE_ID -> sendGeneration(from);
                 case LaterGenerationDecoder.TEMPLATE_ID -> onLaterGeneration(from, frame);
-                case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
-                case OrderStatusReplyDecoder.TEMPLATE_ID -> queries.onStatus(frame);
-                case OpenOrdersDecoder.TEMPLATE_ID -> queries.onOrders(frame, Objects.requireNonNull(listing));
-                case RiskChangedDecoder.TEMPLATE_ID -> queries.onRiskChanged(frame);
-                case RiskReplyDecoder.TEMPLATE_ID -> queries.onRisk(frame);
-                case MassCancelledDecoder.TEMPLATE_ID -> queries.onMassCancelled(frame);
                 case CutDecoder.TEMPLATE_ID ->
                     historyChange = Objects.requireNonNullElseGet(
                                     historyChange, () -> new HistoryChange(List.of(), reportCursors()))
                             .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case ListingDecoder.TEMPLATE_ID -> {
                     if (learnFrom(from)) {
-                        listener.onListing(Objects.requireNonNull(listing));
+                        listener.onListing(listing.get());
                     }
                 }
-                default -> {
-                    if (feed != null) {
-                        feed.onMessage(templateId, frame, Objects.requireNonNull(listing));
-                    }
-                }
+                default -> answers.onMessage(templateId, frame);
             }
         }
 
@@ -462,38 +402,13 @@ public final class ClientCore implements Duty {
             historyChange = null;
         }
 
-        /**
-         * A gateway that has just started may not yet know of a listing that an earlier one named. If it contradicts one,
-         * the client stops and this returns false, since the program and its requests still hold the old ID and terms.
-         */
+        /** If the gateway contradicts a listing, the client stops, since the program and its requests still hold the old ID and terms. */
         private boolean learnFrom(Connection from) {
-            Listing latest = from.listing();
-            if (listing == null || listing.hasTheInstrumentsOf(latest)) {
-                listing = latest;
-                unconfirmed.clear();
-                return true;
-            }
-            String changed = listing.symbolChangedIn(latest);
+            String changed = listing.learn(from.listing());
             if (changed != null) {
                 from.end(Disconnect.Cause.REFUSED, "the listing of '" + changed + "' has changed");
-                return false;
             }
-            listing = latest.with(listing.instrumentsBySymbol(), listing.termsBySymbol());
-            unconfirmed.clear();
-            listing.symbolsByInstrument().keySet().stream()
-                    .filter(instrument -> !latest.symbolsByInstrument().containsKey(instrument))
-                    .forEach(unconfirmed::add);
-            return true;
-        }
-
-        private void onHeartbeat(DirectBuffer frame) {
-            for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, header).shards()) {
-                int era = Wire.era(shard.era());
-                reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber(), era);
-                if (feed != null) {
-                    feed.onHeartbeat(shard.shard(), shard.feedPosition(), era);
-                }
-            }
+            return changed == null;
         }
 
         private void sendGeneration(Connection to) {
@@ -507,46 +422,12 @@ public final class ClientCore implements Duty {
         }
 
         private void onLaterGeneration(Connection from, DirectBuffer frame) {
-            var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
+            var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
             if (generations.startAgain(later.shard(), later.isConnectedRaw() != 0, later.startedEarlierRaw() != 0)) {
                 // Before the rejects are read, so that those attempts are sent again.
                 from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
             } else {
                 from.end(Disconnect.Cause.REFUSED, "another client has taken the session over");
-            }
-        }
-
-        private void onReject(DirectBuffer frame) {
-            reject.wrapAndApplyHeader(frame, 0, header);
-            if (reject.trySiteRaw() < Site.COUNT) {
-                finder.suggest(Site.at(reject.trySiteRaw()));
-            }
-            RejectCause cause = Wire.cause(reject.causeRaw());
-            long retryAfterNs = TimeUnit.MILLISECONDS.toNanos(reject.retryAfterMs());
-            if (reject.request() < 0) {
-                queries.onReject(reject.request(), cause, retryAfterNs);
-            } else {
-                submissions.onReject(reject.request(), cause, reject.retryAfterMs());
-            }
-        }
-
-        private void onInvalid(DirectBuffer frame) {
-            var invalid = new InvalidDecoder().wrapAndApplyHeader(frame, 0, header);
-            if (invalid.request() >= 0) {
-                submissions.onInvalid(invalid.request(), invalid.reason());
-            } else if (feed != null && feed.hasRequest(invalid.request())) {
-                refuseFeed(invalid.reason());
-            } else {
-                queries.onInvalid(invalid.request(), invalid.reason());
-            }
-        }
-
-        private void onUnknown(DirectBuffer frame) {
-            long request = unknown.wrapAndApplyHeader(frame, 0, header).request();
-            if (request < 0) {
-                queries.onUnknown(request);
-            } else {
-                submissions.onUnknown(request);
             }
         }
     }

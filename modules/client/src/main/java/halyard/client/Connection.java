@@ -1,25 +1,13 @@
 package halyard.client;
 
-import halyard.clientprotocol.TermsFields;
-import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.EntitlementsDecoder;
-import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
-import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
-import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
-import halyard.clientprotocol.sbe.PingEncoder;
-import halyard.clientprotocol.sbe.PollEncoder;
-import halyard.clientprotocol.sbe.SideCode;
-import halyard.clientprotocol.sbe.StartFromEncoder;
-import halyard.clientprotocol.sbe.SubmitEncoder;
-import halyard.clientprotocol.sbe.SubmitWithTermsEncoder;
-import halyard.clientprotocol.sbe.TimeInForceCode;
 import halyard.orders.Action;
 import halyard.orders.Generation;
 import halyard.orders.MalformedDataException;
@@ -111,9 +99,6 @@ final class Connection implements LinkHandler {
     /** Frames or pings that come this much later than they are due show a stall. */
     private static final long STALL_NS = 50_000_000;
 
-    /** Two clocks drift apart by less than one part in this many. */
-    private static final long DRIFT_PARTS = 1000;
-
     /** A silence is believed only after one more look, in case it was this process that stood still. */
     private static final long SECOND_LOOK_NS = 5_000_000;
 
@@ -126,8 +111,8 @@ final class Connection implements LinkHandler {
     private final Link link;
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
-    private final PingEncoder ping = new PingEncoder();
-    private final SubmitEncoder submit = new SubmitEncoder();
+    private final RequestFrames frames = new RequestFrames();
+    private final GatewayClock clock;
     private final Pings pings;
     private final List<byte[]> listingParts = new ArrayList<>();
     private ListedInstruments instruments;
@@ -152,11 +137,6 @@ final class Connection implements LinkHandler {
     private long unheardNs;
     private long heardAtNs;
     private long stalledAtNs = Long.MIN_VALUE;
-    private boolean keepsDeadlines;
-    /** The gateway's clock less the loop's. A reading that came late is too small, so the greatest counts. */
-    private long clockOffsetNs;
-
-    private long clockReadNs;
 
     /** Starts to connect, and will log on with the key, session and cursors of {@code logon}. */
     Connection(Loop loop, GatewayAddress gateway, ClientSettings logon, Owner owner) {
@@ -164,6 +144,7 @@ final class Connection implements LinkHandler {
         this.gateway = gateway;
         this.logon = logon;
         this.owner = owner;
+        clock = new GatewayClock(loop);
         dialledNs = loop.nanoTime();
         deadlineNs = loop.nanoTime() + Math.max(LOGON_TIMEOUT_NS, logon.silenceNs());
         pings = new Pings(loop.nanoTime());
@@ -193,15 +174,8 @@ final class Connection implements LinkHandler {
 
     /** Starts the deferred shards from an earlier logon, whose time on the loop's clock may be known. */
     void startFrom(String earlierLogon, OptionalLong loopNs) {
-        long clockNs = loopNs.stream()
-                .map(thenNs -> inGatewayTime(thenNs - (loop.nanoTime() - thenNs) / DRIFT_PARTS))
-                .findAny()
-                .orElse(0);
-        commit(new StartFromEncoder()
-                .wrapAndApplyHeader(claim(3 * earlierLogon.length()), 0, header)
-                .clockNs(clockNs)
-                .firstLogon(earlierLogon)
-                .limit());
+        long clockNs = loopNs.isPresent() ? clock.leastAt(loopNs.getAsLong()) : 0;
+        commit(frames.startFrom(claim(3 * earlierLogon.length()), clockNs, earlierLogon));
     }
 
     Generations.@Nullable Offer offer() {
@@ -210,11 +184,7 @@ final class Connection implements LinkHandler {
 
     void sendGeneration(long generation) {
         if (gatewayVersion >= GENERATIONS_SINCE) {
-            commit(new GenerationEncoder()
-                    .wrapAndApplyHeader(claim(0), 0, header)
-                    .generation(generation)
-                    .ageMicros(owner.ageMicros())
-                    .limit());
+            commit(frames.generation(claim(0), generation, owner.ageMicros()));
         }
     }
 
@@ -254,12 +224,12 @@ final class Connection implements LinkHandler {
 
     /** Whether the gateway's version of the protocol has them. */
     boolean keepsDeadlines() {
-        return keepsDeadlines;
+        return clock.isTold();
     }
 
     /** The deadline is in the loop's time, or {@link Long#MAX_VALUE} for none. */
     void submit(long request, Action action, boolean resubmission, long actionDeadlineNs) {
-        long expiryNs = actionDeadlineNs == Long.MAX_VALUE ? 0 : inGatewayTime(actionDeadlineNs);
+        long expiryNs = actionDeadlineNs == Long.MAX_VALUE ? 0 : clock.at(actionDeadlineNs);
         if (action.isQuote()) {
             onRequest();
             quotes = quotes == null ? new QuoteBatch() : quotes;
@@ -268,30 +238,7 @@ final class Connection implements LinkHandler {
             loop.wake();
             return;
         }
-        MutableDirectBuffer frame = claim(0);
-        submit.wrapAndApplyHeader(frame, 0, header)
-                .request(request)
-                .price(action.hasPrice() ? action.price : 0)
-                .quantity(action.hasQuantity() ? action.quantity : 0)
-                .account(action.account)
-                .instrument(action.instrument)
-                .kind(KindCode.get((short) action.kind.ordinal()))
-                .side(SideCode.get((short) action.side.ordinal()))
-                .timeInForce(TimeInForceCode.get((short) action.timeInForce.ordinal()))
-                .resubmission(Wire.bool(resubmission))
-                .attemptTag(action.attemptTag)
-                .deadlineNs(expiryNs);
-        if (action.hasTerms()) {
-            // A SubmitWithTerms begins with the same fields.
-            header.templateId(SubmitWithTermsEncoder.TEMPLATE_ID).blockLength(SubmitWithTermsEncoder.BLOCK_LENGTH);
-            TermsFields.write(
-                    action.terms(), frame, submit.offset() + SubmitWithTermsEncoder.stopPriceEncodingOffset());
-            submit.limit(submit.offset() + SubmitWithTermsEncoder.BLOCK_LENGTH);
-        }
-        if (!action.hasRef()) {
-            action.refId.clear();
-        }
-        commit(Wire.writeId(frame, Wire.writeId(frame, submit.limit(), action.clientId), action.refId));
+        commit(frames.submit(claim(0), request, action, resubmission, expiryNs));
     }
 
     /**
@@ -360,29 +307,7 @@ final class Connection implements LinkHandler {
         if (ended) {
             return;
         }
-        List<Cursors.Shard> cursors = logon.cursors().shards();
-        MutableDirectBuffer frame = claim(LogonEncoder.CursorsEncoder.sbeBlockLength() * cursors.size()
-                + 3 * logon.key().length());
-        var out = new LogonEncoder()
-                .wrapAndApplyHeader(frame, 0, header)
-                .session(logon.session())
-                .startedMicros(owner.startedMicros())
-                .listingDigest(instruments.digest)
-                .lastGeneration(owner.lastGeneration())
-                .wantsGeneration(Wire.bool(owner.wantsGeneration()))
-                .ageMicros(owner.ageMicros())
-                .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
-        var cursorsOut = out.cursorsCount(cursors.size());
-        for (Cursors.Shard cursor : cursors) {
-            cursorsOut
-                    .next()
-                    .shard(cursor.shard())
-                    .position(cursor.position())
-                    .reportNumber(cursor.number())
-                    .era(cursor.era())
-                    .seen(cursor.seen());
-        }
-        commit(out.key(logon.key()).limit());
+        commit(frames.logon(claim(RequestFrames.variableLengthOf(logon)), logon, instruments.digest, owner));
         logonUnanswered = true;
         owner.onOpen(this);
     }
@@ -470,15 +395,10 @@ final class Connection implements LinkHandler {
         if (pings.isPolling()) {
             expectFrame(nowNs);
         }
-        pings.onDue(nowNs, answersPolls && reachesAll() ? owner.longestPingIntervalNs() : 0, clockOffsetNs);
+        pings.onDue(nowNs, answersPolls && reachesAll() ? owner.longestPingIntervalNs() : 0, clock.offsetNs());
         if (listing != null && link.backlog() == 0) {
             MutableDirectBuffer frame = link.claim(FIXED_ROOM);
-            commit(
-                    pings.isPolling()
-                            ? new PollEncoder()
-                                    .wrapAndApplyHeader(frame, 0, header)
-                                    .limit()
-                            : ping.wrapAndApplyHeader(frame, 0, header).limit());
+            commit(pings.isPolling() ? frames.poll(frame) : frames.ping(frame));
         }
     }
 
@@ -496,7 +416,7 @@ final class Connection implements LinkHandler {
         cutOff = false;
         heartbeatNs = loop.nanoTime();
         unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
-        readClock(heartbeat.clockNs());
+        clock.read(heartbeat.clockNs());
         for (var shard : heartbeat.shards()) {
             reach += shard.reachableRaw() != 0 ? 1 : 0;
             cutOff |= shard.reachableRaw() == 0;
@@ -506,24 +426,10 @@ final class Connection implements LinkHandler {
         }
     }
 
-    private void readClock(long clockNs) {
-        keepsDeadlines = clockNs != HeartbeatDecoder.clockNsNullValue();
-        long nowNs = loop.nanoTime();
-        long knownNs = listing == null ? Long.MIN_VALUE : clockOffsetNs - (nowNs - clockReadNs) / DRIFT_PARTS;
-        clockOffsetNs = keepsDeadlines ? Math.max(clockNs - nowNs, knownNs) : 0;
-        clockReadNs = nowNs;
-    }
-
-    /** Never 0, which would mean no deadline. */
-    private long inGatewayTime(long loopNs) {
-        long gatewayNs = loopNs + clockOffsetNs;
-        return gatewayNs == 0 ? -1 : gatewayNs;
-    }
-
     private void onAccepted(LogonAcceptedDecoder in) {
         gatewayVersion = headerIn.version();
         logonUnanswered = false;
-        readClock(in.clockNs());
+        clock.read(in.clockNs());
         firstLogon = in.firstLogon();
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");
