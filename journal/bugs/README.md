@@ -12,6 +12,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
 - [A chain that began with a quote stopped its shard](chain-to-quote-stops-shard.md)
 - [After a takeover, a sound chain was called invalid](chain-invalid-after-takeover.md)
+- [Open: after a takeover, a name that came just after its use is called ambiguous](name-just-after-its-use.md) †
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
 - [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)

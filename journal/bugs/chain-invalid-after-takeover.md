@@ -13,7 +13,7 @@ The gateway proves a stamp for the moment from what it has seen, and the primary
 
 That was not enough. In a later seed, a site had been cut off for a whole epoch, so neither its gateway nor its replica had seen any of it. Replicas now send their timelines ahead of each promise.
 
-**Cost.** A dated name is 9 bytes longer. A stamp errs towards early, by up to 1 ms and the time that a batch takes to reach its observer. A name given within that time of its use, just before a takeover, can still be refused.
+**Cost.** A dated name is 9 bytes longer. A stamp errs towards early, by up to 1 ms and the time that a batch takes to reach its observer. A name given within that time of its use, just before a takeover, [can still be refused](name-just-after-its-use.md).
 Seed 240 showed that while a timeline kept only sightings that gained 4 ms.
 
 **Test.** `ChainAcrossTakeoverTest` restarts every engine, and reboots every engine's machine. `ChainInUnseenEpochTest` has the cut-off site. `ChainAudit` excuses no takeover.

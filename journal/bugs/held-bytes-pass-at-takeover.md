@@ -10,4 +10,4 @@
 
 **Cost.** A quiet client's action in the first round trip of a new primary waits up to 100 ms.
 
-**Test.** Seed 19418 in `SeedsTest`. Three tries at a scripted story did not reach the window, so a change of timing may take this test's edge off.
+**Test.** `HeldBytesAtTakeoverTest`. Slow disks hold the window open, and a one-way cut keeps the fence from the old gateway. Seed 19418 is still in `SeedsTest`.
