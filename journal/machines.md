@@ -176,4 +176,4 @@ Three sites and their load need more cores than one machine has, and loopback re
 2. What stalls a sequencer in [a cold venue's first seconds](bugs/known-15-cold-venue-takeovers.md)?
 3. What do 10,000 sessions at the peak see when North is cut off in silence?
 
-The smallest cluster for the first has 24 machines of 8 cores: nine engines with 12 shards, ten for gateways and five for the load. The third uses the same machines, with twelve of them for the load, since a crowd's packets fill a machine first.
+The smallest cluster for the first has 24 machines of 8 cores: nine engines with 12 shards, ten for gateways and five for the load. A crowd's packets filled those machines' tunnels, so the third needs more and smaller ones: six engines of 8 cores, and 26 gateways and 19 loads of 4.
