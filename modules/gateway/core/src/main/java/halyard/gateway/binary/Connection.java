@@ -271,10 +271,15 @@ final class Connection implements LinkHandler, Client {
 
     @Override
     public void onEarlierAck(EventReader event) {
-        if (Objects.requireNonNull(logon).program().startedMicros() != 0) {
+        if (!takesAnyReportForAnAnswer()) {
             server.reports.earlier(link);
         }
         onAck(event, false);
+    }
+
+    @Override
+    public boolean takesAnyReportForAnAnswer() {
+        return Objects.requireNonNull(logon).program().startedMicros() == 0;
     }
 
     @Override

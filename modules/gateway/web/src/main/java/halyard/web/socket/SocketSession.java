@@ -207,6 +207,11 @@ final class SocketSession implements Client {
     }
 
     @Override
+    public boolean takesAnyReportForAnAnswer() {
+        return !saysItsStart;
+    }
+
+    @Override
     public boolean keepsCursors() {
         return true;
     }

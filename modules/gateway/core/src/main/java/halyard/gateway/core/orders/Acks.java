@@ -99,7 +99,7 @@ public final class Acks {
     }
 
     private void answer(Attempt attempt, RepeatedGroup group) {
-        attempt.owner().repeat(attempt, group);
+        attempt.owner().repeat(shard, attempt, group);
         forgetAcked(attempt);
     }
 

@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Reader;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.orders.Action;
@@ -38,7 +39,16 @@ public final class Repeats {
     private static final long BURST_NS = 2_000_000_000;
     private static final int MAX_LONG_ACTIONS = 4096;
 
-    private record Waiting(long request, long answerByNs, RepeatedGroup group) {}
+    /** {@code reports} is null unless they have yet to bring the ack of this very attempt. */
+    private record Waiting(
+            long request,
+            long answerByNs,
+            RepeatedGroup group,
+            @Nullable Reader reports) {
+        boolean isPassedByItsReport() {
+            return reports != null && reports.reportNumber >= group.first().reportNumber;
+        }
+    }
 
     /** One session's repeats. */
     private static final class Line {
@@ -92,7 +102,7 @@ public final class Repeats {
         return true;
     }
 
-    public void send(Attempt attempt, RepeatedGroup group) {
+    public void send(Attempt attempt, RepeatedGroup group, Reader reports) {
         Session session = attempt.owner();
         if (attempt.action.isQuote() != group.first().action.isQuote()) {
             // The answer to one would be misread as the other's.
@@ -120,7 +130,10 @@ public final class Repeats {
         } else if (firm.waitingBytes > MAX_WAITING_BYTES) {
             session.unknown(attempt.request);
         } else {
-            lineOf(session, firm).waiting.add(new Waiting(attempt.request, attempt.answerByNs, group.copy()));
+            boolean isReportDue = group.isOriginal && reports.reportNumber < group.first().reportNumber;
+            lineOf(session, firm)
+                    .waiting
+                    .add(new Waiting(attempt.request, attempt.answerByNs, group.copy(), isReportDue ? reports : null));
             firm.waitingBytes += sizeOf(group);
         }
     }
@@ -186,7 +199,9 @@ public final class Repeats {
         while (!line.waiting.isEmpty() && (gone || clock.busyNs() > line.waiting.element().answerByNs)) {
             Waiting overdue = line.waiting.remove();
             firm.waitingBytes -= sizeOf(overdue.group);
-            line.session.unknown(overdue.request);
+            if (!(overdue.isPassedByItsReport() && line.session.client.takesAnyReportForAnAnswer())) {
+                line.session.unknown(overdue.request);
+            }
         }
         if (gone && line.begun != null) {
             firm.waitingBytes -= sizeOf(line.begun);

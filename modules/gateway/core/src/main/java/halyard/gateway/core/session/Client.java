@@ -57,6 +57,11 @@ public interface Client {
         onAck(event, false);
     }
 
+    /** Whether its client can't tell {@link #onEarlierAck} from the answer to a request with that ID. */
+    default boolean takesAnyReportForAnAnswer() {
+        return false;
+    }
+
     /** Whether its client is promised every report from its logon on, and resumes them by cursors of its own. */
     default boolean keepsCursors() {
         return false;

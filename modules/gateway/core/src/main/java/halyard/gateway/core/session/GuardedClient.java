@@ -59,6 +59,11 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public boolean takesAnyReportForAnAnswer() {
+        return client.takesAnyReportForAnAnswer();
+    }
+
+    @Override
     public boolean keepsCursors() {
         return client.keepsCursors();
     }

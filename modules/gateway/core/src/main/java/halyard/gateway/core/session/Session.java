@@ -432,9 +432,9 @@ public final class Session {
         }
     }
 
-    public void repeat(Attempt attempt, RepeatedGroup group) {
+    public void repeat(int shard, Attempt attempt, RepeatedGroup group) {
         if (takesAnswers()) {
-            core.repeats.send(attempt, group);
+            core.repeats.send(attempt, group, reports(shard));
         }
     }
 
