@@ -133,7 +133,7 @@ class NettyLoopTest {
             });
             byte[] bytes = TestLoop.frames("small", "x".repeat(40_000));
             int rounds = 3000;
-            long judgedPasses = 3;
+            long judgedPasses = 15;
             long garbage = 0;
             try (Socket socket = test.dial()) {
                 // The first pass warms up. Compiling allocates on this thread too, once, so many rounds are judged.

@@ -195,7 +195,9 @@ class EncryptedRecordsTest {
     /** Both ends of one link, which send each frame back. */
     private static final class Rally implements LinkHandler {
         private static final int WARM_UP = 2_000;
-        private static final int MEASURED = 5_000;
+
+        /** Compiling allocates on this thread too, once and at a time of its own, so many frames are judged. */
+        private static final int MEASURED = 100_000;
 
         final CompletableFuture<Long> bytesPerFrame = new CompletableFuture<>();
 
