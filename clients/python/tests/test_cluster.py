@@ -171,6 +171,7 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         acks: list[Ack] = []
         async with self.client(2, 5, on_report=fills.append) as taker:
             await taker.subscribe(["I0001"], feed.append)
+            await until(lambda: sum(isinstance(part, Snapshot) for part in feed) == 2)
 
             async def trade(times: int) -> None:
                 goal = len(fills) + times
