@@ -4,6 +4,7 @@ import halyard.client.Ack;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Sharding;
+import halyard.orders.StepKind;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -57,9 +58,12 @@ final class SendOrderAudit {
         awaited.remove(tag);
     }
 
-    /** Numbered acks come in the order of their shard's positions. */
+    /** Numbered acks come in the order of their shard's positions. A quote's second has the cause of its first. */
     void onAck(Ack ack) {
-        List<Attempt> causes = ack.reportNumber == 0 ? null : unrejected.remove(ScopedId.of(ack));
+        if (ack.reportNumber == 0 || ack.step == StepKind.OFFER) {
+            return;
+        }
+        List<Attempt> causes = unrejected.remove(ScopedId.of(ack));
         if (causes == null || causes.isEmpty()) {
             return;
         }
