@@ -90,6 +90,7 @@ class Fix(Dialect):
         super().__init__()
         self._keeps_numbers, self._target, self._replays_all = keeps_numbers, target, replays_all
         self._session = 0
+        self._history_changed = False
         self._next_out, self._next_in, self._logon_number = 1, 1, 1
         self._sent: dict[int, Submit] = {}
 
@@ -119,7 +120,11 @@ class Fix(Dialect):
             self._next_in += 1
             if told[35] == "A":
                 self._resend(int(told.get(789, self._next_out)))
+                self._history_changed = told.get(20031) == "Y"
                 yield LoggedOn()
+            elif told[35] == "B":
+                if not self._history_changed:
+                    raise ValueError(f"a News came after a Logon without HistoryChanged: {told}")
             elif told[35] == "1":
                 self._say("0", {112: told[112]})
             elif told[35] == "5":

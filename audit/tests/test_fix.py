@@ -92,3 +92,10 @@ class FixTest(StoryTest):
         self.assertEqual(list(dialect.take(bytearray(frame({35: "A", 34: "1", 789: "2"})))), [LoggedOn()])
         resent = [(told[35], told[34], told[43], told.get(36)) for told in take_frames(written)]
         self.assertEqual(resent, [("4", "2", "Y", "3"), ("D", "3", "Y", None), ("4", "4", "Y", "5")])
+
+    def test_news_of_a_cut_needs_a_logon_that_says_history_changed(self) -> None:
+        news = frame({35: "B", 34: "2", 20034: "0", 20003: "7", 20035: "1", 20036: "0"})
+        after_a_cut = bytearray(frame({35: "A", 34: "1", 20031: "Y"}) + news)
+        self.assertEqual(list(Fix(keeps_numbers=False).take(after_a_cut)), [LoggedOn()])
+        with self.assertRaisesRegex(ValueError, "HistoryChanged"):
+            list(Fix(keeps_numbers=False).take(bytearray(frame({35: "A", 34: "1"}) + news)))
