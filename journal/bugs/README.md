@@ -323,6 +323,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Tests, and leads that were refuted
 
+- [Three long checks had gone stale](long-checks-went-stale.md)
 - [The simulator took a quote's second ack for an overtaking](second-ack-of-a-quote-overtakes.md)
 - [The audit forgave refused handovers, and any reject of a bad FIX request](audit-was-eased.md)
 - [`check` passed answers that were up to 0.5 s late](check-allows-late-answers.md)

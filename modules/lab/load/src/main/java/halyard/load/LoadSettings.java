@@ -33,6 +33,7 @@ public final class LoadSettings {
     final Function<Firm, String> keys;
     double speed = 1;
     boolean retry = true;
+    boolean followUp;
     boolean forgetRejected;
     boolean oneAtATime;
     boolean oneSessionPerFirm;
@@ -104,6 +105,12 @@ public final class LoadSettings {
     /** Whether rejected and unknown actions are sent again. A new order or replace is given up 1.5 s after its time. */
     public LoadSettings retry(boolean retry) {
         this.retry = retry;
+        return this;
+    }
+
+    /** With retries off, whether an action whose fate is unknown is still sent again, until that is known. */
+    public LoadSettings followUp(boolean followUp) {
+        this.followUp = followUp;
         return this;
     }
 

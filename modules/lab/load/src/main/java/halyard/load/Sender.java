@@ -241,7 +241,8 @@ final class Sender implements Duty {
             if (!unknown && RowTag.isCancel(tag) && RowTag.failures(tag) == 0) {
                 tell(Sample.CANCEL_GIVEN_BACK, tag, failed.instrument, 0);
             }
-            if (!settings.retry) {
+            boolean isFollowedUp = settings.followUp && (unknown || RowTag.isInDoubt(tag));
+            if (!settings.retry && !isFollowedUp) {
                 end(unknown ? Sample.UNKNOWN : Sample.REJECTED, tag, failed);
                 return;
             }

@@ -252,6 +252,22 @@ class LoadRunTest {
     }
 
     @Test
+    void withoutRetriesARowInDoubtCanStillBeFollowedUp() {
+        gatewayTurnNs = 20_000_000;
+        boolean[] dropped = {false};
+
+        LoadReport report = new LoadRun(settings.retry(false).followUp(true), profile(10_000, 1)).run(progress -> {
+            if (progress.offered() > 0 && !dropped[0]) {
+                dropped[0] = true;
+                gatewayLoop.execute(gateway::dropOneSession);
+            }
+        });
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.offered()).isEqualTo(10_000);
+    }
+
+    @Test
     void aRunEndsByItselfWhenTheVenueDies() {
         LoadReport report = new LoadRun(settings.patience(Duration.ofSeconds(2)), profile(1000, 40))
                 .run(progress -> gatewayLoop.close());
