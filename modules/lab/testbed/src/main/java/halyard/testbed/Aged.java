@@ -106,7 +106,10 @@ final class Aged implements Scenario.Script {
     }
 
     private Window measure(Profile spike, Consumer<CheckedLoad> script) {
-        return trial.loadUnrecorded(trial.flow(spike), settings -> Overload.withoutRetries(settings).followUp(true), script)
+        return trial.loadUnrecorded(
+                        trial.flow(spike),
+                        settings -> Overload.withoutRetries(settings).followUp(true),
+                        script)
                 .window(WARM_UP_NS, Long.MAX_VALUE);
     }
 
