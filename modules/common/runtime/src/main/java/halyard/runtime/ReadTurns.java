@@ -71,8 +71,9 @@ final class ReadTurns {
         return queue.size() <= allowances;
     }
 
-    /** Returns whether any socket still waits. */
+    /** Returns whether any socket still waits, or may have more than was read. */
     boolean endTurn() {
+        boolean anyHadMore = !inUse.isEmpty();
         allowances = 1 + quietReads / QUIET_READS_AN_ALLOWANCE;
         quietReads = 0;
         for (int i = inUse.size() - 1; i >= 0; i--) {
@@ -84,6 +85,6 @@ final class ReadTurns {
                 inUse.remove(i);
             }
         }
-        return !inUse.isEmpty() || !behind.isEmpty();
+        return anyHadMore || !behind.isEmpty();
     }
 }

@@ -22,19 +22,13 @@ public final class WorkerPool<S extends Duty> {
     /** A connection's first input counts as being as old as two of the listener's sleeps. */
     private static final long LISTENER_SLEEP_NS = 15_000_000;
 
-    /** Many sessions send a packet each, and waking a worker for every packet costs both ends. See journal/worker-pools.md. */
-    private static final long TURN_GAP_NS_A_SESSION = 1600;
-
-    /** So few fill their packets anyway, and a shorter rest would cost more than it saves. */
-    private static final int SESSIONS_WITHOUT_GAP = 32;
-
-    private static final long MAX_TURN_GAP_NS = 1_000_000;
-
     final Placement<PoolThread<S>> placement;
     private final List<PoolThread<S>> workers = new ArrayList<>();
     private final Meters meters;
     private final boolean spacesTurns;
+    private final boolean firstRunsUplink;
     private int lastWorker;
+    private volatile long turnGapNs;
     private volatile @Nullable PoolThread<S> listener;
 
     /** Each thread counts in a part of the meters. */
@@ -50,6 +44,7 @@ public final class WorkerPool<S extends Duty> {
     private WorkerPool(Meters meters, int sessionsTogether, boolean spacesTurns) {
         placement = new Placement<>(sessionsTogether);
         this.spacesTurns = spacesTurns;
+        firstRunsUplink = sessionsTogether > 0;
         this.meters = meters;
     }
 
@@ -62,16 +57,14 @@ public final class WorkerPool<S extends Duty> {
     public void startWorkers(
             ChannelLoop parent, String name, int count, BiFunction<ChannelLoop, PoolThread<S>, S> servers) {
         for (int number = 1; number <= count; number++) {
+            boolean runsUplink = firstRunsUplink && number == 1;
             parent.spawnAlike(name + "-" + number, loop -> {
                 var worker = new PoolThread<>(this, loop, meters.newPart());
                 Duty server = worker.run(servers.apply(loop, worker));
                 workers.add(worker);
                 placement.add(worker, worker.meters()::answers);
                 return nowNs -> {
-                    long gapNs = Math.min(
-                            MAX_TURN_GAP_NS,
-                            (worker.meters().sessions() - SESSIONS_WITHOUT_GAP) * TURN_GAP_NS_A_SESSION);
-                    loop.spaceTurns(spacesTurns ? gapNs : 0);
+                    loop.spaceTurns(runsUplink ? TurnGaps.ofUplinkNs(turnGapNs) : turnGapNs);
                     return server.work(nowNs);
                 };
             });
@@ -91,6 +84,9 @@ public final class WorkerPool<S extends Duty> {
                 if (nowNs >= sampleNs) {
                     sampleNs = nowNs + Placement.SAMPLE_NS;
                     placement.sample(nowNs);
+                }
+                if (spacesTurns) {
+                    turnGapNs = TurnGaps.ofWorkerNs(meters.sessions(), workers.size());
                 }
                 return Math.min(nowNs + LISTENER_SLEEP_NS, server.work(nowNs));
             }
