@@ -45,6 +45,10 @@ public final class CorePlan {
         }
     }
 
+    static boolean isInForce() {
+        return inForce != null;
+    }
+
     /** A new thread has its parent's cores, and that may be a pinned loop. */
     static void joinShared() {
         CorePlan plan = inForce;

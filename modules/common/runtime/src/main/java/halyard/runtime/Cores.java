@@ -26,6 +26,9 @@ public final class Cores {
     private static volatile int diskCore = Integer.getInteger(DISK_CORE, -1);
     private static @Nullable BitSet aside;
 
+    /** Null unless the process shares its machine with the rest of the venue and the clients. */
+    private static volatile @Nullable BitSet sharedMachine;
+
     private Cores() {}
 
     /** How many this process was given, the avoided one included. */
@@ -85,10 +88,48 @@ public final class Cores {
         }
     }
 
+    /**
+     * For a node whose clients and peers run on this machine too. Its loops run as soon as they wake, and would keep pushing
+     * the clients off their cores. So all its threads leave them the first fifth. See journal/crowd-tail.md.
+     */
+    public static void shareMachine() {
+        if (CorePlan.isInForce() || aside().isEmpty()) {
+            return;
+        }
+        try {
+            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
+            confineTo(besideClients(cores));
+            sharedMachine = cores;
+        } catch (IOException notLinux) {
+            // The tail of the latency is then merely longer.
+        }
+    }
+
+    /**
+     * On a {@linkplain #shareMachine shared machine}, keeps the calling thread to the last half of the cores while it serves a
+     * crowd. Its turns are long, and sequencers and matchers would wait behind them.
+     */
+    static void serveCrowd(boolean serves) {
+        BitSet cores = sharedMachine;
+        if (cores != null) {
+            Scheduler.confine(THIS_THREAD, serves ? withoutFirst(cores, 1, 2) : besideClients(cores));
+        }
+    }
+
+    static BitSet besideClients(BitSet cores) {
+        return withoutFirst(cores, 1, 5);
+    }
+
     static BitSet lastThirdOf(BitSet cores) {
+        return withoutFirst(cores, 2, 3);
+    }
+
+    private static BitSet withoutFirst(BitSet cores, int parts, int ofParts) {
         int count = cores.cardinality();
         var last = new BitSet();
-        cores.stream().skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * 2 / 3).forEach(last::set);
+        cores.stream()
+                .skip(count < MIN_CORES_TO_SET_ASIDE ? 0 : count * parts / ofParts)
+                .forEach(last::set);
         return last;
     }
 

@@ -30,6 +30,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
+    private static final long CROWD_BEAT_NS = TimeUnit.MICROSECONDS.toNanos(500);
     private static final long LONG_TURN_NS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long SURVIVAL_LOG_GAP_NS = TimeUnit.SECONDS.toNanos(1);
     private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
@@ -306,7 +307,11 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
 
     @Override
     public void spaceTurns(long gapNs) {
+        boolean servedCrowd = beatNs > CROWD_BEAT_NS;
         beatNs = Math.max(leastBeatNs, gapNs);
+        if (servedCrowd != (beatNs > CROWD_BEAT_NS)) {
+            Cores.serveCrowd(!servedCrowd);
+        }
     }
 
     /** Spares a loop on the path of an ack the wait for a core when it wakes. */

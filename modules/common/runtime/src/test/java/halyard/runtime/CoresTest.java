@@ -23,6 +23,14 @@ class CoresTest {
     }
 
     @Test
+    void leavesAFifthToClientsOnlyOnALargeMachine() {
+        assertThat(Cores.besideClients(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
+                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t7-31")));
+        var small = Cores.allowed(List.of("Cpus_allowed_list:\t0-15"));
+        assertThat(Cores.besideClients(small)).isEqualTo(small);
+    }
+
+    @Test
     void namesACoreOnlyIfItTakesMostOfTheDisksInterrupts() {
         assertThat(Cores.takingDiskInterrupts(List.of("  NET_RX:  900  1  1", "   BLOCK:   3   0   800")))
                 .isEqualTo(2);

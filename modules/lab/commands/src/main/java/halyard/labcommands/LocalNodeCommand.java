@@ -41,15 +41,16 @@ public final class LocalNodeCommand extends NodeCommand {
             venue.clientNodes().stream()
                     .filter(node -> node.site() == Site.WEST)
                     .forEach(node -> western.add(node.name()));
+            // Where relays stand in for the distance, all share the machine, and no ack waits for West.
+            runners.replaceAll((name, runner) ->
+                    after(western.contains(name) ? Cores::putProcessAside : Cores::shareMachine, runner));
         }
-        runners.replaceAll((name, runner) -> western.contains(name) ? putAside(runner) : runner);
         return runners;
     }
 
-    /** Where relays stand in for the distance, West shares the machine with sites whose acks don't wait for it. */
-    private static Runner putAside(Runner runner) {
+    private static Runner after(Runnable choiceOfCores, Runner runner) {
         return new Runner(runner.kind(), () -> {
-            Cores.putProcessAside();
+            choiceOfCores.run();
             runner.process().run();
         });
     }
