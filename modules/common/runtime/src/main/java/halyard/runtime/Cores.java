@@ -88,18 +88,10 @@ public final class Cores {
         }
     }
 
-    /**
-     * For a node whose clients and peers run on this machine too. Its loops run as soon as they wake, and would keep pushing
-     * the clients off their cores. So all its threads leave them the first fifth. See journal/crowd-tail.md.
-     */
+    /** Says that the rest of the venue, and its clients, run on this machine too. */
     public static void shareMachine() {
-        if (CorePlan.isInForce() || aside().isEmpty()) {
-            return;
-        }
         try {
-            BitSet cores = allowed(Files.readAllLines(Path.of("/proc/self/status")));
-            confineTo(besideClients(cores));
-            sharedMachine = cores;
+            sharedMachine = allowed(Files.readAllLines(Path.of("/proc/self/status")));
         } catch (IOException notLinux) {
             // The tail of the latency is then merely longer.
         }
@@ -107,17 +99,17 @@ public final class Cores {
 
     /**
      * On a {@linkplain #shareMachine shared machine}, keeps the calling thread to the last half of the cores while it serves a
-     * crowd. Its turns are long, and sequencers and matchers would wait behind them.
+     * crowd. Its turns are long, and sequencers, matchers and clients would wait behind them. See journal/crowd-tail.md.
      */
     static void serveCrowd(boolean serves) {
         BitSet cores = sharedMachine;
-        if (cores != null) {
-            Scheduler.confine(THIS_THREAD, serves ? withoutFirst(cores, 1, 2) : besideClients(cores));
+        if (cores != null && !CorePlan.isInForce()) {
+            Scheduler.confine(THIS_THREAD, serves ? lastHalfOf(cores) : cores);
         }
     }
 
-    static BitSet besideClients(BitSet cores) {
-        return withoutFirst(cores, 1, 5);
+    static BitSet lastHalfOf(BitSet cores) {
+        return withoutFirst(cores, 1, 2);
     }
 
     static BitSet lastThirdOf(BitSet cores) {

@@ -30,7 +30,7 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
     private static final long WALL_CLOCK_REFRESH_NS = TimeUnit.SECONDS.toNanos(1);
     private static final long LIVELINESS_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(25);
     private static final int LIVELY_TURNS = 50;
-    private static final long CROWD_BEAT_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final long CROWD_BEAT_NS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long LONG_TURN_NS = TimeUnit.MILLISECONDS.toNanos(30);
     private static final long SURVIVAL_LOG_GAP_NS = TimeUnit.SECONDS.toNanos(1);
     private static final DateTimeFormatter LOG_TIME = DateTimeFormatter.ofPattern(
@@ -307,9 +307,9 @@ public final class NettyLoop extends ChannelLoop implements AutoCloseable {
 
     @Override
     public void spaceTurns(long gapNs) {
-        boolean servedCrowd = beatNs > CROWD_BEAT_NS;
+        boolean servedCrowd = beatNs >= CROWD_BEAT_NS;
         beatNs = Math.max(leastBeatNs, gapNs);
-        if (servedCrowd != (beatNs > CROWD_BEAT_NS)) {
+        if (servedCrowd != (beatNs >= CROWD_BEAT_NS)) {
             Cores.serveCrowd(!servedCrowd);
         }
     }

@@ -23,11 +23,11 @@ class CoresTest {
     }
 
     @Test
-    void leavesAFifthToClientsOnlyOnALargeMachine() {
-        assertThat(Cores.besideClients(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
-                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t7-31")));
+    void keepsACrowdToHalfOnlyOnALargeMachine() {
+        assertThat(Cores.lastHalfOf(Cores.allowed(List.of("Cpus_allowed_list:\t0-2,4-31"))))
+                .isEqualTo(Cores.allowed(List.of("Cpus_allowed_list:\t16-31")));
         var small = Cores.allowed(List.of("Cpus_allowed_list:\t0-15"));
-        assertThat(Cores.besideClients(small)).isEqualTo(small);
+        assertThat(Cores.lastHalfOf(small)).isEqualTo(small);
     }
 
     @Test
