@@ -214,6 +214,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel that came with a WebSocket's logon was answered after over 2 s](cancel-with-logon-answered-late.md)
 - [A WebSocket that came back in time at an idle gateway had its orders cancelled](cold-logon-loses-grace.md)
 - [An idle port rejected what a busy one took](cold-port-rejects.md)
+- [A collection stopped a whole gateway for 600 ms](collector-stalls-gateway.md)
 - [A cancel that had waited through a pause was given up too soon](pause-counted-twice.md)
 - [A reduce that was already past its deadline could be sequenced](expired-reduce-is-sequenced.md)
 - [On a link whose first trips were slow, an order could pass its deadline](first-trip-inflates-deadlines.md)
