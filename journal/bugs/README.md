@@ -141,6 +141,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Answers that name no request
 
+- [An order that had been acked was then called unknown](unknown-after-ack.md)
+- [Open: an outside client counted wrong answers in one overloaded run](wrong-answers-in-one-overload.md)
 - [After a takeover, a cancel that was sent once was called a repeat](first-cancel-called-repeat.md)
 - [After a takeover, a mass cancel that was sent once was called a repeat](first-mass-cancel-called-repeat.md)
 - [Of two FIX requests with one ClOrdID, one got no answer](fix-twin-never-answered.md)

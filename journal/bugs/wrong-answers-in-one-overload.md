@@ -1,0 +1,18 @@
+# Open: an outside client counted wrong answers in one overloaded run
+
+**Found by** a benchmark of ae03231c: 50 sessions of protocol 3 at 1.2 million actions a second, on a host that took 8 of the cores away.
+
+**How it showed.** 38% of the actions were rejected, and the client counted 75,868 wrong answers. No connection broke, and every action had an answer. Eleven other overloaded runs counted none.
+Only the total was kept. It adds up gaps in reports, second outcomes, acks after rejects, stray answers, and lots that were reported to one side only.
+
+**Cause.** Unknown. These could give such a count:
+
+| guess | evidence |
+| --- | --- |
+| [`Unknown` after an `Ack`](unknown-after-ack.md) | It was real, needs a full gateway, and is fixed. It was never seen on real processes. |
+| The client stopped before its last makers' fills had come. | It waited at most 3 s after its load. Not shown. |
+| A false reject at an epoch's start | Reading the router and the shared stream found none. |
+
+**Tried.** Seven runs on a small, starved cluster, at 300,000 and 900,000 a second, most with changes of primary. One counted stray answers, but the first of them named the previous run's orders, after `end-of-day` had failed. The others counted none.
+
+**Test.** None.
