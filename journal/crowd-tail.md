@@ -30,7 +30,7 @@ Before, one with a hundred sessions rested 0.1 ms, and the uplink's never did. A
 | 10,000, equal, a calm host | 22 / 92 | 18 / 94 |
 | 500, Zipf, nodes confined | 5.3 / 14.8 | 5.2 / 13.9 |
 
-So by itself it **gains no latency that we could show**. It is kept for the gateways' cores, which were 9.0 to 9.1 in runs with mostly the new gaps, and 10.0 to 10.7 with the old.
+So by itself it **gains no latency that we could show**. It is kept for the gateways' cores. With Zipf rates they were 9.0 to 9.1 in runs with mostly the new gaps, and 10.0 to 10.7 with the old. At equal rates they were 11.2 against 10.8.
 
 **A crowd's threads keep to the last half of the cores,** in a local cluster on 24 cores or more, while their gap is at least 250 µs. This gain exists only because all nodes and the client share a machine.
 
@@ -43,7 +43,7 @@ So by itself it **gains no latency that we could show**. It is kept for the gate
 | workers in the last half, but not the uplink's | 9.9 / 26 | | |
 | **all of the binary workers in the last half** | | 7.8 / 21 | |
 
-The third row was built first. At 1.2 million a second its sequencers waited for a core a quarter to half of the time, on a machine that had other work too. The last row changes nothing for few sessions.
+The third row was built first (7fe2315f). At 1.2 million a second its sequencers waited for a core a quarter to half of the time, on a machine that had other work too. The last row changes nothing for few sessions, and rests on that one run.
 
 ## Wrong guesses
 
@@ -59,6 +59,11 @@ The third row was built first. At 1.2 million a second its sequencers waited for
 Rejects at that rate also came in half seconds whose p99 was 18. A full gateway sheds only after 120 ms, so these were for want of the [hot shard's](hot-shard.md) credit. So we did not build the moving of live sessions.
 The first worker has little to spare there all the same: by the client's count of reads, its turns take about 1 ms.
 
+## FIX
+
+One run of 200,000 a second from 1,992 sessions on a cold venue and a calm host, with the new gaps and all nodes off the first 7 cores, but before the collector's stall was fixed:
+the p99 was 0.6 to 2 s in each of the first four seconds, and 31 to 103 ms in each of the other six. 2% was rejected, and 1,266 rows ended unresolved. The run to compare it with lost about 4 cores to the host, and says nothing.
+
 ## A site's loss
 
 With North killed under 10,000 sessions, on a calm host and before these changes, 0.52% of a 6 s run was rejected. All of it fell within five quarter seconds, and the last of them had 167 rejects.
@@ -66,6 +71,7 @@ All traded again after 688 ms and had their reports after 826, and no order was 
 
 ## What is left
 
+- The final code was not timed in turn with the commit before it, nor over FIX or WebSocket.
 - Equal rates can't meet the aim with this client on six threads, whatever the server.
 - A FIX action makes about 3 KB of garbage, from many places, and a local gateway's heap starts at 256 MB. So a cold one touches new memory and collects during its first seconds.
 - The warm-up has few sessions and ends at its time limit on a busy machine. A crowd that came right after it there had rejects for 2.7 s.
