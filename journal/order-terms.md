@@ -46,7 +46,7 @@ A default local cluster on an idle 32-core EPYC, in three alternating runs each.
 | `mass-quotes`, 800,000 sides in 4 s | 9.0 to 9.8 | 57 to 63 | 56 to 59 |
 
 **Both targets are missed.** The market's p99 is twice the plain spike's, not 1.2 times, and its worst run rejected 0.7% of first attempts. The generator's own lag had a p99 of 1 to 5 ms.
-The runs are short and the nodes' warm-up sends no terms, so cold code is a guess that is yet to be tested.
+The runs are short and the nodes' warm-up sent no terms, so the guess was cold code: see below.
 
 A quote's side costs about as much CPU as a replace, not a third. That counts idle polling too, and capacity was not ramped. A requote that moves both sides is four reports, where two replaces are two.
 Folding its cuts into the acks would be the next thing to try.
@@ -55,3 +55,25 @@ The quotes' latency was a fault in the library, found by this run: in a `ClientG
 
 `scenario trading-day` passed at 4,000 actions a second. At 17,000, with a site killed just after an uncross was journaled (500,000 orders were sent, and some were shed), and again after a cascade of 100,000 stops, `check` found the same
 trades, each reported once. But that run failed the limit of 2 s for answers, from before any fault, and its ack gaps were 1.5 and 2.4 s. Its machine had over four times as many busy threads as cores.
+
+## The market in the warm-up
+
+A quarter of the warm-up's instruments now have stops, icebergs, quotes, risk limits, corridors and a call in each round. Each run below began a default cluster on 32 cores, sent 4 s of `spike`, set corridors and limits,
+and sent 4 s of `stops-and-icebergs`, both at 400,000 a second. The builds took turns. The times are North's p99, in ms.
+
+| warm-up | `spike` | `stops-and-icebergs` | its rejects | core-seconds stolen in the run |
+| --- | --- | --- | --- | --- |
+| plain | 117, 38, 81 | 633, 59, 474 | 61,588, 0, 54,461 | 283, 116, 246 |
+| with the market | 296, 95, 24 | 76, 61, 14 | 3,597, 0, 0 | 194, 194, 11 |
+
+The market was slower than the plain spike in every run before, and in none after. The warm-up is no longer. But the host was very busy and the plain spike always came first, so this supports the guess
+without showing the ratio of 1.2, or what the extra branches cost plain flow.
+
+One run each on a quiet host, with a second instrument of the shard sent 1,000 orders a second:
+
+| what | its longest wait | target |
+| --- | --- | --- |
+| an uncross of 500,000 orders | 528 ms (860 on an earlier build) | 250 ms: missed |
+| a cascade of 100,000 stops | 205 ms | 250 ms |
+
+`scenario trading-day` at 400,000 a second, with three cores stolen, played to its close in 108 s through both kills, and 1.2 million of 44 million attempts were rejected. **It has no verdict,** since the run was stopped at 165 s, during the check.

@@ -29,6 +29,7 @@ import halyard.history.History;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
 import halyard.journal.ReplicaIdentity;
+import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Address;
@@ -38,6 +39,7 @@ import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.Venue;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -211,6 +213,11 @@ public final class ShardReplica implements Duty {
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
         return more ? nowNs : deadline;
+    }
+
+    /** Stands in for an operator in a warm-up. It does nothing unless this replica leads. */
+    public void command(List<? extends MarketControl> entries) {
+        controls.journal(entries);
     }
 
     /** Passes the shard to a peer if this replica leads it and one is fit. */

@@ -8,6 +8,7 @@ import halyard.adapter.WarmUpScript;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.engine.ShardReplica;
+import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.FileDisk;
@@ -38,6 +39,7 @@ import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -55,7 +57,7 @@ public final class ScratchVenue implements AutoCloseable {
     private final Security security;
     private final ScratchFolder folder;
     private final List<NettyLoop> loops = new ArrayList<>();
-    private final List<Runnable> handovers = new ArrayList<>();
+    private final Map<ShardReplica, NettyLoop> replicas = new ConcurrentHashMap<>();
 
     private final List<TextAdapter> adapters = new ArrayList<>();
     private final boolean hasShard;
@@ -155,7 +157,11 @@ public final class ScratchVenue implements AutoCloseable {
     }
 
     void handOver() {
-        handovers.forEach(Runnable::run);
+        replicas.forEach((replica, loop) -> loop.execute(replica::handOver));
+    }
+
+    void command(List<? extends MarketControl> controls) {
+        replicas.forEach((replica, loop) -> loop.execute(() -> replica.command(controls)));
     }
 
     @Override
@@ -196,7 +202,7 @@ public final class ScratchVenue implements AutoCloseable {
         loop.start(started -> {
             var crew = new Crew(venue, site, started);
             ShardReplica replica = crew.open(0, disk, ReplicaSettings.of(TUNING));
-            handovers.add(() -> loop.execute(replica::handOver));
+            replicas.put(replica, loop);
             return crew.start(List.of(replica));
         });
     }

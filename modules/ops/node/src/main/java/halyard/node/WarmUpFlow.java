@@ -16,7 +16,7 @@ final class WarmUpFlow {
 
     private static final int FIRST_TEXT_SESSION = 100;
     private static final int KEPT = 2048;
-    private static final long MIDDLE_PRICE = 10_000;
+    static final long MIDDLE_PRICE = 10_000;
     private static final ActionKind[] CHANGES = {
         ActionKind.CANCEL, ActionKind.CANCEL, ActionKind.CANCEL, ActionKind.REDUCE, ActionKind.REPLACE
     };
@@ -59,12 +59,20 @@ final class WarmUpFlow {
         action.instrument = random.nextInt(3) == 0 ? 1 : 1 + random.nextInt(INSTRUMENTS);
         action.clientId.setText(newId(action.account));
         action.refId.clear();
+        action.clearTerms();
         action.side = random.nextBoolean() ? Side.BUY : Side.SELL;
         action.timeInForce =
                 random.nextInt(3) == 0 ? TIMES_IN_FORCE[random.nextInt(TIMES_IN_FORCE.length)] : TimeInForce.GTC;
         boolean market = !action.timeInForce.isPostOnly() && random.nextInt(50) == 0;
         action.price = market ? Action.MARKET_PRICE : price(action.side);
         action.quantity = 1 + random.nextLong(market && random.nextInt(20) == 0 ? 20_000 : 200);
+        if (orders > 0
+                && action.instrument >= WarmUpMarket.FIRST_INSTRUMENT
+                && action.timeInForce == TimeInForce.GTC
+                && !market
+                && random.nextBoolean()) {
+            WarmUpMarket.addTerms(action, random);
+        }
         if (orders < KEPT) {
             firstOrders[(int) orders].set(action);
         }
@@ -73,6 +81,7 @@ final class WarmUpFlow {
 
     private void change(Action action, Action[] targets) {
         action.set(any(targets));
+        action.clearTerms();
         action.kind = CHANGES[random.nextInt(CHANGES.length)];
         if (random.nextInt(20) == 0) {
             action.refId.setText(newId(action.account)); // No order has had it.

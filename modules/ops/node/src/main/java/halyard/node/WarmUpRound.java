@@ -21,7 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** One round of trading on a {@link ScratchVenue}: a steady flow, with a handover, queries and a burst in it. */
+/** One round of trading on a {@link ScratchVenue}: a steady flow, with an auction, a handover, queries and a burst in it. */
 final class WarmUpRound implements Duty {
     /** More than a gateway may have in flight, so that its queue is used. */
     private static final int BURST = 10_000;
@@ -93,6 +93,9 @@ final class WarmUpRound implements Duty {
     }
 
     private void trade(long elapsedNs) {
+        if (reaches(MS, elapsedNs)) {
+            scratch.command(WarmUpMarket.controls());
+        }
         if (reaches(HANDOVER_NS, elapsedNs)) {
             scratch.handOver();
         }
@@ -124,7 +127,9 @@ final class WarmUpRound implements Duty {
     private boolean goesAsText(boolean resubmission) {
         int port = action.account % (textClients.size() + traders.size());
         Instrument instrument = scratch.venue().instruments().get(action.instrument - 1);
-        return port < textClients.size() && textClients.get(port).submit(action, instrument, resubmission);
+        return port < textClients.size()
+                && !action.hasTerms()
+                && textClients.get(port).submit(action, instrument, resubmission);
     }
 
     private boolean reaches(long momentNs, long elapsedNs) {

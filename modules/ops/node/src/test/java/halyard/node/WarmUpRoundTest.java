@@ -54,6 +54,7 @@ class WarmUpRoundTest implements AttemptObserver {
                         Outcome.CANCELLED_UNFILLED,
                         Outcome.CANCELLED_SELF_TRADE,
                         Outcome.RESERVED,
+                        Outcome.PARKED,
                         Outcome.REFUSED_WOULD_CROSS,
                         Outcome.REFUSED_NO_OPEN_ORDER);
         assertThat(fills).isGreaterThan(1000);

@@ -27,7 +27,7 @@ public final class Controls {
 
     private static final class Command {
         final ArrayDeque<Control> left;
-        /** Null for a seed. */
+        /** Null for a seed, and in a warm-up. */
         final @Nullable Replies replies;
 
         /** The {@link Rules#operatorHash} that it depends on, until the matcher has confirmed that. */
@@ -105,6 +105,13 @@ public final class Controls {
                 command.rulesHash = rulesHash;
             }
             commands.add(command);
+        }
+    }
+
+    /** Journals them if it leads, with no signature and no answer. */
+    public void journal(List<? extends MarketControl> entries) {
+        if (isOpen()) {
+            commands.add(new Command(entries, null));
         }
     }
 
