@@ -48,7 +48,7 @@ public record RiskRequests(GatewayCore core, Session session) {
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
             new RiskQuery(session, core.shardOf(instrument), request, account, instrument, listener)
-                    .start(core.context.answerByNs(deadline));
+                    .start(Session.NO_POSITION, core.context.answerByNs(deadline));
         }
     }
 

@@ -8,22 +8,15 @@ import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
-import halyard.orders.RejectCause;
-import halyard.orders.Site;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import org.jspecify.annotations.Nullable;
 
 /** Asks what has become of one order, once a fresh position is known. */
-final class StatusQuery extends Query implements Freshness {
+final class StatusQuery extends AccountQuery {
     private static final OrderStatus[] STATUSES = OrderStatus.values();
 
-    private final Session session;
-    private final Shard shard;
-    private final long request;
-    private final int account;
-    private final int instrument;
     private final ClientId clientId;
     /** If it has one, that says which order is meant. */
     private final @Nullable RequestNote note;
@@ -41,11 +34,7 @@ final class StatusQuery extends Query implements Freshness {
             int instrument,
             ClientId clientId,
             @Nullable RequestNote note) {
-        this.session = session;
-        this.shard = shard;
-        this.request = request;
-        this.account = account;
-        this.instrument = instrument;
+        super(session, shard, request, account, instrument);
         this.clientId = clientId;
         this.note = note;
     }
@@ -55,45 +44,9 @@ final class StatusQuery extends Query implements Freshness {
         return this;
     }
 
-    void start(long from, long busyNs) {
-        answerByNs = busyNs;
-        if (from == Session.NO_POSITION) {
-            FreshQuery.start(session, shard, answerByNs, this);
-        } else {
-            onConfirmed(from);
-        }
-    }
-
-    @Override
-    public void onConfirmed(long position) {
-        freshPosition = position;
-        shard.queries.start(this, answerByNs);
-    }
-
-    @Override
-    public void onUnconfirmed(RejectCause cause, @Nullable Site trySite) {
-        session.pendingQueries--;
-        session.reject(request, cause, trySite);
-    }
-
-    @Override
-    public boolean isPatient() {
-        return false;
-    }
-
     @Override
     public boolean needsIndex() {
         return true;
-    }
-
-    @Override
-    public int firm() {
-        return session.firmId();
-    }
-
-    @Override
-    public boolean isAbandoned() {
-        return !session.isOpen();
     }
 
     @Override
@@ -133,11 +86,5 @@ final class StatusQuery extends Query implements Freshness {
             order.readEnding(openOrder);
         }
         session.client.onOrderStatus(request, state.position(), status, order);
-    }
-
-    @Override
-    public void onFailed(RejectCause cause) {
-        finish();
-        onUnconfirmed(cause, null);
     }
 }
