@@ -1,14 +1,10 @@
 package halyard.gateway.binary;
 
-import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventReader;
-import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.queries.RiskRequests;
-import halyard.gateway.core.queries.ViewPart;
-import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.GenerationOffer;
@@ -17,22 +13,11 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Rewind;
-import halyard.gateway.core.streams.Sequences;
 import halyard.gateway.pool.PoolThread;
-import halyard.orders.FeedNotice;
-import halyard.orders.InstrumentStatus;
-import halyard.orders.MassCancelResult;
-import halyard.orders.OpenOrder;
-import halyard.orders.OrderStatus;
-import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.orders.Site;
-import halyard.orders.StatusChange;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -43,8 +28,8 @@ import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** One client's link. It turns frames into calls on its session, and the core's answers into frames. */
-final class Connection implements LinkHandler, Client {
+/** One client's link, from its logon to its end. It turns frames into calls on its session. */
+final class Connection extends EncodingClient implements LinkHandler {
     private static final long SILENCE_LIMIT_NS = 10_000_000_000L;
 
     /** Rejects are cheap, and a connection's cancels wait behind them. */
@@ -53,15 +38,11 @@ final class Connection implements LinkHandler, Client {
     /** When feeds make the turns long, a busy session needs more of each than a burst should get. */
     private static final int FILLED_READ_BYTES = 64 << 10;
 
-    private final BinaryServer server;
     final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
     private final Arrival arrival;
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
-    /** A {@link HeldLink} until the logon has its answer. */
-    private Link link;
-
     private @Nullable Session session;
     private @Nullable GenerationOffer offer;
     private List<Cursor> logonCursors = List.of();
@@ -79,13 +60,11 @@ final class Connection implements LinkHandler, Client {
     private int claimedKey;
 
     private int readBytes;
-    private ClientVersion version = new ClientVersion(AckEncoder.SCHEMA_VERSION);
 
     Connection(BinaryServer server, Link link, Arrival arrival) {
+        super(server, link);
         this.arrival = arrival;
         moved = arrival.subscriber();
-        this.server = server;
-        this.link = link;
         ticket = server.logonOrder.issue(arrival.serial(), this::silenceNs);
         heardNs = server.core.awakeNs();
     }
@@ -215,11 +194,6 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public int backlog() {
-        return link.backlog();
-    }
-
-    @Override
     public void onTick() {
         if (silenceNs() > SILENCE_LIMIT_NS) {
             close(CloseCode.SILENT, "nothing came for 10 seconds; send a Ping every second");
@@ -245,36 +219,9 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public void onAck(EventReader event, boolean repeat) {
-        tellNewListings();
-        server.reports.ack(link, version, AckEncoder.requestNullValue(), event, repeat);
-    }
-
-    @Override
     public void onAnswer(long request, EventReader event) {
-        server.reports.ack(link, version, request, event, false);
+        super.onAnswer(request, event);
         Objects.requireNonNull(session).timer.onOutput();
-    }
-
-    @Override
-    public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, version, request, event, true);
-    }
-
-    @Override
-    public void onOriginalAck(long request, EventReader event) {
-        if (!version.isOldest()) {
-            server.reports.original(link);
-        }
-        onRepeat(request, event);
-    }
-
-    @Override
-    public void onEarlierAck(EventReader event) {
-        if (!takesAnyReportForAnAnswer()) {
-            server.reports.earlier(link);
-        }
-        onAck(event, false);
     }
 
     @Override
@@ -293,11 +240,6 @@ final class Connection implements LinkHandler, Client {
     }
 
     @Override
-    public void onMassCancelled(long request, MassCancelResult result) {
-        server.reports.massCancelled(link, request, result);
-    }
-
-    @Override
     public void onListed(List<Instrument> instruments) {
         untold.add(moved == null ? instruments : moved.newAmong(instruments));
         if (session == null || session.hasFeed() || session.pendingQueries > 0) {
@@ -307,7 +249,7 @@ final class Connection implements LinkHandler, Client {
         }
     }
 
-    /** Call it before anything that may name one of them. Returns how many there were. */
+    @Override
     int tellNewListings() {
         int count = 0;
         for (List<Instrument> listed; !closed && (listed = untold.poll()) != null; count += listed.size()) {
@@ -319,95 +261,6 @@ final class Connection implements LinkHandler, Client {
     @Override
     public long responsiveForNs() {
         return LogonOrder.RESPONSIVE_NS - silenceNs();
-    }
-
-    @Override
-    public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        tellNewListings();
-        server.reports.fill(link, version, event, own, repeat);
-    }
-
-    @Override
-    public void onCut(EventReader event) {
-        tellNewListings();
-        server.reports.cut(link, version, event);
-    }
-
-    @Override
-    public void onBust(EventReader event, OwnFill own) {
-        tellNewListings();
-        server.reports.bust(link, version, event, own);
-    }
-
-    @Override
-    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        server.reports.reject(link, request, version.nearestTo(cause), retryAfterMs, trySite);
-    }
-
-    @Override
-    public void onInvalid(long request, String reason) {
-        server.reports.invalid(link, request, reason);
-    }
-
-    @Override
-    public void onUnknown(long request) {
-        server.reports.unknown(link, request);
-    }
-
-    @Override
-    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
-        server.reports.orderStatus(link, version, request, position, status, order);
-    }
-
-    @Override
-    public void onOpenOrders(long request, ViewPart part, boolean last) {
-        server.reports.openOrders(link, version, request, part, last);
-    }
-
-    @Override
-    public void onSubscribed(long request) {
-        server.feed.subscribed(link, request);
-    }
-
-    @Override
-    public void onSnapshot(ViewPart part) {
-        server.feed.snapshot(link, part);
-    }
-
-    @Override
-    public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
-        if (!version.isOldest()) {
-            server.statuses.snapshot(link, version, shard, restricted);
-        }
-    }
-
-    @Override
-    public void onStatusChange(StatusChange change) {
-        if (!version.isOldest()) {
-            server.statuses.change(link, version, change);
-        }
-    }
-
-    @Override
-    public void onFeedUpdate(FeedUpdate update) {
-        server.feed.update(link, version, update);
-    }
-
-    @Override
-    public void onFeedNotice(FeedNotice notice) {
-        if (version.knowsShards()) {
-            server.feed.notice(link, notice);
-        }
-    }
-
-    @Override
-    public void onFeedHeartbeat(Sequences idle) {
-        server.feed.heartbeat(link, idle);
-    }
-
-    @Override
-    public void onLaterGeneration(int shard, RivalProgram rival) {
-        server.sessions.laterGeneration(link, shard, rival);
     }
 
     @Override

@@ -1,0 +1,172 @@
+package halyard.gateway.binary;
+
+import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.events.EventReader;
+import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.session.Client;
+import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Sequences;
+import halyard.orders.FeedNotice;
+import halyard.orders.InstrumentStatus;
+import halyard.orders.MassCancelResult;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
+import halyard.orders.RejectCause;
+import halyard.orders.Site;
+import halyard.orders.StatusChange;
+import halyard.runtime.Link;
+import halyard.shardprotocol.RivalProgram;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the core's answers, reports and feed into the frames that a client's version knows. {@link Connection} extends
+ * it, so that an ack has no further object to reach.
+ */
+abstract class EncodingClient implements Client {
+    final BinaryServer server;
+    /** A {@link HeldLink} until the logon has its answer. */
+    Link link;
+
+    ClientVersion version = new ClientVersion(AckEncoder.SCHEMA_VERSION);
+
+    EncodingClient(BinaryServer server, Link link) {
+        this.server = server;
+        this.link = link;
+    }
+
+    /** Call it before anything that may name one of them. Returns how many there were. */
+    abstract int tellNewListings();
+
+    @Override
+    public int backlog() {
+        return link.backlog();
+    }
+
+    @Override
+    public void onAck(EventReader event, boolean repeat) {
+        tellNewListings();
+        server.reports.ack(link, version, AckEncoder.requestNullValue(), event, repeat);
+    }
+
+    @Override
+    public void onAnswer(long request, EventReader event) {
+        server.reports.ack(link, version, request, event, false);
+    }
+
+    @Override
+    public void onRepeat(long request, EventReader event) {
+        server.reports.ack(link, version, request, event, true);
+    }
+
+    @Override
+    public void onOriginalAck(long request, EventReader event) {
+        if (!version.isOldest()) {
+            server.reports.original(link);
+        }
+        onRepeat(request, event);
+    }
+
+    @Override
+    public void onEarlierAck(EventReader event) {
+        if (!takesAnyReportForAnAnswer()) {
+            server.reports.earlier(link);
+        }
+        onAck(event, false);
+    }
+
+    @Override
+    public void onMassCancelled(long request, MassCancelResult result) {
+        server.reports.massCancelled(link, request, result);
+    }
+
+    @Override
+    public void onFill(EventReader event, OwnFill own, boolean repeat) {
+        tellNewListings();
+        server.reports.fill(link, version, event, own, repeat);
+    }
+
+    @Override
+    public void onCut(EventReader event) {
+        tellNewListings();
+        server.reports.cut(link, version, event);
+    }
+
+    @Override
+    public void onBust(EventReader event, OwnFill own) {
+        tellNewListings();
+        server.reports.bust(link, version, event, own);
+    }
+
+    @Override
+    public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
+        server.reports.reject(link, request, version.nearestTo(cause), retryAfterMs, trySite);
+    }
+
+    @Override
+    public void onInvalid(long request, String reason) {
+        server.reports.invalid(link, request, reason);
+    }
+
+    @Override
+    public void onUnknown(long request) {
+        server.reports.unknown(link, request);
+    }
+
+    @Override
+    public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
+        server.reports.orderStatus(link, version, request, position, status, order);
+    }
+
+    @Override
+    public void onOpenOrders(long request, ViewPart part, boolean last) {
+        server.reports.openOrders(link, version, request, part, last);
+    }
+
+    @Override
+    public void onSubscribed(long request) {
+        server.feed.subscribed(link, request);
+    }
+
+    @Override
+    public void onSnapshot(ViewPart part) {
+        server.feed.snapshot(link, part);
+    }
+
+    @Override
+    public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
+        if (!version.isOldest()) {
+            server.statuses.snapshot(link, version, shard, restricted);
+        }
+    }
+
+    @Override
+    public void onStatusChange(StatusChange change) {
+        if (!version.isOldest()) {
+            server.statuses.change(link, version, change);
+        }
+    }
+
+    @Override
+    public void onFeedUpdate(FeedUpdate update) {
+        server.feed.update(link, version, update);
+    }
+
+    @Override
+    public void onFeedNotice(FeedNotice notice) {
+        if (version.knowsShards()) {
+            server.feed.notice(link, notice);
+        }
+    }
+
+    @Override
+    public void onFeedHeartbeat(Sequences idle) {
+        server.feed.heartbeat(link, idle);
+    }
+
+    @Override
+    public void onLaterGeneration(int shard, RivalProgram rival) {
+        server.sessions.laterGeneration(link, shard, rival);
+    }
+}
