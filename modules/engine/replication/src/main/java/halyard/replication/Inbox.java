@@ -78,7 +78,7 @@ final class Inbox implements PeerLinks.Listener {
             }
         } else if (template == EntriesDecoder.TEMPLATE_ID && Intake.isWellFormed(frame)) {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
-                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Replication.SET_IT_ASIDE);
+                readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Divergence.SET_IT_ASIDE);
             }
         } else if (template == SightingsDecoder.TEMPLATE_ID) {
             readers.sightings.take(frame, nowNs);
@@ -171,7 +171,7 @@ final class Inbox implements PeerLinks.Listener {
             boolean tookPart = journal.state().promisedInOverride() == status.incarnation()
                     || journal.lastEpoch() >= status.incarnation();
             if (!tookPart && journal.end() > 0) {
-                readers.stop.accept("an operator let the shard go on without it" + Replication.SET_IT_ASIDE);
+                readers.stop.accept("an operator let the shard go on without it" + Divergence.SET_IT_ASIDE);
                 return false;
             }
             self.enterIncarnation(status.incarnation());

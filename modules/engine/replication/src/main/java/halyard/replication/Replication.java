@@ -27,13 +27,6 @@ public final class Replication {
     /** See {@link #heldByPeers}. */
     public static final long NOT_HELD = -1;
 
-    /** So that a 'halyard resume' which was killed or cut off, and couldn't withdraw it, can't take effect much later. */
-    private static final long WAIVER_LIFE_NS = 12_000_000_000L;
-
-    static final String SET_IT_ASIDE =
-            "; its folder may have the only copy of acked actions, so move it away and keep it,"
-                    + " with a copy of the node's commit-log, before starting it again";
-
     private final Loop loop;
     private final Journal journal;
     private final Timeouts timeouts;
@@ -51,11 +44,9 @@ public final class Replication {
     private final ReadBarrier readBarrier;
     private final Levels levels;
     private final StateMarks marks = new StateMarks();
+    private final Divergence divergence;
+    private final Waiver waiver;
     private final long startNs;
-    private String divergence = "";
-    private @Nullable Site disputedWith;
-    private long disputeStopsNs;
-    private long waiverEndsNs;
     private long lastTurnNs;
     private long nextRelaxedSyncNs;
     private long endAtRecovery = Long.MAX_VALUE;
@@ -78,7 +69,10 @@ public final class Replication {
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
-        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, sightings, this::stop);
+        divergence = new Divergence(self, peers, marks, journal, timeouts, loop, this::leavePeers);
+        waiver = new Waiver(self, timeouts, loop);
+        var readers =
+                new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, sightings, divergence::stop);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
@@ -149,9 +143,13 @@ public final class Replication {
     public void setResting(boolean rests) {
         resting = rests;
         if (rests) {
-            self.standDown();
-            links.closeAll();
+            leavePeers();
         }
+    }
+
+    private void leavePeers() {
+        self.standDown();
+        links.closeAll();
     }
 
     /** Whether it rests or has diverged. */
@@ -304,17 +302,7 @@ public final class Replication {
                     + " beside the venue file has no record of them. Bring that folder, or add --era N, with N above every"
                     + " era that the shard has had: 1 if it has never been resumed or restored";
         }
-        self.life.giveUpClaim();
-        waiverEndsNs = nowNs + WAIVER_LIFE_NS;
-        self.waiverUsed = false;
-        self.waived = missing.ordinal();
-        self.leastEra = leastEra;
-        self.waiverBarsOrders = barsOrders;
-        self.promisedBeforeWaiver = self.promised();
-        if (self.role != Role.BACKUP) {
-            self.standDown(); // Even a campaign under way is for an epoch of the old era.
-        }
-        loop.log("may go on without " + missing + ", by an operator's command");
+        waiver.grant(missing, leastEra, barsOrders, nowNs);
         return null;
     }
 
@@ -325,33 +313,18 @@ public final class Replication {
 
     /** Ends an override that has not begun its era. This replica then can't begin one. */
     public void withdrawWaiver() {
-        if (self.hasUnusedWaiver()) {
-            endWaiver("the operator's command has given up");
-        }
+        waiver.withdraw();
     }
 
     /** Stops taking part for as long as its folder lasts, because its answers can't be trusted. */
     public void diverge(String why) {
-        journal.state().markDiverged();
-        stop(why + SET_IT_ASIDE);
-    }
-
-    /** This is not stored: the fault may be the peer's, and otherwise each start finds it again before it serves. */
-    private void stop(String why) {
-        if (!self.diverged) {
-            divergence = "stopped serving: " + why;
-            loop.log("ALARM: " + divergence);
-            self.diverged = true;
-            journal.witness().erase();
-            self.standDown();
-            links.closeAll();
-        }
+        divergence.stopForGood(why);
     }
 
     /** For operators: what this replica is waiting for, or an empty text. */
     public String note(long nowNs) {
         if (self.diverged) {
-            return divergence;
+            return divergence.alarm();
         }
         if (self.isDisputed()) {
             return "its state differed from its only peer's, so it answers nobody until a peer's agrees with it";
@@ -378,7 +351,7 @@ public final class Replication {
         }
         links.work(nowNs);
         if (self.hasUnusedWaiver()) {
-            reviewWaiver(Site.at(self.waived), nowNs);
+            waiver.review(peerIn(Site.at(self.waived)), nowNs);
         }
         self.disk.measureBesideSlowCandidate(peers);
         self.capacities.hear(peers, self.recovering, nowNs - timeouts.unansweredNs());
@@ -403,7 +376,7 @@ public final class Replication {
             endAtRecovery = Math.min(endAtRecovery, self.life.isResumed() ? readBarrier.freshOffset(0) : journal.end());
             caughtUp = Math.min(self.matched, journal.synced()) >= endAtRecovery;
         }
-        judgeOwnState(nowNs);
+        divergence.judgeOwnState(nowNs, startNs);
         journal.deferNotes(isElectionUnderWay(nowNs));
     }
 
@@ -416,53 +389,8 @@ public final class Replication {
         return self.role == Role.CANDIDATE || self.role == Role.FETCHING;
     }
 
-    private void reviewWaiver(Site missing, long nowNs) {
-        Peer peer = peerIn(missing);
-        boolean isBack = peer.heardWithin(nowNs, timeouts.takeoverNs()) && !peer.isIncomplete();
-        if (isBack || nowNs >= waiverEndsNs) {
-            endWaiver(isBack ? "it is back" : "the time is up");
-        }
-    }
-
-    private void endWaiver(String why) {
-        loop.log("may no longer go on without " + Site.at(self.waived) + ": " + why);
-        self.waived = Standing.NO_SITE;
-    }
-
     private Peer peerIn(Site site) {
         return peers[peers[0].site == site ? 0 : 1];
-    }
-
-    /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */
-    private void judgeOwnState(long nowNs) {
-        if (disputedWith != null) {
-            if (nowNs >= disputeStopsNs) {
-                stop(differenceFrom(disputedWith) + ", and the third is away or too far behind to judge;"
-                        + " bring that back, and then restart this replica");
-            }
-            return;
-        }
-        // Just after a start, a peer that has not been heard may well be there.
-        long goneSinceNs = nowNs - timeouts.deadLinkNs();
-        Peer witness =
-                marks.witnessAgainstSelf(peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE, journal.start());
-        if (witness == null) {
-            if (self.isDisputed() && marks.agreedPosition() >= journal.state().disputedPosition()) {
-                loop.log("a peer's state agrees with its own again");
-                journal.state().setDisputedPosition(0);
-            }
-        } else if (marks.differsFromBoth(peers)) {
-            diverge(differenceFrom(witness.site));
-        } else {
-            // It answers nobody from now on, but keeps its links until the peer has heard its digest too.
-            journal.state().setDisputedPosition(marks.position());
-            disputedWith = witness.site;
-            disputeStopsNs = nowNs + timeouts.takeoverNs();
-        }
-    }
-
-    private static String differenceFrom(Site peer) {
-        return "its state differs from " + peer + "'s at the same position";
     }
 
     /** Ships and syncs what is waiting. Returns the next deadline. */
