@@ -1,0 +1,171 @@
+package halyard.web.socket;
+
+import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.RiskRequests;
+import halyard.gateway.core.session.Deadline;
+import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.SocketQueue;
+import halyard.gateway.core.streams.Cursor;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Generation;
+import halyard.orders.MassCancel;
+import halyard.web.json.BadRequest;
+import halyard.web.json.Field;
+import halyard.web.json.Fields;
+import halyard.web.json.Requests;
+import halyard.web.json.Risk;
+import java.util.List;
+import java.util.Objects;
+
+/** Turns the messages of a WebSocket that has logged on into calls on its session. */
+final class SocketRequests {
+    private final SocketServer server;
+    private final SocketConnection connection;
+    private final GatewayCore core;
+    private final Login login;
+    private final Session session;
+    private final SocketAnswers answers;
+    private boolean askedForStatus;
+    private boolean isPolling;
+
+    SocketRequests(
+            SocketServer server,
+            SocketConnection connection,
+            GatewayCore core,
+            Login login,
+            Session session,
+            SocketAnswers answers) {
+        this.server = server;
+        this.connection = connection;
+        this.core = core;
+        this.login = login;
+        this.session = session;
+        this.answers = answers;
+    }
+
+    boolean isPolling() {
+        return isPolling;
+    }
+
+    /** By the latest request to subscribe, which may have been invalid. */
+    boolean askedForStatus() {
+        return askedForStatus;
+    }
+
+    void take(byte[] json, Deadline deadline) {
+        long request = SocketReports.NO_REQUEST;
+        try {
+            Fields fields = Fields.ofJson(json);
+            request = fields.number(Field.REQUEST, 0, Long.MAX_VALUE, SocketReports.NO_REQUEST);
+            if (connection.peer.isOpen()) {
+                dispatch(fields.text(Field.TYPE), request, fields, deadline);
+            }
+        } catch (BadRequest e) {
+            e.tell(answers.replyTo(request));
+        }
+    }
+
+    private void dispatch(String type, long request, Fields fields, Deadline deadline) {
+        isPolling = type.equals("poll") && !session.hasFeed();
+        session.timer.onInput(isPolling);
+        switch (type) {
+            case "new" -> submit(ActionKind.NEW, request, fields, deadline);
+            case "cancel" -> submit(ActionKind.CANCEL, request, fields, deadline);
+            case "reduce" -> submit(ActionKind.REDUCE, request, fields, deadline);
+            case "replace" -> submit(ActionKind.REPLACE, request, fields, deadline);
+            case "mass_cancel" -> {
+                MassCancel cancel = Requests.massCancel(fields, core);
+                fields.requireAllRead();
+                session.massCancel(request, cancel, deadline);
+            }
+            case "mass_quote" ->
+                answers.quotes.start(
+                        session, fields, withOwnExpiry(deadline, ownExpiryNs(fields)), answers.replyTo(request));
+            case "change_risk" -> callRisk(Risk.change(fields, core), request, deadline);
+            case "risk" -> callRisk(Risk.question(fields, core), request, deadline);
+            case "order_status" -> {
+                Requests.OrderName name = Requests.orderName(fields, core);
+                fields.requireAllRead();
+                long number = answers.numberStatusQuery(request, name);
+                session.queryOrder(number, name.account(), name.instrument().id(), name.clientId(), deadline);
+            }
+            case "open_orders" -> {
+                Requests.Scope scope = Requests.scope(fields, core);
+                fields.requireAllRead();
+                session.queryOpenOrders(request, scope.account(), scope.instrument(), deadline);
+            }
+            case "instruments" -> {
+                fields.requireAllRead();
+                server.market.instruments(core, answers.replyTo(request), json -> answers.sendEncoded(request, json));
+            }
+            case "trading_status" -> server.market.tradingStatus(fields, false, answers.replyTo(request));
+            case "depth" -> server.market.depth(fields, false, answers.replyTo(request));
+            case "trades" -> server.market.trades(fields, answers.replyTo(request));
+            case "subscribe" -> subscribe(request, fields);
+            case "unsubscribe" -> {
+                fields.requireAllRead();
+                session.unsubscribe();
+            }
+            case "start_from" -> {
+                String firstLogon = Objects.requireNonNullElse(fields.optional(Field.FIRST_LOGON), "");
+                long clockNs = fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, 0);
+                fields.requireAllRead();
+                session.start.endDeferral(firstLogon, clockNs);
+            }
+            case "generation" -> {
+                long generation = fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE);
+                long ageMicros = fields.number(Field.AGE_MICROS, 0, Long.MAX_VALUE, 0);
+                fields.requireAllRead();
+                String problem = session.generations.take(generation, ageMicros);
+                if (problem != null) {
+                    throw new BadRequest(problem);
+                }
+            }
+            case "ping", "poll" -> {} // It has done its work by arriving.
+            case "logon" -> throw new BadRequest("this connection has logged on already");
+            default -> throw new BadRequest("there is no message of type " + BadRequest.quote(type));
+        }
+    }
+
+    private void submit(ActionKind kind, long request, Fields fields, Deadline deadline) {
+        server.chains.take(kind, fields, core, login, null, answers.replyTo(request), (attempt, note) -> {
+            long ownExpiryNs = ownExpiryNs(fields);
+            attempt.action().attemptTag =
+                    (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
+            fields.requireAllRead();
+            session.submit(
+                    request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), note);
+            // An order that is read before its own deadline shows that the queue is short enough for its client.
+            boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
+            if (isLate && connection.peer.isOverrun()) {
+                connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
+            }
+        });
+    }
+
+    private static long ownExpiryNs(Fields fields) {
+        return fields.number(Field.DEADLINE_NS, 1, Long.MAX_VALUE, 0);
+    }
+
+    private static Deadline withOwnExpiry(Deadline deadline, long ownExpiryNs) {
+        return ownExpiryNs == 0 ? deadline : deadline.expireAt(ownExpiryNs);
+    }
+
+    private void callRisk(Risk.Call call, long request, Deadline deadline) {
+        call.start(new RiskRequests(core, session), request, deadline, message -> answers.send(request, message));
+    }
+
+    private void subscribe(long request, Fields fields) {
+        int[] instruments = fields.instruments().stream()
+                .mapToInt(symbol -> Requests.instrument(symbol, core).id())
+                .toArray();
+        List<Cursor> cursors = Requests.cursors(fields);
+        boolean snapshot = fields.flag(Field.SNAPSHOT, true);
+        askedForStatus = fields.flag(Field.STATUS, false);
+        fields.requireAllRead();
+        session.subscribe(request, instruments, cursors, snapshot);
+        session.client.onTick();
+    }
+}
