@@ -7,10 +7,8 @@ import halyard.runtime.DetachedChannel;
 import halyard.runtime.InputClock;
 import halyard.runtime.ReadGate;
 import halyard.runtime.Sockets;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.util.ReferenceCountUtil;
@@ -47,10 +45,6 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     }
 
     private static final long SWEEP_NS = 500_000_000;
-    private static final int LOW_MARK = 512 << 10;
-    private static final int HIGH_MARK = 1 << 20;
-    private static final int FLUSH_BYTES = 64 << 10;
-    private static final int FIRST_GATHERING_BYTES = 2048;
     private static final int BYTES_A_MESSAGE = 512;
     private static final long STALL_LIMIT_NS = 10_000_000_000L;
 
@@ -63,6 +57,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     private final Peers peers;
     private final SocketChannel channel;
+    private final SendBuffer unsent;
     private final InputClock inputClock;
     private final ReadGate gate;
     private final SocketQueue queue = SocketQueue.ofText();
@@ -73,12 +68,8 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private boolean handling = true;
     private boolean resuming;
     private boolean ending;
-    /** Bytes that have yet to enter the pipeline. */
-    private @Nullable ByteBuf gathered;
-
     private boolean open = true;
     private boolean due;
-    private int unflushed;
     private long held;
     private long counted;
     private long handlingChangedNs;
@@ -94,7 +85,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         inputClock = InputClock.of(channel);
         gate = ReadGate.of(channel);
-        channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(LOW_MARK, HIGH_MARK));
+        unsent = new SendBuffer(channel);
         Sockets.limitReadsPerTurn(channel);
         heardNs = peers.nowNs();
         drainedNs = heardNs;
@@ -245,20 +236,16 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     /** Queues a message of about that many bytes. It leaves by the end of the turn. */
     public void write(Object message, int length) {
         if (open) {
-            passGathered();
-            channel.write(message, channel.voidPromise());
-            onQueued(length);
+            unsent.write(message, length);
+            onQueued();
         }
     }
 
     /** Like {@link #write}, for a message that is encoded. One buffer for a turn costs far less than one for each. */
     public void append(byte[] head, int headLength, byte[] body) {
         if (open) {
-            if (gathered == null) {
-                gathered = channel.alloc().ioBuffer(Math.max(headLength + body.length, FIRST_GATHERING_BYTES));
-            }
-            gathered.writeBytes(head, 0, headLength).writeBytes(body);
-            onQueued(headLength + body.length);
+            unsent.append(head, headLength, body);
+            onQueued();
         }
     }
 
@@ -272,13 +259,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** Bytes that the operating system has not yet taken. */
     public int backlog() {
-        if (!open || !channel.isActive()) {
-            return 0;
-        }
-        return (int)
-                (channel.isWritable()
-                        ? HIGH_MARK + 1 - channel.bytesBeforeUnwritable()
-                        : LOW_MARK - 1 + channel.bytesBeforeWritable());
+        return open ? unsent.backlog() : 0;
     }
 
     /** Sends what is queued, and then closes. The protocol hears of it in a later turn. */
@@ -395,7 +376,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     private void leave() {
         open = false;
-        passGathered();
+        unsent.passGathered();
         peers.addBacklog(this, -counted);
         counted = 0;
         peers.forget(this);
@@ -459,28 +440,15 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         }
     }
 
-    private void onQueued(int length) {
-        unflushed += length;
+    private void onQueued() {
         markDue();
-        if (unflushed > FLUSH_BYTES) {
+        if (unsent.needsFlush()) {
             flush();
         }
     }
 
-    private void passGathered() {
-        if (gathered != null) {
-            ByteBuf bytes = gathered;
-            gathered = null;
-            channel.write(bytes, channel.voidPromise());
-        }
-    }
-
     private void flush() {
-        passGathered();
-        int before = backlog();
-        unflushed = 0;
-        channel.flush();
-        if (backlog() < before) {
+        if (unsent.flush()) {
             drainedNs = peers.nowNs();
         }
         recount();
