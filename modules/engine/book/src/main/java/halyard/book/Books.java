@@ -21,7 +21,6 @@ import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.StepKind;
 import java.lang.ref.Reference;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -202,15 +201,6 @@ public final class Books {
 
     public boolean isAccountBlocked(int account) {
         return parts.refusals().isAccountBlocked(account);
-    }
-
-    /** An account's long use for a buy, and its short use for a sell. It is 0 until its firm has had a risk limit. */
-    public BigInteger riskUse(int firm, int account, int instrument, Side side) {
-        BigInteger use = resting.exposures()
-                .use(SessionKey.of(firm, 0), account, instrument, side)
-                .toBigInteger();
-        Reference.reachabilityFence(resting);
-        return use;
     }
 
     public AccountRisk riskOf(int firm, int account, int instrument, long position) {
