@@ -79,7 +79,7 @@ The last needs no plan. Moving only West, or only the indexers and feeds, gave l
 A quarter of the cores was a trap. At 1.2 million/s it was 90% busy, and new venues had a p99 of 10 to 1,317 ms. Two things made the background hold up an ack:
 
 - Once a second the JVM stopped all threads for a clean-up, and waited for one that was clearing new memory.
-- The hot matcher stood still. We believe that it had filled three small ID tables before a helper had made the first full one, which counts as backed up.
+- The hot matcher stood still. We believe that it had filled three small ID tables before a helper thread had made the first full one, which counts as backed up.
 
 So that table is made early, the feed thread is not confined, and the share is a third.
 

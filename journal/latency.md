@@ -207,8 +207,8 @@ that ran everything, three runs a side, timed alternately, in ms:
 | 200,000 | 12, 11, 11 | 36, 36, 34 | 6.4, 6.6, 7.3 | 31, 35, 34 |
 | 400,000 | 66, 41, 45 | 156, 94, 92 | 203, 62, 22 | 1,321, 1,374, 194 |
 
-One saturated thread batches by itself. The helpers made more system calls in all, and the generator, which pays the same, fell up to a second
-behind. Four helpers with no rest between turns were worse still. It should win where gateways have machines of their own, but so do more
+One saturated thread batches by itself. The helper threads made more system calls in all, and the generator, which pays the same, fell up to a second
+behind. Four helper threads with no rest between turns were worse still. It should win where gateways have machines of their own, but so do more
 gateways, and it lost at the rated peak. It was taken out. [Four more attempts](transport.md#a-crowd-of-sessions) followed.
 
 The last row's runs also touched each heap in full at the start, which had cured stalls on small machines. With the usual sessions it showed no

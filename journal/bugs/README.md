@@ -358,6 +358,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [On the JDK's TLS, OpenSSL's clients could not use TLS 1.2](tls12-fails-on-jdk-tls.md) †
 - [JSON and FIX clients of 0.2.0 got codes that they didn't know](new-codes-reach-released-clients.md)
 - [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
+- [A bust could undo the neighbouring trade](bust-counts-fills-from-one.md)
 
 ## Single causes
 
