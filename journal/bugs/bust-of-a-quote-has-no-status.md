@@ -13,3 +13,6 @@ Putting the quantities in the event lost, since the books keep no ended order.
 **Cost.** One more index entry for a side that trades and ends as it enters.
 
 **Test.** `TextMarketTest`, with sides that are open, filled, requoted and cancelled.
+
+**A second fault,** found once the text simulator had busts: in a replay, the bust of an order that another session had replaced had the quantities from before that replace. A replay now also gets
+the order's present state if it has been amended, even where the amendment was the session's own and came later.

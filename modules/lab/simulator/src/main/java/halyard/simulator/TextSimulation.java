@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of FIX, WebSocket and HTTP clients against the production adapters, under the faults of a
@@ -31,6 +32,7 @@ final class TextSimulation {
     private final SimulatedVenue venue;
     private final TextClients clients;
     private final FakeLoop narrator;
+    private final @Nullable RandomMarket market;
     private boolean isHealed;
 
     private TextSimulation(long seed, Consumer<LogLine> log) {
@@ -40,6 +42,8 @@ final class TextSimulation {
         venue = new SimulatedVenue(
                 world, shards, random.nextBoolean() ? shards : 1, 1, Simulation.settingsFor(world), log);
         venue.gateways.forEach(SimulatedGateway::serveText);
+        // Chosen without a draw, so that the other seeds run as they always have.
+        market = seed % 9 == 0 ? new RandomMarket(venue, false) : null;
         narrator = world.newLoop("fault", 0);
         var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
         clients = new TextClients(
@@ -72,13 +76,19 @@ final class TextSimulation {
 
     private void tradeUnderFaults() {
         var faults = new RandomFaults(venue);
-        clients.start();
+        clients.start(market != null);
+        if (market != null) {
+            market.start();
+        }
         faults.start();
         if (random.nextInt(4) > 0) {
             strikePorts(random.nextLong(100, 1500) * MS, random.nextBoolean());
         }
         world.runFor(random.nextLong(2 * SECOND, 7 * SECOND));
         faults.stop();
+        if (market != null) {
+            market.stop();
+        }
         isHealed = true;
         venue.healEverything();
         narrator.log("all is healed");

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.events.EventKind;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
@@ -78,24 +80,50 @@ final class TextMarketTest extends MarketScenario {
         other.send(buy(2, "e", 1, 80), buy(2, "f", 8, 80));
         maker.core.close();
         TextCaller later = fix(1, "");
-        var trades = new ArrayList<Control>();
-        HistoryReader.read(venue, 0, event -> {
-            if (event.kind == EventKind.FILL) {
-                trades.add(event.bustOfFill(0));
-            }
-        });
+        List<Control> trades = trades();
 
         command(trades.get(0), trades.get(1), trades.get(3), trades.get(5), trades.get(7));
 
-        List<String> busts = Stream.of(later.heard.toString().split("8=FIX"))
-                .filter(message -> message.contains("|150=H|"))
-                .toList();
+        List<String> busts = bustsHeardBy(later);
         assertThat(busts).hasSize(5);
         assertThat(busts.get(0)).contains("|11=q1|", "|54=2|", "|39=4|", "|151=0|14=0|");
         assertThat(busts.get(1)).contains("|11=q1|", "|54=1|", "|39=4|", "|151=0|14=3|6=90|");
         assertThat(busts.get(2)).contains("|11=q2|", "|54=1|", "|39=2|", "|151=0|14=495|6=80|");
         assertThat(busts.get(3)).contains("|11=q2|", "|54=2|", "|39=4|", "|151=0|14=4|6=90|");
         assertThat(busts.get(4)).contains("|11=q3|", "|54=2|", "|39=1|", "|151=591|14=8|6=80|");
+    }
+
+    @Test
+    void aReplayedBustHasTheQuantitiesThatAnotherSessionsReplaceLeft() {
+        ReportLog owner = session(1);
+        owner.send(buy(1, "order", 9, 90));
+        Action replace = buy(1, "smaller", 4, 90);
+        replace.kind = ActionKind.REPLACE;
+        replace.refId.setText("order");
+        session(2).send(sell(2, "hit", 1, 90), replace);
+        command(trades().get(0));
+        owner.core.close();
+
+        assertThat(bustsHeardBy(fix(1, "|20030=Y")))
+                .singleElement()
+                .asString()
+                .contains("|11=smaller|", "|151=3|14=0|");
+    }
+
+    private List<Control> trades() {
+        var trades = new ArrayList<Control>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.FILL) {
+                trades.add(event.bustOfFill(0));
+            }
+        });
+        return trades;
+    }
+
+    private static List<String> bustsHeardBy(TextCaller caller) {
+        return Stream.of(caller.heard.toString().split("8=FIX"))
+                .filter(message -> message.contains("|150=H|"))
+                .toList();
     }
 
     private String post(String id) {

@@ -192,12 +192,11 @@ public final class Reports {
         writer.bust(event, queried != null && queried.id == own.orderId ? queried : order, own);
     }
 
-    /** A session's reports don't show another's cancel or amendment. In a replay, an amendment may be one that is still to come. */
-    private boolean isOutdated(Order known, Order present) {
-        boolean isAmended = writer.delivery == ReportWriter.Delivery.FIRST && !present.latestId.equals(known.latestId);
-        return present.id == known.id
-                && present.filled == known.filled
-                && ((present.status == Order.CANCELLED && known.status != Order.CANCELLED) || isAmended);
+    /** A session's reports don't show another's cancel or amendment. Its own later amendment looks the same, and also gets the present state. */
+    private static boolean isOutdated(Order known, Order present) {
+        boolean isCancelled =
+                present.filled == known.filled && present.status == Order.CANCELLED && known.status != Order.CANCELLED;
+        return present.id == known.id && (isCancelled || (known.open > 0 && !present.latestId.equals(known.latestId)));
     }
 
     private void onVenueCancel(EventReader event, Order order) {

@@ -81,7 +81,7 @@ final class FixClient extends TextClient {
         String execId = FixReportAudit.nameOf(report);
         int shard = venue.shardOf(FixReportAudit.instrumentOf(report));
         venue.onHeard(shard, report.number(Tag.POSITION));
-        boolean isNew = everHeard.add(execId);
+        boolean isNew = everHeard.add(report.has(Tag.EXEC_ID) ? report.text(Tag.EXEC_ID) : execId);
         venue.findings.require(
                 isNew || report.flag(Tag.POSS_RESEND),
                 Promise.REPORTS_IN_ORDER,
@@ -103,7 +103,7 @@ final class FixClient extends TextClient {
     @Override
     public boolean hasCaughtUp(TrueHistory history) {
         return IntStream.range(0, venue.shardCount)
-                .allMatch(shard -> life.shards.get(shard).hasTheLastOf(history.reportsOf(session, shard)));
+                .allMatch(shard -> life.shards.get(shard).hasTheLastOf(history.fixReportsOf(session, shard)));
     }
 
     @Override
@@ -113,7 +113,7 @@ final class FixClient extends TextClient {
             Life each = lives.get(i);
             each.reports.forEach(contents::check);
             for (int shard = 0; shard < venue.shardCount; shard++) {
-                each.shards.get(shard).audit(history.reportsOf(session, shard), i == lives.size() - 1);
+                each.shards.get(shard).audit(history.fixReportsOf(session, shard), i == lives.size() - 1);
             }
             requireNoRepeatToPass(each, history);
         }
@@ -123,7 +123,7 @@ final class FixClient extends TextClient {
     private void requireNoRepeatToPass(Life each, TrueHistory history) {
         Set<String> unheard = new HashSet<>();
         for (int shard = 0; shard < venue.shardCount; shard++) {
-            history.reportsOf(session, shard).forEach(report -> unheard.add(report.name()));
+            history.fixReportsOf(session, shard).forEach(report -> unheard.add(report.name()));
         }
         Map<Integer, FixMessage> latestByInstrument = new HashMap<>();
         for (FixMessage report : each.reports) {

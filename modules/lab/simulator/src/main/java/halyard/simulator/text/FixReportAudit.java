@@ -4,9 +4,12 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
+import halyard.orders.StepKind;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import halyard.simulator.text.TrueOrder.Status;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Holds each field of an ExecutionReport or OrderCancelReject against the history. */
 final class FixReportAudit {
@@ -28,10 +31,10 @@ final class FixReportAudit {
         return TextVenue.instrumentOf(report.text(report.has(Tag.SYMBOL) ? Tag.SYMBOL : Tag.ORDER_SYMBOL));
     }
 
-    /** Its ExecID, or the one that it would have. */
+    /** Its ExecID, or the one that it would have. A bust's two reports count as one. */
     static String nameOf(FixMessage report) {
         return report.has(Tag.EXEC_ID)
-                ? report.text(Tag.EXEC_ID)
+                ? report.text(Tag.EXEC_ID).replaceFirst("-D$", "")
                 : TrueReport.nameOf(instrumentOf(report), (int) report.number(Tag.EPOCH), report.number(Tag.SEQUENCE));
     }
 
@@ -56,7 +59,9 @@ final class FixReportAudit {
             checkOrder(heard, 'F', fill.order());
             expect(heard, Tag.LAST_PX, fill.price());
             expect(heard, Tag.LAST_QTY, fill.quantity());
-            expect(heard, Tag.LAST_LIQUIDITY_IND, fill.isMaker() ? 1 : 2);
+            expect(heard, Tag.LAST_LIQUIDITY_IND, cause.step() == StepKind.UNCROSS ? "" : fill.isMaker() ? "1" : "2");
+        } else if (truth instanceof TrueReport.Bust bust) {
+            checkBust(heard, bust);
         } else if (truth instanceof TrueReport.CancelledRest rest) {
             checkOrder(heard, '4', rest.order());
         } else if (truth instanceof TrueReport.Cut cut) {
@@ -85,6 +90,25 @@ final class FixReportAudit {
         }
     }
 
+    /** The quantities are those that it left, or the order's at some time since. */
+    private void checkBust(FixMessage heard, TrueReport.Bust bust) {
+        if (!heard.text(Tag.EXEC_TYPE).equals("D")) {
+            expect(heard, Tag.EXEC_TYPE, 'H');
+            expect(heard, Tag.EXEC_REF_ID, bust.nameOfFill());
+            expect(heard, Tag.LAST_PX, bust.trade().price());
+            expect(heard, Tag.LAST_QTY, bust.trade().quantity());
+        }
+        expect(heard, Tag.ORDER_ID, publicIdOf(bust.order()));
+        expect(heard, Tag.SIDE, FixRequests.codeOf(bust.order().side()));
+        if (history.stepsOf(bust.order().origin().orderKey()).stream()
+                .dropWhile(step -> !step.equals(bust.order()))
+                .noneMatch(step -> hasStatusOf(heard, step)
+                        && heard.number(Tag.LEAVES_QTY) == step.open()
+                        && heard.number(Tag.CUM_QTY) == step.filled())) {
+            contradict(heard, bust.order().toString());
+        }
+    }
+
     private void checkAck(FixMessage heard, TrueReport.Ack ack) {
         Sequenced cause = ack.cause();
         TrueOrder order = ack.order();
@@ -98,9 +122,21 @@ final class FixReportAudit {
         } else {
             checkOrder(heard, cause.isTrigger() ? 'D' : order.open() == 0 ? codeOf(order.status()) : '5', order);
         }
-        if (cause.action().hasRef() && !cause.action().isByVenue()) {
+        if (cause.action().hasRef() && !cause.action().isByVenue() && !namesAWhollyBustedOrder(heard, ack)) {
             expect(heard, Tag.ORIG_CL_ORD_ID, ack.previousId());
         }
+    }
+
+    /** The venue tells the latest ID of an ended order only while it has a fill, but its own session may remember it. */
+    private boolean namesAWhollyBustedOrder(FixMessage heard, TrueReport.Ack ack) {
+        String firstId = ack.cause().firstId();
+        return ack.cause().isRefusedAmendment()
+                && ack.cause().openQuantity() == 0
+                && List.of(firstId, ack.order() == null ? firstId : ack.order().latestId())
+                        .contains(heard.text(Tag.ORIG_CL_ORD_ID))
+                && history.stepsOf(firstId).stream()
+                        .dropWhile(step -> step.filled() == 0)
+                        .anyMatch(step -> step.filled() == 0);
     }
 
     private void checkRefusal(FixMessage heard, TrueReport.Ack ack) {
@@ -113,7 +149,7 @@ final class FixReportAudit {
         expect(heard, Tag.ORDER_CUM_QTY, order != null && staysOpen ? order.filled() : "");
         if (!isOfALaterStep(heard, ack)) {
             expect(heard, Tag.ORDER_ID, order == null ? "NONE" : publicIdOf(order));
-            expect(heard, Tag.ORD_STATUS, codeOf(order == null ? Status.REJECTED : order.status()));
+            expectStatus(heard, order);
         }
     }
 
@@ -122,13 +158,13 @@ final class FixReportAudit {
         return (heard.flag(Tag.POSS_RESEND) || ack.order() == null)
                 && history.stepsOf(history.endOfChain(ack.cause().firstId())).stream()
                         .dropWhile(step -> ack.order() != null && !step.equals(ack.order()))
-                        .anyMatch(step -> hasStatus(heard, String.valueOf(codeOf(step.status())))
+                        .anyMatch(step -> hasStatusOf(heard, step)
                                 && heard.text(Tag.ORDER_ID).equals(publicIdOf(step)));
     }
 
     private void checkOrder(FixMessage heard, char execType, TrueOrder order) {
         expect(heard, Tag.EXEC_TYPE, execType);
-        expect(heard, Tag.ORD_STATUS, codeOf(order.status()));
+        expectStatus(heard, order);
         expect(heard, Tag.ORDER_ID, publicIdOf(order));
         expect(heard, Tag.CL_ORD_ID, order.latestId());
         expect(heard, Tag.FIRST_CL_ORD_ID, order.origin().id());
@@ -168,17 +204,26 @@ final class FixReportAudit {
         };
     }
 
-    /** Only its own report must tell an expiry from a cancel. */
-    private static boolean hasStatus(FixMessage heard, String status) {
-        return heard.text(Tag.ORD_STATUS).equals(status)
-                || (status.equals("C") && heard.text(Tag.ORD_STATUS).equals("4") && !heard.has(Tag.CANCEL_CAUSE));
+    /** Only its own report must tell an expiry from a cancel. An order whose fills were all busted counts as cancelled too. */
+    private static boolean hasStatusOf(FixMessage heard, TrueOrder order) {
+        boolean mayBeCalledCancelled = order.status() == Status.EXPIRED
+                ? !heard.has(Tag.CANCEL_CAUSE)
+                : order.status() == Status.FILLED && order.filled() == 0;
+        String said = heard.text(Tag.ORD_STATUS);
+        return said.equals(String.valueOf(codeOf(order.status()))) || (mayBeCalledCancelled && said.equals("4"));
+    }
+
+    private void expectStatus(FixMessage heard, @Nullable TrueOrder order) {
+        if (order == null) {
+            expect(heard, Tag.ORD_STATUS, codeOf(Status.REJECTED));
+        } else if (!hasStatusOf(heard, order)) {
+            contradict(heard, Tag.ORD_STATUS + "=" + codeOf(order.status()));
+        }
     }
 
     /** An empty value means that the tag must be absent. */
     private void expect(FixMessage heard, int tag, Object value) {
-        if (!(tag == Tag.ORD_STATUS
-                ? hasStatus(heard, value.toString())
-                : heard.text(tag).equals(value.toString()))) {
+        if (!heard.text(tag).equals(value.toString())) {
             contradict(heard, tag + "=" + value);
         }
     }

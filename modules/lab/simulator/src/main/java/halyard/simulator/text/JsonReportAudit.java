@@ -22,8 +22,11 @@ final class JsonReportAudit {
                 TextVenue.instrumentOf(report.path("instrument").asText()),
                 report.path("epoch").asInt(),
                 report.path("sequence").asLong());
-        if (Json.exact(report, report.has("reason") ? "reason" : "cancel_cause").equals("self_trade")) {
+        if (Json.exact(report, report.has("reason") ? "reason" : "cancel_cause").matches("self_trade|requote")) {
             return ofAction + "-X" + report.path("order_id").asText();
+        }
+        if (report.has("trade_sequence")) {
+            return ofAction + TrueReport.Bust.suffixOf(report.path("maker").asBoolean());
         }
         return report.has("fill_index")
                 ? ofAction
@@ -45,6 +48,14 @@ final class JsonReportAudit {
             expect(heard, "order_id", origin.sequence());
             expect(heard, "account", origin.action().account);
             checkTrade(heard, fill);
+        } else if (truth instanceof TrueReport.Bust bust) {
+            expect(heard, "client_id", bust.firstId());
+            expect(heard, "order_id", bust.order().origin().sequence());
+            expect(heard, "side", Json.wordFor(bust.order().side()));
+            expect(heard, "trade_sequence", bust.trade().sequence());
+            expect(heard, "fill_index", bust.trade().index());
+            expect(heard, "price", bust.trade().price());
+            expect(heard, "quantity", bust.trade().quantity());
         } else if (truth instanceof TrueReport.Cut cut) {
             expect(heard, cut.order().open() == 0 ? "ref_id" : "client_id", cut.firstId());
             expect(heard, "open_quantity", cut.order().open());

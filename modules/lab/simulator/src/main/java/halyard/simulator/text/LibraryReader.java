@@ -3,6 +3,7 @@ package halyard.simulator.text;
 import static halyard.simulator.text.TextVenue.MS;
 
 import halyard.client.Ack;
+import halyard.client.Bust;
 import halyard.client.ClientCore;
 import halyard.client.ClientListener;
 import halyard.client.ClientSettings;
@@ -91,6 +92,15 @@ final class LibraryReader implements AuditedClient, ClientListener {
     public void onFill(FillReport fill) {
         String ofAction = TrueReport.nameOf(fill.instrument, fill.epoch, fill.sequence);
         hear(fill.instrument, fill.position, ofAction + TrueReport.Fill.suffixOf(fill.maker, fill.fillIndex));
+    }
+
+    @Override
+    public void onBust(Bust bust) {
+        hear(
+                bust.tradeId().instrument(),
+                bust.position(),
+                TrueReport.nameOf(bust.tradeId().instrument(), bust.epoch(), bust.sequence())
+                        + TrueReport.Bust.suffixOf(bust.maker()));
     }
 
     @Override

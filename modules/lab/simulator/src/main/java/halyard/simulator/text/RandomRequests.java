@@ -2,6 +2,7 @@ package halyard.simulator.text;
 
 import static halyard.simulator.text.TextVenue.MS;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -21,6 +22,8 @@ import java.util.random.RandomGenerator;
  * draws how often requests are invalid and IDs are used again, so some runs are orderly and some are not at all.
  */
 final class RandomRequests {
+    static final String QUOTE_PREFIX = "quote";
+
     private static final int ACCOUNTS = 3;
     private static final List<ActionKind> AMENDMENTS =
             List.of(ActionKind.REPLACE, ActionKind.REPLACE, ActionKind.REPLACE, ActionKind.REDUCE, ActionKind.CANCEL);
@@ -51,7 +54,7 @@ final class RandomRequests {
         termsPercent = venue.pick(List.of(0, 0, 20, 60));
     }
 
-    void start() {
+    void start(boolean sendsQuotes) {
         if (stopped) {
             return;
         }
@@ -66,12 +69,14 @@ final class RandomRequests {
                 pipelineARun(chosen);
             }
             if (chosen instanceof HttpPipeline http && venue.oneIn(30)) {
-                massCancel(http);
+                massCancel(http, sendsQuotes && venue.oneIn(2));
+            } else if (sendsQuotes && chosen instanceof HttpPipeline http && venue.oneIn(2)) {
+                massQuote(http);
             } else if (chosen instanceof FixConnection && venue.oneIn(3)) {
                 askStatus(chosen);
             }
         }
-        venue.world.after(random.nextLong(2 * meanGapNs), this::start);
+        venue.world.after(random.nextLong(2 * meanGapNs), () -> start(sendsQuotes));
     }
 
     void stop() {
@@ -172,13 +177,29 @@ final class RandomRequests {
     }
 
     /** Its cancels are reports of the orders' own sessions. */
-    private void massCancel(HttpPipeline http) {
+    private void massCancel(HttpPipeline http, boolean ofQuotes) {
         String body = Json.object()
                 .put("client_id", "m" + ++ids)
-                .put("scope", "account")
+                .put("scope", ofQuotes ? "quotes" : "account")
                 .put("account", random.nextInt(1, ACCOUNTS + 1))
                 .toString();
         http.ask("POST /v1/orders/mass_cancel", body, answer -> {});
+    }
+
+    /** It has one entry, since an ID has no scope here. Its sides are checked as reports, on every interface. */
+    private void massQuote(HttpPipeline http) {
+        ObjectNode body = Json.object()
+                .put("client_id", QUOTE_PREFIX + ++ids)
+                .put("session", http.session)
+                .put("account", random.nextInt(1, ACCOUNTS + 1));
+        body.putArray("quotes")
+                .addObject()
+                .put("instrument", TextVenue.symbolOf(random.nextInt(1, instruments + 1)))
+                .put("bid_price", random.nextInt(99, 101))
+                .put("bid_quantity", random.nextInt(40))
+                .put("offer_price", random.nextInt(101, 103))
+                .put("offer_quantity", random.nextInt(40));
+        http.ask("POST /v1/quotes", body.toString(), answer -> {});
     }
 
     private Action newOrder() {

@@ -1,14 +1,15 @@
 package halyard.simulator.text;
 
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
+import halyard.orders.StepKind;
 
 /** An action as the history has it. Its {@code refId} is the first ID of its order, and the quantities are as it left them. */
 record Sequenced(
         Action action,
+        StepKind step,
         int shard,
         long position,
         int epoch,
@@ -34,7 +35,12 @@ record Sequenced(
     }
 
     boolean isTrigger() {
-        return action.isByVenue() && action.kind == ActionKind.REPLACE;
+        return step == StepKind.TRIGGER;
+    }
+
+    /** See {@link TrueHistory#keyOf}. */
+    String orderKey() {
+        return TrueHistory.keyOf(firstId(), orderId);
     }
 
     boolean isRefusedAmendment() {

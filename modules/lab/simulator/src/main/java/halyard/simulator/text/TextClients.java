@@ -28,9 +28,9 @@ public final class TextClients {
         requests = new RandomRequests(venue, traders);
     }
 
-    public void start() {
+    public void start(boolean sendsQuotes) {
         clients.forEach(AuditedClient::start);
-        requests.start();
+        requests.start(sendsQuotes);
     }
 
     /** They send no more requests, and keep their connections. */

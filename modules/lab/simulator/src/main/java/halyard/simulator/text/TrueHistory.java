@@ -5,8 +5,11 @@ import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
+import halyard.orders.MarketControl;
 import halyard.orders.Outcome;
 import halyard.orders.SelfTradeMode;
+import halyard.orders.Side;
+import halyard.orders.StepKind;
 import halyard.simulator.SimulationFailure;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -37,6 +40,9 @@ public final class TrueHistory {
     /** By an order's first ID, that of its last replace or reduce that was neither refused nor cancelled it. */
     private final Map<String, String> acceptedIds = new HashMap<>();
 
+    /** By instrument and order ID, since a later quote keeps a side without naming it. */
+    private final Map<List<Long>, String> sideKeys = new HashMap<>();
+
     private final Map<String, TrueReport> reportsByName = new HashMap<>();
     private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
@@ -45,15 +51,26 @@ public final class TrueHistory {
     /** What the incoming order has lost to self-trade prevention since its last report. */
     private long decrement;
 
+    /** An order is kept under its first ID, and a quote's side under its order ID too. */
+    static String keyOf(String firstId, long orderId) {
+        return firstId.startsWith(RandomRequests.QUOTE_PREFIX) ? firstId + "/" + orderId : firstId;
+    }
+
     /** Give it each shard's events in their order. */
     public void add(int shard, EventReader event) {
         if (event.kind == EventKind.ACTION && event.action.account != Integer.MAX_VALUE) {
             onAction(shard, event);
         } else if (event.kind == EventKind.FILL) {
-            onFill(event.fill.makerId.toString(), event.fill.price, event.fill.quantity);
+            onFill(
+                    keyOf(event.fill.makerId.toString(), event.fill.makerOrderId),
+                    event.fill.price,
+                    event.fill.quantity);
         } else if (event.kind == EventKind.CUT) {
-            onCut(event.cut.order.clientId.toString(), event.cut.quantity);
+            onCut(keyOf(event.cut.order.clientId.toString(), event.cut.order.orderId), event.cut.quantity);
         } else {
+            if (event.kind == EventKind.BUST) {
+                onBust(shard, event);
+            }
             return;
         }
         if (event.endsStep) {
@@ -78,6 +95,12 @@ public final class TrueHistory {
 
     List<TrueReport> reportsOf(int session, int shard) {
         return streams.computeIfAbsent(new Stream(session, shard), first -> new ArrayList<>());
+    }
+
+    List<TrueReport> fixReportsOf(int session, int shard) {
+        return reportsOf(session, shard).stream()
+                .filter(TrueReport::isSentOverFix)
+                .toList();
     }
 
     /** Without those that only FIX has. */
@@ -131,8 +154,14 @@ public final class TrueHistory {
     private void onAction(int shard, EventReader event) {
         var action = new Action();
         action.set(event.action);
+        if (event.stepKind == StepKind.OFFER) {
+            action.side = Side.SELL;
+            action.price = action.terms().offerPrice;
+            action.quantity = action.terms().offerQuantity;
+        }
         var entry = new Sequenced(
                 action,
+                event.stepKind,
                 shard,
                 event.position,
                 event.epoch,
@@ -143,12 +172,19 @@ public final class TrueHistory {
                 event.result.openQuantity,
                 event.result.filledQuantity,
                 event.result.fillCount);
-        if (!action.isByVenue() && entriesById.put(entry.id(), entry) != null) {
+        if (event.stepKind == StepKind.ACTION && entriesById.put(entry.id(), entry) != null) {
             throw new SimulationFailure("an ID was sequenced twice: " + entry);
         }
         latest = entry;
         fillIndex = 0;
-        TrueOrder before = orderAt(entry.firstId(), entry.position());
+        if (event.stepKind == StepKind.UNCROSS) {
+            return; // Its fills say all.
+        }
+        if (action.isQuote()) {
+            onQuoteSide(entry);
+            return;
+        }
+        TrueOrder before = orderAt(entry.orderKey(), entry.position());
         TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
         if (before != null && before.open() == 0 && before.filled() == 0) {
             acceptedIds.remove(entry.firstId());
@@ -167,6 +203,45 @@ public final class TrueHistory {
         }
     }
 
+    private void onQuoteSide(Sequenced side) {
+        TrueOrder order = null;
+        if (side.orderId() == side.sequence()) {
+            order = keep(TrueOrder.of(side));
+            sideKeys.put(List.of((long) side.action().instrument, side.orderId()), side.orderKey());
+        } else if (side.outcome() == Outcome.RESTED) {
+            TrueOrder kept = order(
+                    Objects.requireNonNull(sideKeys.get(List.of((long) side.action().instrument, side.orderId()))));
+            order = keep(kept.amended(side.id(), kept.price(), kept.filled() + side.action().quantity));
+        }
+        owe(new TrueReport.Ack(side, order, side.id()), side.session(), side.session());
+    }
+
+    private void onBust(int shard, EventReader event) {
+        MarketControl.Bust trade = event.bust();
+        var nothing = new Action();
+        nothing.instrument = trade.instrument();
+        var entry = new Sequenced(
+                nothing,
+                StepKind.CANCEL,
+                shard,
+                event.position,
+                event.epoch,
+                event.result.sequence,
+                Outcome.CANCELLED,
+                CancelCause.OPERATOR,
+                0,
+                0,
+                0,
+                0);
+        latest = entry;
+        for (MarketControl.Party party : List.of(trade.buyer(), trade.seller())) {
+            TrueOrder order =
+                    keep(order(keyOf(party.id().toString(), party.orderId())).busted(trade.price(), trade.quantity()));
+            int session = order.origin().session();
+            owe(new TrueReport.Bust(entry, order, order.side() != trade.takerSide(), trade), session, session);
+        }
+    }
+
     private static TrueOrder amend(TrueOrder order, Sequenced entry) {
         Action action = entry.action();
         if (entry.isRefusedAmendment() || entry.isTrigger()) {
@@ -175,7 +250,7 @@ public final class TrueHistory {
         if (entry.cancelCause() == CancelCause.EXPIRY) {
             return order.expired();
         }
-        if (entry.outcome() == Outcome.CANCELLED) {
+        if (entry.outcome() == Outcome.CANCELLED || entry.cancelCause() != CancelCause.NONE) {
             return order.cancelled(action.isByVenue() ? order.latestId() : entry.id());
         }
         return action.kind == ActionKind.REPLACE
@@ -186,7 +261,7 @@ public final class TrueHistory {
     private void onFill(String makerId, long price, long quantity) {
         Sequenced entry = Objects.requireNonNull(latest);
         tellDecrement(entry);
-        TrueOrder taker = keep(order(entry.firstId()).traded(price, quantity));
+        TrueOrder taker = keep(order(entry.orderKey()).traded(price, quantity));
         TrueOrder maker = keep(order(makerId).traded(price, quantity));
         int makerSession = maker.origin().session();
         owe(
@@ -204,13 +279,15 @@ public final class TrueHistory {
                 new TrueReport.Cut(entry, order),
                 order.origin().session(),
                 order.origin().session());
-        decrement +=
-                order(entry.firstId()).origin().action().terms().selfTrade == SelfTradeMode.DECREMENT ? quantity : 0;
+        if (!entry.action().isQuote()
+                && order(entry.firstId()).origin().action().terms().selfTrade == SelfTradeMode.DECREMENT) {
+            decrement += quantity;
+        }
     }
 
     private void tellDecrement(Sequenced entry) {
         if (decrement > 0) {
-            TrueOrder order = keep(order(entry.firstId()).cutBy(decrement));
+            TrueOrder order = keep(order(entry.orderKey()).cutBy(decrement));
             owe(
                     new TrueReport.Decrement(entry, order, fillIndex),
                     entry.session(),
@@ -220,7 +297,7 @@ public final class TrueHistory {
     }
 
     private void endStep(Sequenced entry) {
-        TrueOrder order = orderAt(entry.firstId(), entry.position());
+        TrueOrder order = orderAt(entry.orderKey(), entry.position());
         if (entry.outcome() == Outcome.RESTED || entry.outcome() == Outcome.PARKED) {
             tellDecrement(entry);
         } else if (order != null && order.open() > 0 && !entry.isRefusedAmendment()) {
@@ -232,8 +309,8 @@ public final class TrueHistory {
     }
 
     private TrueOrder keep(TrueOrder order) {
-        stepsOf(order.origin().id()).add(order);
-        statesOf(order.origin().id()).put(Objects.requireNonNull(latest).position(), order);
+        stepsOf(order.origin().orderKey()).add(order);
+        statesOf(order.origin().orderKey()).put(Objects.requireNonNull(latest).position(), order);
         return order;
     }
 

@@ -48,6 +48,11 @@ record TrueOrder(Sequenced origin, String latestId, Status status, long price, l
         return lots == open() ? cancelled(latestId) : amended(latestId, price, quantity - lots);
     }
 
+    TrueOrder busted(long tradePrice, long lots) {
+        Status next = open() > 0 && filled == lots ? Status.NEW : status;
+        return new TrueOrder(origin, latestId, next, price, quantity - lots, filled - lots, value - tradePrice * lots);
+    }
+
     TrueOrder traded(long tradePrice, long lots) {
         Status next = filled + lots == quantity ? Status.FILLED : Status.PARTLY_FILLED;
         return new TrueOrder(origin, latestId, next, price, quantity, filled + lots, value + tradePrice * lots);

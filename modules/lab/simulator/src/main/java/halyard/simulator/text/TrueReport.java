@@ -1,5 +1,6 @@
 package halyard.simulator.text;
 
+import halyard.orders.MarketControl;
 import org.jspecify.annotations.Nullable;
 
 /** What a session is owed for one step of an order. The order is as that step left it. */
@@ -17,6 +18,12 @@ sealed interface TrueReport {
     /** Of the order that it is about. */
     default String firstId() {
         return cause().firstId();
+    }
+
+    /** A mass quote's own ack tells of its sides, and of those that they replace. */
+    default boolean isSentOverFix() {
+        return !(cause().action().isQuote()
+                && (this instanceof Ack || this instanceof Cut || cause().fillCount() == 0));
     }
 
     static String nameOf(int instrument, int epoch, long sequence) {
@@ -48,7 +55,27 @@ sealed interface TrueReport {
         }
     }
 
-    /** What self-trade prevention has done to a resting order. */
+    record Bust(Sequenced cause, TrueOrder order, boolean isMaker, MarketControl.Bust trade) implements TrueReport {
+        @Override
+        public String firstId() {
+            return order.origin().id();
+        }
+
+        static String suffixOf(boolean isMaker) {
+            return isMaker ? "-M" : "-T";
+        }
+
+        @Override
+        public String suffix() {
+            return suffixOf(isMaker);
+        }
+
+        String nameOfFill() {
+            return nameOf(trade.instrument(), trade.epoch(), trade.sequence()) + Fill.suffixOf(isMaker, trade.index());
+        }
+    }
+
+    /** What a requote or self-trade prevention has done to a resting order. */
     record Cut(Sequenced cause, TrueOrder order) implements TrueReport {
         @Override
         public String firstId() {

@@ -86,7 +86,7 @@ final class WebSocketConnection extends Connection {
         switch (message.path("type").asText()) {
             case "logon_accepted" -> client.onLogonAccepted();
             case "heartbeat" -> message.path("shards").forEach(client::onHeartbeat);
-            case "fill", "restated" -> client.onReport(message);
+            case "fill", "restated", "bust" -> client.onReport(message);
             case "ack" -> onAck(message);
             case "later_generation" ->
                 client.onLaterGeneration(message.path("generation").asLong());
