@@ -8,17 +8,16 @@ import java.time.Duration;
  * @param answerLimit how long a caller may wait after submitting, and an attempt while its connection lasts
  * @param wholeHistory whether the record holds every attempt that the venue ever got, so that nothing in it can be put
  *     down to another client
- * @param plainFlow whether the venue is known to have had no terms, calls, risk limits or desk commands, so that nothing can
- *     be put down to those
  * @param threads with 1, the caller's thread does all the work
  * @param memoryBytes how much sorted evidence to keep on the heap; the rest goes to a temporary file beside the record
  */
 public record CheckSettings(
-        Duration answerLimit, boolean wholeHistory, boolean plainFlow, int threads, long memoryBytes) {
+        Duration answerLimit, boolean wholeHistory, MarketUse marketUse, int threads, long memoryBytes) {
     /** As promised. The links and a busy client get nothing on top. */
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
     /** For a small record of all that a simulated venue was sent. */
-    public static final CheckSettings SIMULATION = new CheckSettings(ANSWER_LIMIT, true, false, 1, Long.MAX_VALUE);
+    public static final CheckSettings SIMULATION =
+            new CheckSettings(ANSWER_LIMIT, true, MarketUse.AS_RECORDED, 1, Long.MAX_VALUE);
 
     private static final long HEAP_PER_THREAD = 128L << 20;
     /** More add memory and no speed, since the busiest instrument is one thread's work. */
@@ -40,20 +39,20 @@ public record CheckSettings(
         return new CheckSettings(
                 ANSWER_LIMIT,
                 false,
-                false,
+                MarketUse.AS_RECORDED,
                 (int) Math.max(1, threads),
                 Math.min(MAX_MEMORY_BYTES, runtime.maxMemory() / 8));
     }
 
     public CheckSettings withAnswerLimit(Duration limit) {
-        return new CheckSettings(limit, wholeHistory, plainFlow, threads, memoryBytes);
+        return new CheckSettings(limit, wholeHistory, marketUse, threads, memoryBytes);
     }
 
     public CheckSettings withWholeHistory(boolean whole) {
-        return new CheckSettings(answerLimit, whole, plainFlow, threads, memoryBytes);
+        return new CheckSettings(answerLimit, whole, marketUse, threads, memoryBytes);
     }
 
-    public CheckSettings withPlainFlow(boolean plain) {
-        return new CheckSettings(answerLimit, wholeHistory, plain, threads, memoryBytes);
+    public CheckSettings withMarketUse(MarketUse use) {
+        return new CheckSettings(answerLimit, wholeHistory, use, threads, memoryBytes);
     }
 }

@@ -32,6 +32,8 @@ final class Evidence {
     /** Whether the record shows any call or order with terms. Only then does the venue get the benefit of what those could hide. */
     volatile boolean hasMarket;
 
+    private volatile boolean hasBust;
+
     private final Map<Integer, MarketNews> news = new ConcurrentHashMap<>();
 
     Evidence(CheckSettings settings, Scratch scratch, long recordLength) {
@@ -42,12 +44,18 @@ final class Evidence {
         groupCount = Math.min(idPileCount, MAX_GROUPS);
     }
 
+    /** It is settled once the first pass is over. */
+    boolean isPlainFlow() {
+        return settings.marketUse() == MarketUse.NONE
+                || (settings.marketUse() == MarketUse.AS_RECORDED && !hasMarket && !hasBust);
+    }
+
     MarketNews newsOf(int instrument) {
         return news.computeIfAbsent(instrument, first -> new MarketNews());
     }
 
     void onStatus(int instrument, long position, MarketNews.Status status) {
-        if (settings.plainFlow()) {
+        if (settings.marketUse() == MarketUse.NONE) {
             return; // A call that the feed claims excuses nothing.
         }
         newsOf(instrument).statusesByPosition.put(position, status);
@@ -57,6 +65,7 @@ final class Evidence {
     }
 
     void onBust(int instrument, SeenBust bust, long now) {
+        hasBust = true;
         SeenBust first = newsOf(instrument).bustsBySequence.putIfAbsent(bust.sequence(), bust);
         if (first != null && !first.equals(bust)) {
             findings.report(Promise.ORDERED, now, "instrument " + instrument + "'s " + bust + " differs from " + first);

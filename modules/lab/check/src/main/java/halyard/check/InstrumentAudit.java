@@ -115,7 +115,7 @@ final class InstrumentAudit {
         long position = survivor.stamp.position;
         SeenAck ack = step.ack();
         boolean isAnswer = ack != null && ack.beginsAnswer();
-        boolean needsOwnPosition = evidence.settings.plainFlow() || (isAnswer && position == lastAnswerPosition);
+        boolean needsOwnPosition = evidence.isPlainFlow() || (isAnswer && position == lastAnswerPosition);
         if (previous != null
                 && (needsOwnPosition ? position <= previous.stamp.position : position < previous.stamp.position)) {
             findings.report(Promise.ORDERED, survivor, "has no later position than " + previous);

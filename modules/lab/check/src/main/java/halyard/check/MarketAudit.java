@@ -54,7 +54,7 @@ final class MarketAudit {
 
     /** Whether a risk limit, or one on the number of orders with terms, may refuse an order. */
     boolean mayHaveLimits() {
-        return !evidence.settings.plainFlow();
+        return !evidence.isPlainFlow();
     }
 
     boolean isInCall() {

@@ -65,7 +65,7 @@ final class Replay {
             AckedAction acked = step.acked.get(0);
             var explanation = new Explanation(book, market, step, events, everyIdIsKnown);
             boolean mayBeHidden =
-                    !evidence.settings.plainFlow() && !book.isWhole && (evidence.hasMarket || showsNewPeak(events));
+                    !evidence.isPlainFlow() && !book.isWhole && (evidence.hasMarket || showsNewPeak(events));
             findings.count(verdictOn(acked, explanation, mayBeHidden));
             if (acked.sentHere()) {
                 ruling = explanation.rulings.size() == 1 ? explanation.rulings.get(0) : null;
@@ -149,7 +149,7 @@ final class Replay {
         if (book != null && events != null) {
             try {
                 return book.follow(
-                        sequence, events, market.isInCall() || market.mayInterrupt(), evidence.settings.plainFlow());
+                        sequence, events, market.isInCall() || market.mayInterrupt(), evidence.isPlainFlow());
             } catch (KnownBook.ImpossibleEventException e) {
                 findings.report(Promise.RIGHT, survivor, "is impossible: " + e.getMessage());
             }

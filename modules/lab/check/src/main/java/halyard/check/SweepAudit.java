@@ -103,7 +103,7 @@ final class SweepAudit {
             case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
             case NONE, BLOCK, END_OF_DAY -> true;
             case SELF_TRADE, REQUOTE -> false;
-            default -> !evidence.settings.plainFlow();
+            default -> !evidence.isPlainFlow();
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

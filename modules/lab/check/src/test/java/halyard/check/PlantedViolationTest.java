@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 /** Each test plants one violation in a clean run, and expects it under exactly the right promises. */
 class PlantedViolationTest {
-    private static final CheckSettings ANY_FLOW = CheckSettings.SIMULATION.withWholeHistory(false);
+    private static final CheckSettings ANY_FLOW =
+            CheckSettings.SIMULATION.withWholeHistory(false).withMarketUse(MarketUse.ANY);
 
     private final ScriptedVenue venue = new ScriptedVenue();
     private final ScriptedClient alice = venue.logon(1);
@@ -486,6 +487,8 @@ class PlantedViolationTest {
 
     private void assertBrokenOnlyOnPlainFlow(String wording, Promise promise) {
         assertBroken(wording, promise);
+        assertThat(venue.check(ANY_FLOW.withMarketUse(MarketUse.AS_RECORDED)).violations())
+                .isNotEmpty();
         assertThat(venue.check(ANY_FLOW).violations()).isEmpty();
     }
 

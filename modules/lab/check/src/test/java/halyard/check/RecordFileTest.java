@@ -20,7 +20,8 @@ class RecordFileTest {
         venue.frames.remove(venue.frames(FeedUpdateDecoder.TEMPLATE_ID).get(90_000));
         Path record = write(venue, folder);
 
-        CheckResult result = Checker.check(record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, true, 4, 0));
+        CheckResult result =
+                Checker.check(record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, MarketUse.NONE, 4, 0));
 
         assertThat(result.passed()).isFalse();
         assertThat(result.count(Verdict.VERIFIED)).isGreaterThan(50_000);

@@ -179,7 +179,7 @@ final class ScriptedVenue {
     }
 
     CheckResult check(boolean wholeHistory) {
-        return check(CheckSettings.SIMULATION.withWholeHistory(wholeHistory).withPlainFlow(true));
+        return check(CheckSettings.SIMULATION.withWholeHistory(wholeHistory).withMarketUse(MarketUse.NONE));
     }
 
     CheckResult check(CheckSettings settings) {

@@ -3,6 +3,7 @@ package halyard.labcommands;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
+import halyard.check.MarketUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,10 +37,10 @@ public final class CheckCommand implements Callable<Integer> {
     boolean wholeHistory;
 
     @Option(
-            names = "--plain-flow",
+            names = "--unrecorded-market",
             description =
-                    "The venue had no orders with terms, calls, risk limits or desk commands, so nothing is put down to those.")
-    boolean plainFlow;
+                    "The flow was plain, but the venue had risk limits, desk commands or others' stops and icebergs.")
+    boolean hasUnrecordedMarket;
 
     @Spec
     @Nullable
@@ -52,7 +53,7 @@ public final class CheckCommand implements Callable<Integer> {
                 CheckSettings.standard()
                         .withAnswerLimit(Duration.ofMillis(answerLimitMs))
                         .withWholeHistory(wholeHistory)
-                        .withPlainFlow(plainFlow));
+                        .withMarketUse(hasUnrecordedMarket ? MarketUse.ANY : MarketUse.AS_RECORDED));
         Objects.requireNonNull(spec).commandLine().getOut().println(result);
         return result.passed() ? 0 : 1;
     }

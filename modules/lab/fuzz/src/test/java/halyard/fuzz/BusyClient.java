@@ -14,7 +14,10 @@ import halyard.client.Retries;
 import halyard.client.Subscription;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
+import halyard.orders.RiskChange;
+import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.runtime.Loop;
@@ -54,6 +57,8 @@ final class BusyClient {
         });
         core.orderStatus(3, 1, FuzzedVenue.resting(1).clientId, ignored());
         core.openOrders(3, 1, ignored());
+        core.risk(3, 1, ignored());
+        core.changeRisk(ClientId.of("risk-" + round), RiskChange.unfreeze(3, 1), ignored());
         core.resubmit(FuzzedVenue.resting(2), 1);
         core.submit(Actions.order(1, "maker-" + round, Side.SELL, TimeInForce.GTC, 2, 50), 2);
         core.submit(Actions.order(2, "taker-" + round, Side.BUY, TimeInForce.IOC, 2, 50), 3);
@@ -61,6 +66,22 @@ final class BusyClient {
         core.submit(Actions.order(5, "swept-" + round, Side.BUY, TimeInForce.GTC, 1, 1), 5);
         core.massCancel(MassCancel.ofAccount(5, 0, ClientId.of("all-" + round)), ignored());
         return core;
+    }
+
+    /** Of a made-up trade between two of its orders. The books keep no trades, and take the operator's word. */
+    static MarketControl.Bust bustAt(long position) {
+        int session = SessionKey.of(1, SESSION);
+        return new MarketControl.Bust(
+                1,
+                1,
+                (int) position,
+                position,
+                0,
+                50,
+                2,
+                Side.BUY,
+                new MarketControl.Party(2, session, ClientId.of("buyer"), 1),
+                new MarketControl.Party(1, session, ClientId.of("seller"), 2));
     }
 
     private static <T> Reply<T> ignored() {

@@ -8,6 +8,8 @@ import halyard.adapter.QuietClient;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BustReportDecoder;
+import halyard.clientprotocol.sbe.FeedNoticeDecoder;
 import halyard.clientprotocol.sbe.FeedUpdateDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
@@ -17,6 +19,8 @@ import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
 import halyard.clientprotocol.sbe.OpenOrdersDecoder;
 import halyard.clientprotocol.sbe.OrderStatusReplyDecoder;
+import halyard.clientprotocol.sbe.RiskChangedDecoder;
+import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.SnapshotPartDecoder;
 import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.fakeruntime.FakeDisk;
@@ -81,7 +85,11 @@ class DialledLinkFuzzTest {
         SubscribedDecoder.TEMPLATE_ID,
         SnapshotPartDecoder.TEMPLATE_ID,
         FeedUpdateDecoder.TEMPLATE_ID,
-        MassCancelledDecoder.TEMPLATE_ID
+        MassCancelledDecoder.TEMPLATE_ID,
+        BustReportDecoder.TEMPLATE_ID,
+        FeedNoticeDecoder.TEMPLATE_ID,
+        RiskReplyDecoder.TEMPLATE_ID,
+        RiskChangedDecoder.TEMPLATE_ID
     };
     /** Enough that the journal no longer reaches back to its start. */
     private static final int ORDERS_BEFORE_A_COPY = 400;
@@ -213,6 +221,7 @@ class DialledLinkFuzzTest {
         ClientCore core = BusyClient.start(garbling, FuzzedVenue.GATEWAY, venue.world.nowNs());
         client.start(unused -> core);
         venue.world.runFor(110 * MS);
+        venue.command(BusyClient.bustAt(venue.position()));
 
         assertThat(Cursors.parse(core.reportCursors().toString())).isEqualTo(core.reportCursors());
         assertThat(Cursors.parse(core.feedCursors().toString())).isEqualTo(core.feedCursors());

@@ -11,11 +11,15 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.Gateway;
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Action;
+import halyard.orders.Control;
+import halyard.orders.EncodedLists;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
 import halyard.runtime.Address;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.ChangeRulesEncoder;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.Firm;
@@ -93,6 +97,18 @@ final class FuzzedVenue {
         for (int number = 1; number <= count; number++) {
             trader.trade(resting(number));
         }
+    }
+
+    void command(Control control) {
+        byte[] bytes = EncodedLists.encode(List.of(control), Control::write);
+        Wire operator = connect(primary());
+        operator.send(ReplicaPortFuzzTest.hello());
+        operator.send(Frames.encode(frame -> new ChangeRulesEncoder()
+                .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
+                .putSettings(bytes, 0, bytes.length)
+                .limit()));
+        world.runFor(30 * MS);
+        operator.end();
     }
 
     Wire connect(Site replica) {

@@ -27,9 +27,9 @@ import org.agrona.concurrent.UnsafeBuffer;
 final class GarblingLoop implements ForwardingLoop {
     private static final int EDIT_LENGTH = 5;
     private static final int MAX_EDITS = 16;
-    // Both protocols number their answers from 20, and none is above 83.
+    // Both protocols number their answers from 20, and none is above 275.
     private static final int FIRST_ANSWER = 20;
-    private static final int ANSWERS = 64;
+    private static final int ANSWERS = 256;
     private static final int FRAMES_OF_EACH = 8;
 
     private enum Change {

@@ -3,6 +3,7 @@ package halyard.simulator;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
+import halyard.check.MarketUse;
 import halyard.check.RecordWriter;
 import halyard.check.Verdict;
 import halyard.client.Ack;
@@ -286,7 +287,8 @@ final class SimulatedVenue {
             awaitStream("the end of a client's streams", client::streamPosition);
         }
         record.close();
-        CheckResult result = Checker.check(record, CheckSettings.SIMULATION.withPlainFlow(!hasMarket));
+        CheckResult result = Checker.check(
+                record, CheckSettings.SIMULATION.withMarketUse(hasMarket ? MarketUse.ANY : MarketUse.NONE));
         if (!result.passed()) {
             throw new SimulationFailure(result.violations().toString());
         }

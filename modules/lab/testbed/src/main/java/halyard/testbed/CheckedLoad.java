@@ -5,6 +5,7 @@ import halyard.admin.Wait;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
+import halyard.check.MarketUse;
 import halyard.flow.FlowScope;
 import halyard.flow.Profile;
 import halyard.load.LiveSessions;
@@ -69,7 +70,9 @@ final class CheckedLoad {
         List<String> problems = new ArrayList<>();
         LoadReport report = send(script, onProgress, problems);
         return new Findings(
-                report, check(CheckSettings.standard().withWholeHistory(true).withPlainFlow(true), problems), problems);
+                report,
+                check(CheckSettings.standard().withWholeHistory(true).withMarketUse(MarketUse.NONE), problems),
+                problems);
     }
 
     /** The script runs on its own thread once the first rows are out. If it throws, the load stops early. */

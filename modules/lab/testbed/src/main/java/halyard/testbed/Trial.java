@@ -5,6 +5,7 @@ import halyard.admin.ShardOperator;
 import halyard.admin.Wait;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
+import halyard.check.MarketUse;
 import halyard.check.Verdict;
 import halyard.flow.FlowScope;
 import halyard.flow.FlowSource;
@@ -309,7 +310,7 @@ final class Trial {
         for (CheckedLoad load : recorded) {
             CheckSettings settings = CheckSettings.standard()
                     .withWholeHistory(firstIsRecorded && results.isEmpty())
-                    .withPlainFlow(!hasMarket);
+                    .withMarketUse(hasMarket ? MarketUse.ANY : MarketUse.NONE);
             results.add(load.check(settings, problems));
         }
         results.stream().filter(result -> !result.passed()).forEach(result -> narrator.accept(result.toString()));
