@@ -132,6 +132,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [With a shard away, a starting gateway took longer than a grace period to accept a logon](starting-gateway-outlasts-grace.md)
 - [The Python client resent changes in a random order](python-resend-undoes-replace.md)
 - [The Python client stopped for good on its own late logon](python-superseded-by-itself.md)
+- [The Java client stopped for good on its own late logon](java-superseded-by-itself.md)
 - [An attempt on a broken connection was sequenced behind the next connection's](reorder-across-reconnect.md)
 - [A mass cancel that the gateway sent again cancelled later orders](resent-mass-cancel-loses-place.md)
 - [A library's resend could swap a mass cancel and an order](resent-mass-cancel-takes-later-orders.md)

@@ -14,6 +14,16 @@ class SupersededTest {
     private final TestVenue venue = new TestVenue(Site.NORTH);
 
     @Test
+    void itIsNotStoppedByALogonThatItsOwnProgramHasGivenUp() {
+        RawClient wanted = logOn(1);
+        RawClient stray = logOn(1);
+        stray.pinging = false;
+        venue.run(2000);
+
+        assertThat(wanted.answers).containsExactly("close UNAVAILABLE");
+    }
+
+    @Test
     void itIsToldAtOnceIfBothSayWhenTheyStarted() {
         RawClient first = logOn(1);
         RawClient second = logOn(2);

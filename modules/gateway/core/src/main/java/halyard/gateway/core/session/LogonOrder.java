@@ -140,14 +140,14 @@ public final class LogonOrder {
             return taker != null && program.outranks(taker.program);
         }
 
-        /** For one that was superseded. Unless the holder says that it started later, its logon may be a dead program's. */
+        /** For one that was superseded. Unless the holder says that it started later, its logon may be a dead program's, or this one's own. */
         public Rival rival(long nowNs) {
             Ticket holder = holders.get(key);
             if (holder == null || !isShortlyBefore(holder)) {
                 return Rival.GONE;
             }
             if ((program.startedMicros != 0
-                            && holder.program.startedMicros >= program.startedMicros
+                            && holder.program.startedMicros > program.startedMicros
                             && !program.isLaterThan(holder.program))
                     || holder.hasLivedSince(holder.holdsSinceNs, nowNs)) {
                 return Rival.ALIVE;
