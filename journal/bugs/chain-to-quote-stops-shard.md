@@ -11,4 +11,4 @@ A FIX status request that named a quote got `UNREACHABLE` each time, and its gat
 
 **Cost.** None.
 
-**Test.** `ChainToQuoteTest`. The simulator's text clients send no quotes, which is why they missed it.
+**Test.** `ChainToQuoteTest`. The simulator's text clients sent no quotes then, which is why they missed it.
