@@ -177,3 +177,60 @@ Three sites and their load need more cores than one machine has, and loopback re
 3. What do 10,000 sessions at the peak see when North is cut off in silence?
 
 The smallest cluster for the first has 24 machines of 8 cores: nine engines with 12 shards, ten for gateways and five for the load. A crowd's packets filled those machines' tunnels, so the third needs more and smaller ones: six engines of 8 cores, and 26 gateways and 19 loads of 4.
+
+### A collapse at half the rate
+
+The first run, at 1.5 million a second with 16 near gateways, rejected 21%, and its hot shard acked nothing for 33 s. One machine never has so many gateways. Three costs grew with the overload that they caused:
+
+| cost | evidence | now |
+| --- | --- | --- |
+| Each link that lagged had the matcher decode its events again. | 55% of the hot matcher. | [Notes that serve any link](hot-shard.md). |
+| When a replica lagged, every worker of every gateway moved to another, which encoded the whole directory for each. | 11% of that matcher, and workers queued on one lock to decode it. | A follower names a hash of the definitions that it has, and gets none if that is current. |
+| Each rejected order's cancel missed the cache, one table after another. | 10% of the hot sequencer. | [A shortcut](hot-shard.md#cancels-of-orders-that-never-entered). |
+
+Keeping the encoded directory on the replica would have been less work. But a site's move would still have sent about 15 MB, and each worker would still have compared 2,400 listings.
+
+### Credit
+
+After the first two fixes, 4 to 5% were rejected although no thread was full. From 8 near gateways on, each had half the credit, and an ack took 35 ms here.
+Each line is one run of 12 s at 1.5 million a second, on the same hosts. The hot instrument changes at about 8 s, and in the last three lines it then fell to a shard on a slow host.
+
+| build | near gateways | credit of each | `beat_micros` | rejected in the first 6 s | in the last 3 s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| the first two fixes | 12 | 1,024 | 1,000 | 3.3% | 5.1% |
+| the same | 12 | 4,096 | 1,000 | 0 | 17% |
+| with [the ranges' thread](hot-shard.md#the-ranges-on-a-thread-of-their-own), which was dropped | 12 | 2,048 | 2,000 | 0 | 13%, and two takeovers |
+| 0.2.0 | 16 | 1,024 | 2,000 | 2.2% | 4.4% |
+
+So up to 16 near gateways now keep the whole 2,048. More credit lengthens a full sequencer's turns, and all of it may wait at one matcher, so we went no further.
+
+### Memory that was never touched
+
+On these virtual machines the first touch of a huge page took 7 ms, or 3.9 s for a gigabyte. Under a crowd, gateways' workers stood still for 150 to 840 ms at a time.
+Their heaps began at 2 GB of 4, and ZGC did not collect until 94% was used, though 740 MB was live. A profile showed threads committing pages.
+
+| option | verdict |
+| --- | --- |
+| Touch the whole heap at the start. | Up to 8 GB, or half a minute more for a restart. |
+| A fixed soft limit of 2 GB. | A gateway that keeps more than that would collect without a break. |
+| **A soft limit that follows the live data:** twice that, and 1 GB for garbage. | Chosen. Memory is also no longer given back. |
+
+Large mailbox chunks had [stalls of their own](worker-pools.md), and both were fixed before the next crowd ran. So we can't say what each gained. The longest turn of the gateways that we then looked at was 94 ms.
+
+**A wrong guess:** that the same touches stall a cold sequencer. A profile of page faults found under 30 on all twelve sequencers in a run with two takeovers.
+
+### A silent cut under 10,000 sessions
+
+Build `04defc2b` on 51 machines, with TLS, `beat_micros` 2,000 and 2 s of grace. 9,992 sessions of the Java library sent 400,000 actions a second for 30 s, with Zipf rates on each load machine.
+At 13.5 s, North's engines and gateways were cut off from all else, their clients included. It is one run.
+
+| | |
+| --- | --- |
+| before the cut | Nothing was rejected, and no shard changed primary. The p50 was 30 ms, and the p99 of each 100 ms that we looked at 43 to 83. |
+| acks resumed | after 351 ms |
+| South's and West's clients | They had rejects for under a second, 0.2% of the run's. |
+| North's clients | They had rejects for 1.5 s, and gave up 34,000 actions. Each shard had four sweeps for sessions past their grace; one shard's named 48. |
+| without North | The p50 was 105 to 130 ms, and nothing was rejected. |
+| `check`, on one instrument in 200 | Five promises held. [21 callers waited over 2 s](bugs/many-tls-sessions-answer-late.md). |
+
+A first try on the 24 machines said nothing about the cut. Half of its load machines started late, the others' tunnels were 90% busy, and the stalls above made sessions move before the cut came.
