@@ -215,7 +215,7 @@ Their heaps began at 2 GB of 4, and ZGC did not collect until 94% was used, thou
 | A fixed soft limit of 2 GB. | A gateway that keeps more than that would collect without a break. |
 | **A soft limit that follows the live data:** twice that, and 1 GB for garbage. | Chosen. Memory is also no longer given back. |
 
-Large mailbox chunks had [stalls of their own](worker-pools.md), and both were fixed before the next crowd ran. So we can't say what each gained. The longest turn of the gateways that we then looked at was 94 ms.
+Large mailbox chunks had [stalls of their own](worker-pools.md), and both were fixed before the next crowd ran. So we can't say what each gained. In that run, on other machines, a gateway's longest turn was 136 ms.
 
 **A wrong guess:** that the same touches stall a cold sequencer. A profile of page faults found under 30 on all twelve sequencers in a run with two takeovers.
 
@@ -233,4 +233,4 @@ At 13.5 s, North's engines and gateways were cut off from all else, their client
 | without North | The p50 was 105 to 130 ms, and nothing was rejected. |
 | `check`, on one instrument in 200 | Five promises held. [21 callers waited over 2 s](bugs/many-tls-sessions-answer-late.md). |
 
-A first try on the 24 machines said nothing about the cut. Half of its load machines started late, the others' tunnels were 90% busy, and the stalls above made sessions move before the cut came.
+A first try on the 24 machines said nothing about the cut. Most of its load machines started late or ran out of descriptors, the others' tunnels were 90% busy, and the stalls above made sessions move before the cut came.
