@@ -70,7 +70,7 @@ The numbers decide, unless the bounds prove them the wrong way round:
 | --- | --- |
 | [Rank 0 for a late offer](bugs/late-offer-ousts-later.md) | Built first. It needed 1 s of slack to tell a program's own tries from a rival's, and missed invented numbers. |
 | The start as the rank | No. Shards' clocks differ, and an invented number still wins. |
-| One estimate of the start | No. A logon that a paused gateway reads late would overrule ranks that are right. Bounds also need no name for a program, since none can be later than itself. |
+| One estimate of the start | No. A logon that a paused gateway reads late would overrule ranks that are right. We also thought that no program could then be later than itself, [wrongly](bugs/program-is-its-own-rival.md). |
 | Journal the start with the generation | No. It would be compared with the next primary's clock. |
 | Bounds in the primary's memory | Taken. Gateways name their sessions to a new primary anyway. It forgets only a program that has ended, and the earlier one then goes on. |
 

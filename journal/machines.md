@@ -215,7 +215,7 @@ Their heaps began at 2 GB of 4, and ZGC did not collect until 94% was used, thou
 | A fixed soft limit of 2 GB. | A gateway that keeps more than that would collect without a break. |
 | **A soft limit that follows the live data:** twice that, and 1 GB for garbage. | Chosen. Memory is also no longer given back. |
 
-Large mailbox chunks had [stalls of their own](worker-pools.md), and both were fixed before the next crowd ran. So we can't say what each gained. In that run, on other machines, a gateway's longest turn was 136 ms.
+Large mailbox chunks had [stalls of their own](crowd-tail.md), and both were fixed before the next crowd ran. So we can't say what each gained. In that run, on other machines, a gateway's longest turn was 136 ms.
 
 **A wrong guess:** that the same touches stall a cold sequencer. A profile of page faults found under 30 on all twelve sequencers in a run with two takeovers.
 

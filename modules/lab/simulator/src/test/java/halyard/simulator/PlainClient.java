@@ -26,6 +26,7 @@ import halyard.runtime.LinkHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
@@ -48,6 +49,17 @@ final class PlainClient implements LinkHandler {
 
     /** Returns once it has logged on. */
     PlainClient(SimulatedVenue venue, Site gateway, int zone, int session, OptionalLong cursor) {
+        this(venue, gateway, zone, session, cursor, client -> {});
+    }
+
+    /** {@code behindLogon} runs once the logon is written, and before it is read. */
+    PlainClient(
+            SimulatedVenue venue,
+            Site gateway,
+            int zone,
+            int session,
+            OptionalLong cursor,
+            Consumer<PlainClient> behindLogon) {
         this.venue = venue;
         this.zone = zone;
         venue.world.network().setDelay(zone, gateway.ordinal(), 25_000, 0);
@@ -72,6 +84,7 @@ final class PlainClient implements LinkHandler {
                     .seen(position));
             return logon.key(SimulatedVenue.KEY).limit();
         });
+        behindLogon.accept(this);
         venue.await("a logon", SimulatedVenue.SECOND, () -> reachable);
         pingDueNs = loop.nanoTime() + 500 * SimulatedVenue.MS;
         loop.wake();
@@ -113,10 +126,14 @@ final class PlainClient implements LinkHandler {
     }
 
     PlainClient inGeneration(long generation) {
+        return inGeneration(generation, 0);
+    }
+
+    PlainClient inGeneration(long generation, long ageMicros) {
         send(frame -> new GenerationEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .generation(generation)
-                .ageMicros(0)
+                .ageMicros(ageMicros)
                 .limit());
         return this;
     }

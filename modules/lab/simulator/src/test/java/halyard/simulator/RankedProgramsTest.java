@@ -14,6 +14,7 @@ import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,42 @@ final class RankedProgramsTest extends PlainScenario {
         run(2000);
         assertThat(older.refusals).hasSize(1);
         assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    @Test
+    void aProgramIsNotItsOwnRivalWhateverAgesItGives() {
+        long generation = 1L << Integer.SIZE;
+        PlainClient first = plainClient(Site.NORTH).inGeneration(generation, 1);
+        first.buy("a");
+        assertThat(first.awaitAnswer("a")).isEqualTo("a RESTED");
+        first.close();
+
+        PlainClient moved = plainClient(Site.SOUTH).inGeneration(generation + 1, HOUR_MICROS);
+        moved.buy("b");
+
+        assertThat(moved.awaitAnswer("b")).isEqualTo("b RESTED");
+    }
+
+    @Test
+    void anAgeThatWaitedAtAPausedGatewayStopsNoLaterProgram() {
+        FakeLoop gateway = venue.gateway(Site.NORTH).loop();
+        long newersStartNs = gateway.nanoTime() + 50 * SimulatedVenue.MS;
+        var older = new PlainClient(venue, Site.NORTH, Site.NORTH.ordinal(), 1, OptionalLong.empty(), client -> {
+            gateway.pause();
+            client.inGeneration(1L << Integer.SIZE, 1);
+            run(150);
+            gateway.resume();
+        });
+        run(200);
+        older.buy("a");
+        assertThat(older.awaitAnswer("a")).isEqualTo("a RESTED");
+
+        PlainClient newer = plainClient(Site.SOUTH);
+        run(50);
+        newer.inGeneration(2L << Integer.SIZE, (gateway.nanoTime() - newersStartNs) / 1000)
+                .buy("b");
+
+        assertThat(newer.awaitAnswer("b")).isEqualTo("b RESTED");
     }
 
     @Test
@@ -255,6 +292,10 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     /** A library that knows only the gateways of the sites given. */
+    private PlainClient plainClient(Site site) {
+        return new PlainClient(venue, site, site.ordinal(), 1, OptionalLong.empty());
+    }
+
     private final class Program implements ClientListener {
         final List<String> refusals = new ArrayList<>();
         final FakeLoop loop;

@@ -17,7 +17,8 @@ record Program(long generation, ProgramStart start, TransitClock clock) {
 
     /** False unless that is certain. */
     boolean startedAfter(Program other) {
-        return start.isAfter(other.start)
-                || clock.leastAt(start.earliestNs()) > other.clock.mostAt(other.start.latestNs());
+        return !owns(other.generation)
+                && (start.isAfter(other.start)
+                        || clock.leastAt(start.earliestNs()) > other.clock.mostAt(other.start.latestNs()));
     }
 }

@@ -32,7 +32,9 @@ final class SocketConnection extends JsonSocket {
 
     private final SocketServer server;
     private final long serial;
+    /** From before its handshake was answered, so its logon was written later. */
     private final long openedNs;
+
     final LogonOrder.Ticket ticket;
 
     private int sentSincePing;
@@ -42,11 +44,11 @@ final class SocketConnection extends JsonSocket {
 
     private int heldBytes;
 
-    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder, long serial) {
+    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder, long serial, long openedNs) {
         super(peer, decoder, "logon", PING_AFTER_NS);
         this.serial = serial;
         this.server = server;
-        openedNs = server.text.core.context.loop().nanoTime();
+        this.openedNs = openedNs;
         ticket = server.logonOrder.issue(serial, peer::silenceNs);
     }
 
@@ -162,7 +164,7 @@ final class SocketConnection extends JsonSocket {
                 logon.session() == 0 ? -serial : logon.session(), // Any number of connections may be session 0.
                 () -> peer.detach(DetachedChannel.withLogon(peer.channel(), peer, frame)),
                 worker,
-                arrived -> worker.server().takeWebSocket(arrived, serial));
+                arrived -> worker.server().takeWebSocket(arrived, serial, openedNs));
         if (!leaves) {
             close(Closing.UNAVAILABLE, PoolThread.TOO_OFTEN);
         }

@@ -70,6 +70,7 @@ public final class SocketServer {
                 return decoder;
             }
         };
+        long openedNs = text.core.context.loop().nanoTime();
         try {
             handshaker.handshake(peer.channel(), whole);
         } catch (WebSocketHandshakeException e) {
@@ -78,13 +79,14 @@ public final class SocketServer {
         peer.speak(
                 isViewer
                         ? new ViewerSocket(this, peer, decoder)
-                        : new SocketConnection(this, peer, decoder, LogonOrder.nextSerial()));
+                        : new SocketConnection(this, peer, decoder, LogonOrder.nextSerial(), openedNs));
         return true;
     }
 
     /** Goes on with a WebSocket that another thread has opened. */
-    public void resume(Peer peer, long serial) {
-        peer.speak(new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class), serial));
+    public void resume(Peer peer, long serial, long openedNs) {
+        peer.speak(
+                new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class), serial, openedNs));
         peer.channel().pipeline().addLast(peer);
     }
 }

@@ -71,9 +71,11 @@ public final class SessionGenerations {
     private ProgramStart startAt(long ageMicros) {
         Loop loop = core.context.loop();
         long logonNs = session.livenessProof.openedNs;
+        // One that was sent with its logon may have lain in the socket.
+        long sinceNs = offeredNs.orElse(Math.min(logonNs, session.livenessProof.lastNs()));
         return offeredNs.isPresent() && ageMicros <= 0
                 ? new ProgramStart(loop.clockId(), logonNs, logonNs)
-                : ProgramStart.ofAge(loop.clockId(), ageMicros, offeredNs.orElse(logonNs), loop.nanoTime());
+                : ProgramStart.ofAge(loop.clockId(), ageMicros, sinceNs, loop.nanoTime());
     }
 
     public boolean isPassedOn(int shard) {
