@@ -10,8 +10,9 @@ import java.util.Map;
  *
  * @param violations the first of each broken promise
  * @param actions how many actions got each verdict
+ * @param hasActivity whether the record has any action, report or feed; logons and heartbeats test no promise
  */
-public record CheckResult(List<Violation> violations, Map<Verdict, Long> actions) {
+public record CheckResult(List<Violation> violations, Map<Verdict, Long> actions, boolean hasActivity) {
     public boolean passed() {
         return violations.isEmpty();
     }
@@ -23,6 +24,9 @@ public record CheckResult(List<Violation> violations, Map<Verdict, Long> actions
     /** The report that the command prints. */
     @Override
     public String toString() {
+        if (passed() && !hasActivity) {
+            return "There was nothing to check: no action, report or feed was recorded.";
+        }
         var lines = new ArrayList<String>();
         for (Promise promise : Promise.values()) {
             lines.add(violations.stream()

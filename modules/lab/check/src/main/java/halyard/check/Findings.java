@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class Findings {
     private final Map<Promise, Violation> firsts = new EnumMap<>(Promise.class);
     private final Map<Verdict, LongAdder> verdicts = new EnumMap<>(Verdict.class);
+    private boolean hasActivity;
 
     Findings() {
         for (Verdict verdict : Verdict.values()) {
@@ -34,9 +35,13 @@ final class Findings {
         Objects.requireNonNull(verdicts.get(verdict)).increment();
     }
 
+    synchronized void noteActivity() {
+        hasActivity = true;
+    }
+
     synchronized CheckResult result() {
         Map<Verdict, Long> counts = new EnumMap<>(Verdict.class);
         verdicts.forEach((verdict, count) -> counts.put(verdict, count.sum()));
-        return new CheckResult(List.copyOf(firsts.values()), Collections.unmodifiableMap(counts));
+        return new CheckResult(List.copyOf(firsts.values()), Collections.unmodifiableMap(counts), hasActivity);
     }
 }

@@ -1,9 +1,16 @@
 package halyard.check;
 
+import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
+import halyard.clientprotocol.sbe.MassCancelDecoder;
+import halyard.clientprotocol.sbe.SubmitDecoder;
+import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
+import halyard.clientprotocol.sbe.SubscribedDecoder;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
+import java.util.EnumSet;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -11,6 +18,8 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** The first pass: reads one recorder's notes in order, audits each client's streams, and deals out the facts. */
 final class LaneAudit implements RecordSource.BlockHandler {
     private static final NoteKind[] KINDS = NoteKind.values();
+    private static final Set<NoteKind> ACTIVITY =
+            EnumSet.of(NoteKind.SUBMITTED, NoteKind.ATTEMPT, NoteKind.ACK, NoteKind.FILL, NoteKind.UPDATE);
 
     private final Evidence evidence;
     private final IdAudit.Dealer ids;
@@ -23,6 +32,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
     private final Int2ObjectHashMap<ConnectionAudit.Client> clients = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<ConnectionAudit> connections = new Int2ObjectHashMap<>();
     private long now;
+    private boolean sawActivity;
 
     private LaneAudit(Evidence evidence, int lane) {
         this.evidence = evidence;
@@ -44,6 +54,7 @@ final class LaneAudit implements RecordSource.BlockHandler {
             NoteKind kind = ByteReader.constant(KINDS, in.readVarInt());
             now += in.readVarLong();
             int number = in.readVarInt();
+            sawActivity |= ACTIVITY.contains(kind);
             switch (kind) {
                 case CONNECTING -> onConnecting(number, in.readVarInt());
                 case CLOSED -> {
@@ -122,8 +133,14 @@ final class LaneAudit implements RecordSource.BlockHandler {
             throw new MalformedDataException("a frame is cut short");
         }
         in.wrap(block, start + length, blockLength - start - length);
-        if (connection.onFrame(new UnsafeBuffer(block, start, length), now) == LogonAcceptedDecoder.TEMPLATE_ID) {
-            stamps.useShardCount(connection.shardCount());
+        switch (connection.onFrame(new UnsafeBuffer(block, start, length), now)) {
+            case LogonAcceptedDecoder.TEMPLATE_ID -> stamps.useShardCount(connection.shardCount());
+            case SubmitDecoder.TEMPLATE_ID,
+                    SubmitWithTermsDecoder.TEMPLATE_ID,
+                    MassCancelDecoder.TEMPLATE_ID,
+                    BustReportDecoder.TEMPLATE_ID,
+                    SubscribedDecoder.TEMPLATE_ID -> sawActivity = true;
+            default -> {}
         }
     }
 
@@ -155,5 +172,8 @@ final class LaneAudit implements RecordSource.BlockHandler {
         evidence.epochs.addAll(epochs);
         ids.finish();
         history.finish();
+        if (sawActivity) {
+            evidence.findings.noteActivity();
+        }
     }
 }

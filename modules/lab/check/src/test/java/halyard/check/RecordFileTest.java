@@ -56,6 +56,25 @@ class RecordFileTest {
     }
 
     @Test
+    void logonsAndHeartbeatsAreNoActivity() {
+        var venue = new ScriptedVenue();
+        venue.logon(1);
+        venue.heartbeats();
+        assertThat(venue.check(false).hasActivity()).isFalse();
+    }
+
+    @Test
+    void aFeedAloneIsActivityAndSoAreOrdersAlone() {
+        var watched = new ScriptedVenue();
+        watched.subscribe(true);
+        assertThat(watched.check(false).hasActivity()).isTrue();
+
+        var traded = new ScriptedVenue();
+        new RandomTrading(traded, 1).run(List.of(traded.logon(1), traded.logon(2)), List.of(), 5, false);
+        assertThat(traded.check(false).hasActivity()).isTrue();
+    }
+
+    @Test
     void theFirmsKeyIsLeftOut() {
         var record = RecordWriter.inMemory();
         run(5).writeTo(record);

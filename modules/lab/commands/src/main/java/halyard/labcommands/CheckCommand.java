@@ -55,6 +55,6 @@ public final class CheckCommand implements Callable<Integer> {
                         .withWholeHistory(wholeHistory)
                         .withMarketUse(hasUnrecordedMarket ? MarketUse.ANY : MarketUse.AS_RECORDED));
         Objects.requireNonNull(spec).commandLine().getOut().println(result);
-        return result.passed() ? 0 : 1;
+        return result.passed() && result.hasActivity() ? 0 : 1;
     }
 }
