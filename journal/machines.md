@@ -1,6 +1,6 @@
 # Separate machines
 
-[Every run](#every-run) of the present order path is below, and 0.1.0's are on [a page of their own](earlier-figures.md#separate-machines). Each experiment here is one run.
+[Every run](#every-run) of 0.2.0's order path is below, and then [those of 0.3.0](#three-million-a-second-with-one-hot-instrument). 0.1.0's are on [a page of their own](earlier-figures.md#separate-machines). Each experiment here is one run.
 
 ## The event filter
 
@@ -234,3 +234,29 @@ At 13.5 s, North's engines and gateways were cut off from all else, their client
 | `check`, on one instrument in 200 | Five promises held. [21 callers waited over 2 s](bugs/many-tls-sessions-answer-late.md). |
 
 A first try on the 24 machines said nothing about the cut. Most of its load machines started late or ran out of descriptors, the others' tunnels were 90% busy, and the stalls above made sessions move before the cut came.
+
+### The answer: no
+
+These ran on 27 machines, after all of the fixes above. There were ten engines with 8 shards, so that a near sequencer had one shard. Ten machines had two gateways each, and seven the load.
+Each is one run on a new venue, on the same hosts, with TLS, both beats at 2,000 µs and 35% on one instrument. Seeds differed, and so did the hot shards' hosts.
+
+| build | million/s | s | p50 ms | p99 ms | floor: p50, p99 | the load's lag, p99 | rejected | given up | takeovers |
+| --- | ---: | ---: | ---: | ---: | --- | ---: | ---: | ---: | ---: |
+| 0.3.0 | 1.5 | 90 | 31 | 481 | 15, 38 | 2.5 | 1.3% | 0.3% | 0 |
+| 0.3.0 | 3 | 20 | 207 | 3,240 | 11, 28 | up to 645 | 32% | 20% | 2 |
+| 0.2.0 | 3 | 20 | 49 | 2,000 | 11, 30 | 59 | 22% | 12% | 0 |
+
+`check` passed on a sample of the first, whose rejects came in a few stretches of 3 to 6 s. **At 3 million, this release does worse than the last.** What gives, in order:
+
+1. **The hot shard.** Its indexer was 68 to 82% busy over a run in which that shard was hot for about half the time, and matching waits for the indexer. 0.2.0's was 30 to 39% busy, and its sequencer 61 to 72%.
+2. **Each gateway's first worker,** at 83 to 95% for 170,000 actions a second and their retries. Its few sessions all share it, while the other workers rest.
+3. **The tunnels,** at 66 to 78% on the gateways' machines.
+
+Ten million with this skew puts 3.5 million on one book, which leaves each of its stages 285 ns an action. Each takes about three times that on our own machine. It would need:
+
+- a shard for the hot instrument alone, and so instruments placed by their load;
+- the ID checks and the indexer split by account over several threads, and the sockets on others, so that the sequencer only stamps;
+- excerpts cut by a tier of relays, and one link for each pair of machines;
+- network cards in place of tunnels.
+
+Even then the book itself is near that limit.
