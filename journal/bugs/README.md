@@ -301,6 +301,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A second `resume` could begin no new era](resume-keeps-old-era.md) †
 - [After a `resume` from a deposed primary's journal, a void cursor passed](resume-revives-deposed-tail.md)
 - [Raising `takeover_timeout_ms` by a rolling restart made gateways reject most orders](rolling-timeout.md)
+- [In the simulator, a long timeline closed a peer link again and again](sightings-outgrow-peer-link.md) †
 - [A primary with a slow disk never handed over](slow-primary-keeps-shard.md)
 - [A start waited for the archive if its checkpoint was older than the archived events](start-waits-for-archive.md)
 - [A `moved` file in a running folder vouched for its later copies](stray-moved-vouches-for-copies.md)

@@ -147,7 +147,8 @@ final class PeerLinks {
 
         private Link connect(Connection connection) {
             Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
-            return loop.connect(address, parcels.maxLength(), connection);
+            int longestFrame = Math.max(parcels.maxLength(), SightingExchange.MAX_FRAME_LENGTH);
+            return loop.connect(address, longestFrame, connection);
         }
 
         private void onDialled(Link link) {
@@ -209,6 +210,11 @@ final class PeerLinks {
                     loop.log("drops the link to " + peer.site + ": " + e.getMessage());
                     replace(null, 0);
                 }
+            }
+
+            @Override
+            public void onOversizedFrame(Link link, long length) {
+                loop.log("drops the link to " + peer.site + ": a frame of " + length + " bytes is too long");
             }
 
             @Override

@@ -25,6 +25,11 @@ final class SightingExchange {
     /** Over four minutes of a busy shard. */
     private static final int MAX_SIGHTINGS = 256;
 
+    /** An age and an epoch, as varints of up to 10 bytes, and a time. */
+    private static final int MAX_SIGHTING_LENGTH = 2 * 10 + Long.BYTES;
+
+    static final int MAX_FRAME_LENGTH = HEADER_LENGTH + MAX_SIGHTINGS * MAX_SIGHTING_LENGTH;
+
     final StampTimeline timeline = new StampTimeline();
 
     private final Standing self;
