@@ -226,7 +226,7 @@ At 13.5 s, North's engines and gateways were cut off from all else, their client
 
 | | |
 | --- | --- |
-| before the cut | Nothing was rejected, and no shard changed primary. The p50 was 30 ms, and the p99 of each 100 ms that we looked at 43 to 83. |
+| before the cut | Nothing was rejected, and no shard changed primary. The p50 was 30 ms, and the p99 of a typical 100 ms was 66, and of the worst 131. |
 | acks resumed | after 351 ms |
 | South's and West's clients | They had rejects for under a second, 0.2% of the run's. |
 | North's clients | They had rejects for 1.5 s, and gave up 34,000 actions. Each shard had four sweeps for sessions past their grace; one shard's named 48. |
