@@ -149,6 +149,10 @@ public final class FixServer implements Duty {
     }
 
     public void accept(SocketChannel channel) {
+        if (withdrawn) {
+            channel.close(); // It came while the port was closing.
+            return;
+        }
         // The oldest gives way, so that idle connections can't lock clients out.
         if (strangers.size() >= MAX_STRANGERS) {
             strangers.iterator().next().close();
@@ -173,8 +177,11 @@ public final class FixServer implements Duty {
                 listenAgain();
             }
         } else if (core.awakeNs() - reachedNs > CUT_OFF_NS) {
-            thread.atListener(FixServer::withdraw);
-            logOutAll("this gateway reaches no shard; use another");
+            // The port closes first, or a client that dials at once would log on here again.
+            thread.atListener(listener -> {
+                listener.withdraw();
+                loop.execute(() -> stir(() -> logOutAll("this gateway reaches no shard; use another")));
+            });
         }
     }
 

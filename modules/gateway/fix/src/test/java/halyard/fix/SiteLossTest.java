@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.orders.Site;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
 import java.util.HashSet;
@@ -80,10 +81,13 @@ class SiteLossTest {
             Received reject = client.next().has("35=j|380=4|372=D|379=b");
             assertThat(reject.get(20020)).isIn("NO_PRIMARY", "UNREACHABLE", "IN_DOUBT");
             client.next().has("35=5").says("use another");
-            // Another thread has the port, and may be a turn behind.
+            // The port may take a moment to close, but nobody logs on meanwhile.
             assertThatThrownBy(() -> {
                         for (int dials = 0; dials < 100; dials++) {
-                            new RawClient(venue.address(NORTH), 1).close();
+                            try (var late = new RawClient(venue.address(NORTH), client.session)) {
+                                assertThatThrownBy(() -> late.logOn(TestVenue.ACME_KEY, "141=Y"))
+                                        .isInstanceOf(UncheckedIOException.class);
+                            }
                             RawClient.pause(10);
                         }
                     })
