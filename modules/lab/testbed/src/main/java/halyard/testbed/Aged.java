@@ -48,7 +48,7 @@ final class Aged implements Scenario.Script {
         trial.start();
         FlowSource ageing = trial.flow(bulk);
         var first = new FirstIds(trial.cluster.folder(), ageing);
-        Window young = measure(spike(0), load -> {});
+        Window young = measureOrdered("new, ordered IDs");
         card.show("new, ordered IDs: p99, ms", Scorecard.p99(young));
 
         trial.say("Ageing the venue...");
@@ -64,7 +64,7 @@ final class Aged implements Scenario.Script {
     private void spikeWithOrderedIds(Window young) {
         trial.say("A spike with ordered IDs...");
         long lookups = diskLookups();
-        Window old = measure(spike(0), load -> {});
+        Window old = measureOrdered("aged, ordered IDs");
         card.atMost("aged, ordered IDs: p99, ms", Scorecard.p99(old), 1.1 * Scorecard.p99(young));
         card.atMost("aged, ordered IDs: rejected, %", old.rejectedPercent(), 0.01);
         card.show("aged, ordered IDs: disk lookups a second", (diskLookups() - lookups) / spike(0).seconds());
@@ -75,13 +75,15 @@ final class Aged implements Scenario.Script {
         Profile spike = spike(Profile.DEFAULT_UUID_SHARE);
         var probe = new CancelProbe(trial.cluster.folder(), trial.flow(bulk));
         long lookups = diskLookups();
-        Window mixed = measure(spike, load -> {
+        LoadReport report = send("random IDs", spike, load -> {
             load.awaitElapsed(WARM_UP_NS);
             long endNs = System.nanoTime() + size.seconds() * Trial.SECOND_NS;
             card.atMost(
                     "random IDs: p99 of open orders' cancels, ms", probe.p99Ms(() -> System.nanoTime() < endNs), 20);
         });
+        Window mixed = report.window(WARM_UP_NS, Long.MAX_VALUE);
         card.show("random IDs: disk lookups a second", (diskLookups() - lookups) / spike.seconds());
+        card.show("random IDs: attempts that ended unknown", (double) report.inDoubt());
         card.show("random IDs: p99, ms", Scorecard.p99(mixed));
         card.show("random IDs: rejected, % of all", mixed.rejectedPercent());
         card.show("random IDs: p99 of rejects, ms", Scorecard.p99(mixed.rejectLatency()));
@@ -105,12 +107,25 @@ final class Aged implements Scenario.Script {
         card.atMost("North's restart until it could lead, s", trial.restoreWithIndexes(), 30);
     }
 
-    private Window measure(Profile spike, Consumer<CheckedLoad> script) {
-        return trial.loadUnrecorded(
-                        trial.flow(spike),
-                        settings -> Overload.withoutRetries(settings).followUp(true),
-                        script)
-                .window(WARM_UP_NS, Long.MAX_VALUE);
+    /** Ordered IDs need few reads, so no disk excuses an Unknown. */
+    private Window measureOrdered(String stage) {
+        LoadReport report = send(stage, spike(0), load -> {});
+        requireNone(stage + ": attempts that ended unknown", report.inDoubt());
+        return report.window(WARM_UP_NS, Long.MAX_VALUE);
+    }
+
+    /** Only unknown rows are sent again, so only they could be abandoned. */
+    private LoadReport send(String stage, Profile spike, Consumer<CheckedLoad> script) {
+        LoadReport report = trial.loadUnrecorded(
+                trial.flow(spike), settings -> Overload.withoutRetries(settings).followUp(true), script);
+        requireNone(stage + ": unknown rows that were abandoned", report.abandoned());
+        return report;
+    }
+
+    private void requireNone(String what, long count) {
+        if (count > 0) {
+            trial.fail(what + ": " + count);
+        }
     }
 
     private Profile spike(double uuidShare) {
