@@ -89,6 +89,18 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertGreater(self.north.generations[-1] >> 32, self.north.generations[0] >> 32)
 
     async def test_without_an_offer_it_dials_a_cut_off_address_again_and_keeps_its_age(self) -> None:
+        gateways = self.north, self.south
+        self.north.reachable = self.south.reachable = [False, False]
+        await self.connect([self.north.url, self.south.url])
+        await until(lambda: any(len(each.ages_micros) > 1 and each.ages_micros[-1] > 1_000_000 for each in gateways))
+        self.assertEqual(self.north.generations + self.south.generations, [])
+
+        other = self.south if self.north.sessions else self.north
+        other.reachable = [True, True]
+        await until(lambda: other.generations)
+        self.assertGreater(other.ages_micros[-1], 1_000_000)
+
+    async def test_it_does_so_with_a_single_address_too(self) -> None:
         self.north.reachable = [False, False]
         await self.connect([self.north.url])
         await until(lambda: len(self.north.ages_micros) > 1 and self.north.ages_micros[-1] > 1_000_000)

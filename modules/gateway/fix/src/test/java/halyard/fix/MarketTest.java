@@ -156,6 +156,9 @@ class MarketTest extends SharedVenue {
                             .mapToObj(i -> maker.next())
                             .map(message -> message.get(297) + message.get(150)))
                     .containsExactlyInAnyOrder("4", "4", "4");
+            // This one's report is behind all of theirs, so a 297=6 would come first.
+            maker.ask(order("after", 5, symbol, "buy", "1", "1")).has("35=8|11=after|150=0");
+            maker.expectNothingMore();
         }
     }
 

@@ -129,7 +129,7 @@ class ConnectionsTest extends VenueTest {
 
     @Test
     void aFeedReaderThatFallsBehindMissesNothing() throws IOException {
-        int count = 30_000;
+        int count = 40_000;
         try (var reader = new RawSocket(north.address());
                 HalyardClient trader = HalyardClient.builder()
                         .gateway(
@@ -151,7 +151,7 @@ class ConnectionsTest extends VenueTest {
                         .mapToObj(i -> trader.submit(Request.limit(109, "I9", "n" + i, Side.BUY, 1, 1)))
                         .toList()
                         .forEach(CompletableFuture::join);
-                // It reads a quarter, since one that reads nothing for 5 s is closed.
+                // One that reads nothing for 5 s is closed. So it reads a quarter, and ends 30,000 behind.
                 feed.append(reader.frame("{'type':'ping'}").readThrough("\"order_id\":\"" + (sent + 1000) / 4 + "\""));
             }
 

@@ -8,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,6 +141,29 @@ class HttpTest extends VenueTest {
                 "{'repeat':true,'filled_quantity':'5','sequence':'3','fills':"
                         + acks.get(0).get("fills") + "}");
         assertHas(south.get("/v1/depth?instrument=I4").ok(), "{'asks':[{'price':'11','quantity':'98','orders':1}]}");
+    }
+
+    @Test
+    void aThousandPipelinedOrdersAreAnsweredInOrder() throws Exception {
+        var rested = new ArrayList<String>();
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(IntStream.range(0, 1000)
+                    .mapToObj(i -> RawSocket.post("/v1/orders", order(178, "I18", "p" + i, "sell", "1", "5")))
+                    .collect(Collectors.joining()));
+            for (int i = 0; i < 1000; i++) {
+                String answer = socket.response();
+                if (answer.startsWith("HTTP/1.1 200")) {
+                    assertThat(answer).contains("\"client_id\":\"p" + i + "\"");
+                    rested.add("p" + i);
+                } else {
+                    // It has waited a second, and expired. A reject has no ID, so the book must show whose it was.
+                    assertThat(answer).startsWith("HTTP/1.1 429").contains("\"overload\"");
+                }
+            }
+        }
+
+        assertThat(north.get("/v1/orders?account=178").ok().get("orders").findValuesAsText("client_id"))
+                .containsExactlyInAnyOrderElementsOf(rested);
     }
 
     @Test
