@@ -157,7 +157,6 @@ final class Findings {
                 out.value.subtract(bust.price(), bust.quantity());
             }
         }
-        out.status = out.filledQuantity == 0 ? OrderStatus.CANCELLED : out.status;
     }
 
     /** For what has just been put in {@link #laterEnding}. */

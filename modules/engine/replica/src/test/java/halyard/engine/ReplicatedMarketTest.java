@@ -212,9 +212,9 @@ class ReplicatedMarketTest {
 
         link.change(List.of(trades.get(0)));
         send(with(order(2, "own", Side.BUY, 1, 100), terms -> terms.selfTrade = SelfTradeMode.CANCEL_RESTING));
-        assertThat(Stream.of(ask, first).map(this::statusOf)).containsExactly("CANCELLED 6", "CANCELLED 0");
+        assertThat(Stream.of(ask, first).map(this::statusOf)).containsExactly("CANCELLED 6", "FILLED 0");
         link.change(List.of(trades.get(2), trades.get(2)));
-        assertThat(Stream.of(ask, late).map(this::statusOf)).containsExactly("CANCELLED 4", "CANCELLED 0");
+        assertThat(Stream.of(ask, late).map(this::statusOf)).containsExactly("CANCELLED 4", "FILLED 0");
 
         shard.trade(IntStream.range(0, 6000)
                 .mapToObj(i -> order(9, "filler-" + i, Side.BUY, 1, 1))
@@ -222,7 +222,7 @@ class ReplicatedMarketTest {
         killPrimaryAndRestartIt();
         assertThat(Stream.of(stop, ask, first, late).map(this::statusOf))
                 .as("from the index on disk")
-                .containsExactly("FILLED 4", "CANCELLED 4", "CANCELLED 0", "CANCELLED 0");
+                .containsExactly("FILLED 4", "CANCELLED 4", "FILLED 0", "FILLED 0");
     }
 
     @Test

@@ -43,7 +43,7 @@ final class TextSimulation {
                 world, shards, random.nextBoolean() ? shards : 1, 1, Simulation.settingsFor(world), log);
         venue.gateways.forEach(SimulatedGateway::serveText);
         // Chosen without a draw, so that the other seeds run as they always have.
-        market = seed % 9 == 0 ? new RandomMarket(venue, false) : null;
+        market = seed % 3 == 0 ? new RandomMarket(venue, false) : null;
         narrator = world.newLoop("fault", 0);
         var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
         clients = new TextClients(

@@ -86,7 +86,7 @@ final class TextMarketTest extends MarketScenario {
 
         List<String> busts = bustsHeardBy(later);
         assertThat(busts).hasSize(5);
-        assertThat(busts.get(0)).contains("|11=q1|", "|54=2|", "|39=4|", "|151=0|14=0|");
+        assertThat(busts.get(0)).contains("|11=q1|", "|54=2|", "|39=2|", "|151=0|14=0|");
         assertThat(busts.get(1)).contains("|11=q1|", "|54=1|", "|39=4|", "|151=0|14=3|6=90|");
         assertThat(busts.get(2)).contains("|11=q2|", "|54=1|", "|39=2|", "|151=0|14=495|6=80|");
         assertThat(busts.get(3)).contains("|11=q2|", "|54=2|", "|39=4|", "|151=0|14=4|6=90|");
@@ -108,6 +108,25 @@ final class TextMarketTest extends MarketScenario {
                 .singleElement()
                 .asString()
                 .contains("|11=smaller|", "|151=3|14=0|");
+    }
+
+    @Test
+    void anEndedOrderKeepsItsStatusAndLatestIdWhenAllItsFillsAreBusted() {
+        ReportLog owner = session(1);
+        Action replace = buy(1, "smaller", 4, 90);
+        replace.kind = ActionKind.REPLACE;
+        replace.refId.setText("order");
+        owner.send(buy(1, "order", 9, 90), replace);
+        session(2).send(sell(2, "hit", 4, 90));
+        owner.core.close();
+        TextCaller later = fix(1, "");
+
+        command(trades().get(0));
+        later.sendFix(1, "F", "11=late|41=order|1=1|55=I1");
+        run(300);
+
+        assertThat(bustsHeardBy(later)).singleElement().asString().contains("|11=smaller|", "|39=2|", "|151=0|14=0|");
+        assertThat(later.heard).contains("|11=late|41=smaller|39=2|");
     }
 
     private List<Control> trades() {

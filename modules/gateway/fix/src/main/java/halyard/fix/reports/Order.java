@@ -61,6 +61,8 @@ public final class Order {
     long filled;
     long open;
     public char status = NEW;
+    /** It is the venue's answer, and not what the reports have shown. */
+    boolean wasQueried;
 
     private long seenQuantity;
     private BigDecimal seenValue = BigDecimal.ZERO;
@@ -78,6 +80,7 @@ public final class Order {
     /** The venue says no side, unless the order is open. */
     public static Order asQueried(Name name, Side side, OrderStatus status, OpenOrder state, long position) {
         var order = new Order(name, state.orderId, status == OrderStatus.OPEN ? state.side : side, position);
+        order.wasQueried = true;
         switch (status) {
             case OPEN -> {
                 order.price = state.price;

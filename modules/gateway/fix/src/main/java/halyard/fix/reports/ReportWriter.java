@@ -252,13 +252,13 @@ public final class ReportWriter {
 
     /**
      * The ID that a refused amendment's order had then. Its event has that only if the order was open, and the venue keeps
-     * an ended order's only if it traded. What just this gateway remembers is left out, or a replay would differ.
+     * an ended order's only if it ended with a fill. What just this gateway remembers is left out, or a replay would differ.
      */
     private static ClientId acceptedIdAt(EventReader refusal, @Nullable Order finished) {
         Result result = refusal.result;
         if (result.openQuantity == 0
                 && finished != null
-                && finished.filled > 0
+                && (finished.wasQueried || finished.filled > 0)
                 && finished.id < result.sequence
                 && finished.name.id.equals(refusal.action.refId)) {
             return finished.latestId;

@@ -8,7 +8,6 @@ import halyard.orders.StepKind;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import halyard.simulator.text.TrueOrder.Status;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Holds each field of an ExecutionReport or OrderCancelReject against the history. */
@@ -31,16 +30,21 @@ final class FixReportAudit {
         return TextVenue.instrumentOf(report.text(report.has(Tag.SYMBOL) ? Tag.SYMBOL : Tag.ORDER_SYMBOL));
     }
 
-    /** Its ExecID, or the one that it would have. A bust's two reports count as one. */
+    /** Its ExecID, or the one that it would have. */
     static String nameOf(FixMessage report) {
         return report.has(Tag.EXEC_ID)
-                ? report.text(Tag.EXEC_ID).replaceFirst("-D$", "")
+                ? report.text(Tag.EXEC_ID)
                 : TrueReport.nameOf(instrumentOf(report), (int) report.number(Tag.EPOCH), report.number(Tag.SEQUENCE));
     }
 
+    /** Whether it is the ExecType D that follows a bust's own report. */
+    private static boolean restatesABust(FixMessage report) {
+        return nameOf(report).endsWith("-D");
+    }
+
     void check(FixMessage heard) {
-        TrueReport truth = history.report(nameOf(heard));
-        if (truth == null) {
+        TrueReport truth = history.report(nameOf(heard).replaceFirst("-D$", ""));
+        if (truth == null || (restatesABust(heard) && !(truth instanceof TrueReport.Bust))) {
             contradict(heard, "no such report");
             return;
         }
@@ -92,7 +96,9 @@ final class FixReportAudit {
 
     /** The quantities are those that it left, or the order's at some time since. */
     private void checkBust(FixMessage heard, TrueReport.Bust bust) {
-        if (!heard.text(Tag.EXEC_TYPE).equals("D")) {
+        if (restatesABust(heard)) {
+            expect(heard, Tag.EXEC_TYPE, 'D');
+        } else {
             expect(heard, Tag.EXEC_TYPE, 'H');
             expect(heard, Tag.EXEC_REF_ID, bust.nameOfFill());
             expect(heard, Tag.LAST_PX, bust.trade().price());
@@ -122,21 +128,9 @@ final class FixReportAudit {
         } else {
             checkOrder(heard, cause.isTrigger() ? 'D' : order.open() == 0 ? codeOf(order.status()) : '5', order);
         }
-        if (cause.action().hasRef() && !cause.action().isByVenue() && !namesAWhollyBustedOrder(heard, ack)) {
+        if (cause.action().hasRef() && !cause.action().isByVenue()) {
             expect(heard, Tag.ORIG_CL_ORD_ID, ack.previousId());
         }
-    }
-
-    /** The venue tells the latest ID of an ended order only while it has a fill, but its own session may remember it. */
-    private boolean namesAWhollyBustedOrder(FixMessage heard, TrueReport.Ack ack) {
-        String firstId = ack.cause().firstId();
-        return ack.cause().isRefusedAmendment()
-                && ack.cause().openQuantity() == 0
-                && List.of(firstId, ack.order() == null ? firstId : ack.order().latestId())
-                        .contains(heard.text(Tag.ORIG_CL_ORD_ID))
-                && history.stepsOf(firstId).stream()
-                        .dropWhile(step -> step.filled() == 0)
-                        .anyMatch(step -> step.filled() == 0);
     }
 
     private void checkRefusal(FixMessage heard, TrueReport.Ack ack) {
@@ -204,11 +198,9 @@ final class FixReportAudit {
         };
     }
 
-    /** Only its own report must tell an expiry from a cancel. An order whose fills were all busted counts as cancelled too. */
+    /** Only its own report must tell an expiry from a cancel. */
     private static boolean hasStatusOf(FixMessage heard, TrueOrder order) {
-        boolean mayBeCalledCancelled = order.status() == Status.EXPIRED
-                ? !heard.has(Tag.CANCEL_CAUSE)
-                : order.status() == Status.FILLED && order.filled() == 0;
+        boolean mayBeCalledCancelled = order.status() == Status.EXPIRED && !heard.has(Tag.CANCEL_CAUSE);
         String said = heard.text(Tag.ORD_STATUS);
         return said.equals(String.valueOf(codeOf(order.status()))) || (mayBeCalledCancelled && said.equals("4"));
     }
