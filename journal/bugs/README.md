@@ -333,6 +333,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The audit forgave refused handovers, and any reject of a bad FIX request](audit-was-eased.md)
 - [`check` passed answers that were up to 0.5 s late](check-allows-late-answers.md)
 - [`check` passed a record with nothing in it](empty-record-passes-check.md)
+- [`check` missed that a market order had begun a call](check-misses-market-orders-call.md)
 - [Seven fixes had no test](fixes-had-no-test.md)
 - [Not reproduced: a crash in an emptied replica's jump stalls for 0.5 s](known-14-crash-in-jump.md)
 - [`LateFixCancelsTest` failed on a slow host, with its bug absent](late-cancels-test-timed-the-compiler.md)

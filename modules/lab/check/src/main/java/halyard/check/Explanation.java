@@ -53,6 +53,9 @@ final class Explanation {
             assumes = true;
             collect(true);
         }
+        if (rulings.isEmpty() && market.assumeCallBegan()) {
+            collect(true);
+        }
         for (Ruling ruling : rulings) {
             for (Ruling.Trade trade : ruling.trades()) {
                 assumes |= KnownBook.isAnonymous(trade.maker());

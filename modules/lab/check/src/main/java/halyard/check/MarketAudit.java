@@ -2,6 +2,7 @@ package halyard.check;
 
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.orders.MarketPhase;
+import halyard.orders.Outcome;
 import halyard.referencebook.AuctionPrice;
 import halyard.referencebook.ReferenceBook;
 import halyard.referencebook.RestingOrder;
@@ -33,6 +34,8 @@ final class MarketAudit {
     private long lastPrice;
     private boolean inCall;
     private boolean endsCall;
+    /** A market order ends alike at a band and at a corridor, but only the corridor begins a call. */
+    private boolean callInDoubt;
 
     MarketAudit(Evidence evidence, int instrument) {
         this.evidence = evidence;
@@ -66,6 +69,12 @@ final class MarketAudit {
         return !inCall && atEnd.phase() == MarketPhase.VOLATILITY;
     }
 
+    /** Takes it that an earlier step of this position began the call. Returns false if none can have. */
+    boolean assumeCallBegan() {
+        inCall |= callInDoubt;
+        return callInDoubt;
+    }
+
     void beginStep(Step step, Sighting survivor) {
         if (survivor.stamp.position != position) {
             if (!dueStops.isEmpty()) {
@@ -76,6 +85,7 @@ final class MarketAudit {
             inCall = news.statusAfter(position - 1).phase().isCall();
             atEnd = news.statusAfter(position);
             endsCall = inCall && news.statusesByPosition.containsKey(position);
+            callInDoubt = false;
             uncross = null;
         }
         SeenAck ack = step.ack();
@@ -155,6 +165,7 @@ final class MarketAudit {
             }
         }
         inCall |= ruling.interrupts();
+        callInDoubt = mayInterrupt() && (endsMarketOrder(ack, ruling) || (callInDoubt && meetsNoOrder(ruling)));
         if (fault != null) {
             evidence.findings.report(Promise.RIGHT, ack == null ? survivor : ack, fault);
         }
@@ -185,6 +196,19 @@ final class MarketAudit {
             default -> true;
         };
         return fits || KnownBook.isAnonymous(order) ? null : "has a cause that doesn't suit " + order.instructions();
+    }
+
+    private static boolean endsMarketOrder(@Nullable SeenAck ack, Ruling ruling) {
+        RestingOrder order = ruling.order();
+        return ack != null
+                && !ack.isByVenue()
+                && ruling.outcome() == Outcome.CANCELLED_UNFILLED
+                && order != null
+                && order.isMarket();
+    }
+
+    private static boolean meetsNoOrder(Ruling ruling) {
+        return ruling.trades().isEmpty() && ruling.cuts().isEmpty() && ruling.outcome() != Outcome.CANCELLED_SELF_TRADE;
     }
 
     private static long priceOf(KnownBook book, long lastPrice) {

@@ -9,8 +9,10 @@ import halyard.check.Violation;
 import halyard.client.Cursors;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
+import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
 import halyard.orders.Site;
+import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
 import halyard.runtime.Address;
 import halyard.runtime.ForwardingLoop;
@@ -21,6 +23,7 @@ import java.util.List;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -64,6 +67,28 @@ final class MarketCheckTest extends MarketScenario {
         } else {
             assertThat(violations).singleElement().asString().contains(fault);
         }
+    }
+
+    @Test
+    void aStopMayWaitInACallThatAMarketOrderBegan() {
+        var session = new ReportLog(
+                venue,
+                Site.NORTH,
+                1,
+                Cursors.NONE,
+                loop -> record.recorderFor(loop).clientLoop());
+        command(new MarketControl.SetLastPrice(1, 1001), new MarketControl.SetCorridor(1, Corridor.DYNAMIC, 100));
+        Action market = sell(3, "market", 2, Action.MARKET_PRICE);
+        market.timeInForce = TimeInForce.IOC;
+        session.send(
+                buy(1, "inside", 1, 1000),
+                buy(2, "outside", 1, 900),
+                with(sell(2, "stop", 1, Action.MARKET_PRICE), terms -> terms.stopPrice = 1000),
+                market);
+        run(300);
+        record.close();
+
+        assertThat(Checker.check(record, CheckSettings.SIMULATION).violations()).isEmpty();
     }
 
     private record Changer(Loop loop, long sent, long taken) implements ForwardingLoop {
