@@ -173,6 +173,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An invalid FIX replace that named its own used ClOrdID was refused, not repeated](self-naming-invalid-skips-repeat.md)
 - [A status request behind its own order said Rejected](status-passes-order.md)
 - [Over FIX, the bust of a quote's side had OrdStatus B and no quantities](bust-of-a-quote-has-no-status.md)
+- [A wholly busted order had two statuses and two IDs](wholly-busted-order-has-two-answers.md)
 
 ## Where a session's reports start
 
@@ -359,6 +360,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A stock Philadelphia threw at its first retryable reject](long-text-stops-philadelphia.md)
 - [QuickFIX/J couldn't log on over TLS 1.3](quickfixj-cannot-log-on-over-tls.md)
 - [`/readyz` said 200 to HAProxy's default check at a gateway that was cut off](readyz-ok-to-options.md)
+- [A cut-off FIX gateway said "use another" before it closed its port](fix-logout-before-port-closes.md)
 - [On the JDK's TLS, OpenSSL's clients could not use TLS 1.2](tls12-fails-on-jdk-tls.md) †
 - [JSON and FIX clients of 0.2.0 got codes that they didn't know](new-codes-reach-released-clients.md)
 - [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
