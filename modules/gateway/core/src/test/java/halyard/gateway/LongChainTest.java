@@ -289,6 +289,21 @@ class LongChainTest {
     }
 
     @Test
+    void norIsOneThatANewOrderTookAtThisPortWhileItsReplaceWaited() {
+        RequestNote waiting = client.read(replace("b", "other"));
+        shed("head", "b");
+        venue.run(5);
+        orders.add(order("b"));
+        client.send(order("b"), null);
+        venue.run(100);
+        client.send(replace("b", "other"), waiting);
+        venue.run(100);
+
+        assertThat(endedByCancelOf("head")).doesNotContain("b");
+        assertThat(client.answers).anyMatch(answer -> answer.startsWith("cancel"));
+    }
+
+    @Test
     void aPrimaryWhoseClockIsBehindFollowsNoReuseOfAnIdThatFailedElsewhere() {
         shed("head", "failed");
         venue.run(100);

@@ -14,6 +14,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Uses a core as a text port does: it notes each action, and each ack. */
 final class TextClient {
@@ -52,7 +53,7 @@ final class TextClient {
         send(action, read(action));
     }
 
-    void send(Action action, RequestNote note) {
+    void send(Action action, @Nullable RequestNote note) {
         sent.add(action.clientId.toString());
         session.submit(sent.size() - 1, action, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2), note);
     }

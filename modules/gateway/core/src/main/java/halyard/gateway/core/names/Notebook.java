@@ -107,7 +107,7 @@ public final class Notebook {
             ofFirm.retire(id);
         }
         ClientId firstId = action.hasRef() ? action.refId.copy() : id.id();
-        note.onAck(firstId, isOriginal);
+        note.onAck(firstId, isOriginal, action.hasRef());
         if (action.kind != ActionKind.CANCEL && event.result.orderId != 0) {
             port.facts.put(id, new Fact(firstId, eraOf(core, action.instrument), note.serial));
         }

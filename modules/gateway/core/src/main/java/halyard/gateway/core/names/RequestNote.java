@@ -206,9 +206,11 @@ public final class RequestNote {
     }
 
     /** Its ID has been sequenced. A request that gets another order's ack as a repeat will count as failed. */
-    void onAck(ClientId firstId, boolean isOriginal) {
+    void onAck(ClientId firstId, boolean isOriginal, boolean isOfAmendment) {
         for (RequestNote note = this; note != null; note = note.earlier) {
-            if (note.state == State.UNANSWERED && (isOriginal || note.root.equals(firstId))) {
+            // A new order waits for no earlier request with its ID, so its ack may find one still unanswered.
+            boolean mayHaveMadeIt = isOriginal && (isOfAmendment || !note.isAmendment());
+            if (note.state == State.UNANSWERED && (mayHaveMadeIt || note.root.equals(firstId))) {
                 note.state = State.ACKED;
                 note.unlink();
             }
