@@ -148,6 +148,7 @@ public final class FixServer implements Duty {
         return Math.min(dueNs, stirred.isEmpty() ? (idle ? dueNs : nextTickNs) : nowNs + POLL_NS);
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored") // Nothing more can be done if closing fails.
     public void accept(SocketChannel channel) {
         if (withdrawn) {
             channel.close(); // It came while the port was closing.
