@@ -285,6 +285,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
 - [Damage in a journal's last second passed for a torn write](known-02-last-second.md)
 - [When every disk was slow, a change of primary waited for sync after sync](known-13-slow-syncs-stop-acks.md)
+- [Open: on two slow cores, the demo misses its time limits](demo-on-two-slow-cores.md)
 - [Open: a shard that is far past its capacity changes primary with no fault](known-15-cold-venue-takeovers.md)
 - [With a lowered memory budget, an engine could not start on its own folder](known-16-lowered-budget.md)
 - [A limit: with the standby far behind, a takeover needs over 2 s](known-27-standby-far-behind.md)
