@@ -19,6 +19,24 @@ public final class FeatureLevel {
     /** An era's start leaves a {@link HistoryCut}. */
     public static final int CUTS = 6;
 
+    /** A bust's event has the state of each of its orders. */
+    public static final int DESCRIBED_BUSTS = 7;
+
+    /** A shard numbers its protections' trips, and stores which of other shards' it has obeyed. */
+    public static final int STORED_TRIPS = 7;
+
+    /** An operator's command has an identity, and a call has one way to end. */
+    public static final int IDENTIFIED_CALLS = 7;
+
+    /** When the books' clock steps back, their timers move with it. */
+    public static final int SHIFTED_TIMERS = 7;
+
+    /** Positions are counted without a cap. */
+    public static final int COUNTED_POSITIONS = 7;
+
+    /** A session's record says who holds it. */
+    public static final int SESSION_HOLDERS = 7;
+
     /**
      * The first that came with rolling upgrades. Until an operator raises it, this release writes only what that level had,
      * and works with nodes that know no later one.
@@ -26,7 +44,7 @@ public final class FeatureLevel {
     public static final int OLDEST_PEER = 6;
 
     /** The highest that this release knows. It is also the version in the header of each frame between nodes. */
-    public static final int CURRENT = 6;
+    public static final int CURRENT = 7;
 
     private FeatureLevel() {}
 
