@@ -23,6 +23,16 @@ public final class Rules {
     private long gatewayHash;
     private long definitionsHash;
     private long guardHash;
+    private int featureLevel = FeatureLevel.CURRENT;
+
+    /** The {@link FeatureLevel} that matching keeps to. Outside a shard it is the latest. */
+    public int featureLevel() {
+        return featureLevel;
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
+    }
 
     /** Returns whether it changed anything. */
     public boolean apply(Setting setting) {

@@ -47,6 +47,7 @@ public final class MatchedState {
     public MatchedState(Books books, SessionRecords sessions) {
         this.books = books;
         this.sessions = sessions;
+        books.rules().setFeatureLevel(featureLevel);
     }
 
     public static MatchedState empty(long hashSeed, BookMemory memory) {
@@ -61,6 +62,7 @@ public final class MatchedState {
     public void raiseFeatureLevel(int level) {
         FeatureLevel.requireKnown(level);
         featureLevel = Math.max(featureLevel, level);
+        books.rules().setFeatureLevel(featureLevel);
         if (level >= FeatureLevel.TRAILS) {
             books.keepTrails();
             hasAllTrails |= books.openOrderCount() == 0;
