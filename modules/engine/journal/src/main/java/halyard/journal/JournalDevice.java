@@ -4,11 +4,12 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
 import halyard.runtime.FileIdentity;
-import halyard.runtime.FolderTree;
 import java.io.IOException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -38,17 +39,20 @@ public final class JournalDevice {
         Path wanted = dataFolder;
         if (device != null) {
             requireDurableFolder(device);
-            wanted = isOwn && device.equals(present.getParent()) ? present : Files.createTempDirectory(device, prefix);
+            wanted = isOwn && Files.isSameFile(device, present.resolve(".."))
+                    ? device.resolve(nameOf(present.toRealPath()))
+                    : Files.createTempDirectory(device, prefix);
         }
         var disk = new FileDisk(wanted);
-        if (!wanted.equals(present)) {
+        boolean moves = !Files.isSameFile(wanted, present);
+        if (moves) {
             copyLog(present, wanted);
         }
         if (device != null) {
             link(dataFolder, wanted);
         }
-        if (isOwn && !wanted.equals(present)) {
-            FolderTree.delete(present);
+        if (isOwn && moves) {
+            deleteFormerLog(present);
         }
         return disk;
     }
@@ -101,6 +105,18 @@ public final class JournalDevice {
             disk.rename(DRAFT, CommitLog.NAME);
         }
         disk.syncFolder();
+    }
+
+    /** Nothing else goes, since a setting may have put this node's new log in the same folder, or another node's. */
+    private static void deleteFormerLog(Path folder) throws IOException {
+        for (String name : List.of(CommitLog.NAME, CommitLog.UNFINISHED, DRAFT)) {
+            Files.deleteIfExists(folder.resolve(name));
+        }
+        try {
+            Files.delete(folder);
+        } catch (DirectoryNotEmptyException inUse) {
+            // It stays for what else it holds.
+        }
     }
 
     private static void link(Path dataFolder, Path logFolder) throws IOException {

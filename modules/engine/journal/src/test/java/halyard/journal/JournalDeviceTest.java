@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +56,40 @@ class JournalDeviceTest {
 
         assertThat(mount).isEmptyDirectory();
         assertThat(other).isEmptyDirectory();
+    }
+
+    @Test
+    void noSettingDeletesALog() throws IOException {
+        TestJournal own = startWithABatch(data);
+        setting = folderOfLog(data);
+        assertRestartsWhole(own);
+        logABatch(own);
+
+        setting = Files.createDirectory(folderOfLog(data).resolve("below"));
+        assertRestartsWhole(own);
+        logABatch(own);
+
+        setting = Files.createSymbolicLink(root.resolve("alias"), folderOfLog(data));
+        assertRestartsWhole(own);
+        logABatch(own);
+
+        setting = folderOfLog(data).resolve("..");
+        assertRestartsWhole(own);
+        assertRestartsWhole(own);
+    }
+
+    @Test
+    void aMoveLeavesAnotherNodesLogInTheOldFolder() throws IOException {
+        TestJournal own = startWithABatch(data);
+        setting = folderOfLog(data);
+        Path shared = setting;
+        TestJournal neighbour = startWithABatch(root.resolve("neighbour"));
+
+        setting = null;
+        assertRestartsWhole(own);
+
+        setting = shared;
+        assertRestartsWhole(neighbour);
     }
 
     @Test
@@ -137,6 +172,11 @@ class JournalDeviceTest {
         own.journal.state().setIncomplete(false);
         logABatch(own);
         return own;
+    }
+
+    private static Path folderOfLog(Path dataFolder) throws IOException {
+        return Objects.requireNonNull(
+                dataFolder.resolve(CommitLog.NAME).toRealPath().getParent());
     }
 
     private static void logABatch(TestJournal own) {
