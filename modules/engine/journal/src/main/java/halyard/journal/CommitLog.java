@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CommitLog {
     public static final String NAME = "commit-log";
-    private static final String UNFINISHED = NAME + ".unfinished";
+    static final String UNFINISHED = NAME + ".unfinished";
 
     private final Disk disk;
     private final DiskFile file;
@@ -38,7 +38,8 @@ public final class CommitLog {
     private final UnsafeBuffer fillingView;
     private int filled;
     private int fillingAt;
-    private boolean draining;
+    private volatile boolean draining;
+    private volatile long endedWrites;
 
     /** Blocks. Nothing is overwritten until each of the journals has filed what an earlier run left here for it. */
     public CommitLog(Disk disk, JournalSettings settings, int journals) {
@@ -139,6 +140,7 @@ public final class CommitLog {
             write(takeFilled());
             int count = 0;
             synchronized (this) {
+                endedWrites++;
                 more = filled > 0;
                 for (int i = 0; i < lanes.size(); i++) {
                     Lane lane = lanes.get(i);
@@ -256,6 +258,26 @@ public final class CommitLog {
             }
             worker.run(drain, onDrained);
             return true;
+        }
+
+        /** Whether any journal's write is under way. */
+        boolean isLogBusy() {
+            return draining;
+        }
+
+        long endedLogWrites() {
+            return endedWrites;
+        }
+
+        /** Has an idle log write only its notes, which shows whether its device works. */
+        void probe() {
+            synchronized (CommitLog.this) {
+                if (draining || !hasRoom(0)) {
+                    return;
+                }
+                draining = true;
+            }
+            worker.run(drain, onDrained);
         }
 
         private void onDrained() {

@@ -15,6 +15,9 @@ public final class Journal {
     /** No later write vouches for a journal's last one, so a pause is used to note it. */
     private static final long PAUSE_BEFORE_NOTE_NS = 60_000_000;
 
+    /** Longer than a takeover may take, so no slow disk that still counts is called hung. */
+    public static final long HUNG_AFTER_NS = 2_000_000_000;
+
     private final Disk disk;
     private final JournalSettings settings;
     private final ReplicaIdentity identity;
@@ -25,6 +28,9 @@ public final class Journal {
     private final TailRing ring;
     private final SegmentWriter writer;
     private final GroupCommit commit;
+    private final CommitLog.Lane lane;
+    private final DeviceWatch dataDevice;
+    private final DeviceWatch logDevice;
     private final Batch checker;
     private long start;
     private long end;
@@ -64,7 +70,9 @@ public final class Journal {
         stamp = new Stamp(loop, disk, state, segments);
         ring = new TailRing(disk, settings);
         writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, this::testify);
-        CommitLog.Lane lane = log.join(loop, witness, logSize);
+        lane = log.join(loop, witness, logSize);
+        dataDevice = new DeviceWatch(loop.nanoTime());
+        logDevice = new DeviceWatch(loop.nanoTime());
         commit = new GroupCommit(loop, settings, state, ring, writer, lane, this::noteSynced);
         checker = new Batch(settings.maxBatch());
         moveTo(checkpoint);
@@ -130,6 +138,11 @@ public final class Journal {
     /** Whether the disk has the whole journal and the state file as they are now. */
     public boolean isDurable() {
         return synced() == end && state.isDurable();
+    }
+
+    /** Whether a write to the journal's folder, or one to the commit log, has lasted over {@link #HUNG_AFTER_NS}. */
+    public boolean hasHungDevice() {
+        return dataDevice.isHung() || logDevice.isHung();
     }
 
     public int lastChecksum() {
@@ -294,6 +307,7 @@ public final class Journal {
             stamp.renew();
             stamp.removeStrayWord();
         }
+        watchDevices(nowNs);
         long reusableBefore = Math.min(neededFrom, writer.filesInUseFrom());
         forgetBefore(reusableBefore - segments.positionOf(reusableBefore));
         return Math.min(commit.fileLogged(nowNs), segments.work(nowNs, reusableBefore, filed()));
@@ -302,6 +316,17 @@ public final class Journal {
     /** The end of the last batch that is in the segments. */
     long filed() {
         return writer.filed();
+    }
+
+    private void watchDevices(long nowNs) {
+        dataDevice.look(nowNs, writer.isBusy(), writer.endedWrites());
+        logDevice.look(nowNs, lane.isLogBusy(), lane.endedLogWrites());
+        if (!notesWait && dataDevice.needsProbe()) {
+            state.repeatNote();
+        }
+        if (!notesWait && logDevice.needsProbe()) {
+            lane.probe();
+        }
     }
 
     private long endToSync() {

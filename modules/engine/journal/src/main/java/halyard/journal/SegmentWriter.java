@@ -29,6 +29,7 @@ final class SegmentWriter {
     private int stagedPromised;
     private int stagedIncarnation;
     private boolean busy;
+    private long endedWrites;
     private long writingTo;
     private long written;
     private long filed;
@@ -60,6 +61,10 @@ final class SegmentWriter {
     /** The first offset whose file may yet be written. A write under way can lie far behind an adopted checkpoint. */
     long filesInUseFrom() {
         return busy && stagedFile != null ? Math.min(stagedOffset, filed) : filed;
+    }
+
+    long endedWrites() {
+        return endedWrites;
     }
 
     boolean isBusy() {
@@ -118,6 +123,7 @@ final class SegmentWriter {
 
     private void onWritten() {
         busy = false;
+        endedWrites++;
         state.onWritten();
         witness.setState(stagedPromised, stagedIncarnation);
         written = writingTo;

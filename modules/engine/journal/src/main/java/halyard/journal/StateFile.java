@@ -234,6 +234,11 @@ public final class StateFile {
         dirty = binds;
     }
 
+    /** Has the state written again as it is, which shows whether its disk works. */
+    void repeatNote() {
+        hasNote = true;
+    }
+
     int segmentSize() {
         return segmentSize;
     }

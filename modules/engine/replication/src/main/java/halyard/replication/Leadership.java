@@ -153,7 +153,7 @@ final class Leadership {
     /** Why {@link #work} named a successor. */
     String reasonToLeave(Peer successor, long nowNs) {
         if (isUnfit(nowNs)) {
-            return "its ID index is not whole";
+            return journal.hasHungDevice() ? "one of its disks is stuck" : "its ID index is not whole";
         }
         if (isStuck(nowNs)) {
             return "its disk or matcher is stuck, or too slow";

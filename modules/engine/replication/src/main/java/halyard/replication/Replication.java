@@ -121,9 +121,9 @@ public final class Replication {
         leadership.onVenueWork(total, nowNs);
     }
 
-    /** Such a replica would keep orders waiting, so it leads only while no peer can. */
+    /** Such a replica would keep orders waiting, so it leads only while no peer can. One with a hung device always is. */
     public void setUnfit(boolean unfit) {
-        self.unfit = unfit;
+        self.unfit = unfit || journal.hasHungDevice();
     }
 
     /** The replica adds its own sightings of final batches, and the peers' come by themselves. */

@@ -4,9 +4,6 @@ import halyard.journal.Journal;
 
 /** Notices a disk that has stopped. A backup matches from memory, so nothing else shows that it is no copy any more. */
 public final class SyncWatch {
-    /** Longer than a takeover may take, so no slow disk that still counts is called stuck. */
-    private static final long LIMIT_NS = 2_000_000_000;
-
     private final Journal journal;
     private long synced;
     private long movedNs = Long.MAX_VALUE;
@@ -23,7 +20,7 @@ public final class SyncWatch {
         } else {
             movedNs = Math.min(movedNs, nowNs);
         }
-        stuck = movedNs < nowNs - LIMIT_NS;
+        stuck = movedNs < nowNs - Journal.HUNG_AFTER_NS || journal.hasHungDevice();
     }
 
     public boolean isStuck() {
