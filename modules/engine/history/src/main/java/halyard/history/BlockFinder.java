@@ -53,9 +53,14 @@ final class BlockFinder {
         return 0;
     }
 
-    /** Throws for the first damaged block on the way to this offset. It passes an offset inside a good block. */
-    void verifyThrough(long offset) {
-        walk(segments.startOfFileWith(offset), Long.MAX_VALUE, offset + 1);
+    /** Whether an intact block lies across this offset. Throws for the first damaged block on the way to it. */
+    boolean isInsideBlock(long offset) {
+        long fileStart = segments.startOfFileWith(offset);
+        long reached = Math.max(fileStart, walk(fileStart, Long.MAX_VALUE, offset + 1));
+        while (reached < offset) {
+            reached += EventBlock.length(reader.buffer(), reader.load(reached));
+        }
+        return reached > offset;
     }
 
     private long walk(long fileStart, long position, long limit) {

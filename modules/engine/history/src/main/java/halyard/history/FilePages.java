@@ -121,7 +121,10 @@ final class FilePages {
             if (length > 0 || e.archived) {
                 throw e;
             }
-            finder.verifyThrough(offset); // It may just be that no block starts there.
+            // Only a good block across the offset proves that none starts there. Otherwise the failure has passed.
+            if (!finder.isInsideBlock(offset)) {
+                copy(maxLength);
+            }
         }
     }
 

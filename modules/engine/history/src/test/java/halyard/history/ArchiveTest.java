@@ -38,6 +38,22 @@ final class ArchiveTest {
     }
 
     @Test
+    void aReadThatFailsOnceIsNotTakenForAnOffsetWithoutABlock() {
+        Replica replica = archived(1);
+        int offset = replica.market.blockOffsets.get(5);
+
+        replica.counted.failingReads.set(1);
+        assertThat(replica.page(then -> replica.history.read(offset, 1000, then))
+                        .length())
+                .isPositive();
+        assertThat(replica.counted.failingReads).hasValue(0);
+
+        assertThat(replica.page(then -> replica.history.read(offset + 1, 1000, then))
+                        .length())
+                .isEqualTo(PageCallback.NO_BLOCK);
+    }
+
+    @Test
     void aFolderFromBeforeTheArchiveIsMovedAndItsIndexCanBeRebuiltFromThere() {
         var replica = new Replica(2);
         replica.repairs = false;

@@ -2,6 +2,8 @@ package halyard.history;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,10 +14,18 @@ class CountingDisk implements Disk {
     final AtomicLong bytesRead = new AtomicLong();
     final AtomicLong bytesWritten = new AtomicLong();
 
+    /** So many of the next reads of the archive fail. */
+    final AtomicLong failingReads;
+
     private final Disk disk;
 
     CountingDisk(Disk disk) {
+        this(disk, new AtomicLong());
+    }
+
+    private CountingDisk(Disk disk, AtomicLong failingReads) {
         this.disk = disk;
+        this.failingReads = failingReads;
     }
 
     /** Each read of a run or slice goes through here. */
@@ -29,6 +39,14 @@ class CountingDisk implements Disk {
     public DiskFile open(String name) {
         DiskFile file = disk.open(name);
         return name.startsWith(Run.PREFIX) ? new Counted(file, name) : file;
+    }
+
+    @Override
+    public DiskFile openToRead(String name) {
+        if (failingReads.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+            throw new UncheckedIOException(new IOException("cannot read " + name));
+        }
+        return disk.openToRead(name);
     }
 
     @Override
@@ -63,7 +81,7 @@ class CountingDisk implements Disk {
 
     @Override
     public Disk folder(String name) {
-        return disk.folder(name);
+        return new CountingDisk(disk.folder(name), failingReads);
     }
 
     @Override
