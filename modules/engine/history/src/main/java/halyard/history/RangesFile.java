@@ -86,18 +86,23 @@ final class RangesFile {
     private @Nullable IdRanges load(IdRanges.Layout wanted, long logEnd) {
         try (DiskFile file = storage.disk.open(NAME)) {
             long[] header = FileHeader.read(file, NAME);
-            if (header == null || header[0] != wanted.seed() || header[4] > logEnd) {
+            if (header == null || header[0] != wanted.seed() || endIn(header) > logEnd) {
                 return null;
             }
             var layout = layoutIn(header);
             if (layout.bytes() >= 2 * wanted.bytes() || wanted.bytes() >= 2 * layout.bytes()) {
                 return null;
             }
-            var loaded = new IdRanges(storage, layout, header[4]);
+            var loaded = new IdRanges(storage, layout, endIn(header));
             return readRecords(storage, file, header, (content, number) -> restore(loaded, content, number))
                     ? loaded
                     : null;
         }
+    }
+
+    /** How much of the log a file with this header covers. */
+    static long endIn(long[] header) {
+        return header[4];
     }
 
     private static IdRanges.Layout layoutIn(long[] header) {
@@ -124,7 +129,7 @@ final class RangesFile {
             int length = record.view.getInt(LENGTH_OFFSET);
             if (length < CONTENT_OFFSET
                     || length > read
-                    || record.view.getInt(0) != checksum(record, length, position, header[4])) {
+                    || record.view.getInt(0) != checksum(record, length, position, endIn(header))) {
                 return false;
             }
             then.accept(record.view, record.view.getInt(NUMBER_OFFSET));
@@ -153,10 +158,10 @@ final class RangesFile {
                 long[] header = FileHeader.read(file, NAME);
                 if (header != null
                         && layoutIn(header).equals(ranges.layout)
-                        && wish.isMetBy(0, header[4])
-                        && header[4] > ranges.added()
+                        && wish.isMetBy(0, endIn(header))
+                        && endIn(header) > ranges.added()
                         && readRecords(storage, file, header, (content, number) -> restore(ranges, content, number))) {
-                    end = header[4];
+                    end = endIn(header);
                     ranges.skipTo(end);
                     storage.disk.rename(IndexExchange.DRAFT, NAME);
                     storage.disk.syncFolder();

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -125,6 +126,30 @@ public final class StoredHistory implements AutoCloseable {
     public long nextFileAfter(long offset) {
         int next = segments.indexOf(offset) + 1;
         return next < segments.count() ? segments.start(next) : end;
+    }
+
+    /**
+     * The first offset before a limit at which an intact block should start and doesn't, or -1. It skips what is archived.
+     *
+     * @param bytesElsewhere the size of a file that is left out on purpose, by its name, and 0 for any other
+     */
+    public long firstBreakBefore(long limit, ToLongFunction<String> bytesElsewhere) {
+        for (long offset = 0; offset < limit; ) {
+            Stub stub = segments.stubs.at(offset);
+            int block = stub == null ? find(offset) : -1;
+            if (stub != null) {
+                offset = stub.end();
+            } else if (block >= 0) {
+                offset += EventBlock.length(buffer(), block);
+            } else {
+                long leftOut = bytesElsewhere.applyAsLong(Segments.name(offset)) - FileHeader.LENGTH;
+                if (leftOut <= 0) {
+                    return offset;
+                }
+                offset += leftOut;
+            }
+        }
+        return -1;
     }
 
     /** Those that are not archived. */

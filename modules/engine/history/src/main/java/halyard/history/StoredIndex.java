@@ -28,6 +28,23 @@ public final class StoredIndex {
                 .toList();
     }
 
+    /** Those of the {@link #files} that cover events past an offset. */
+    public List<String> filesReachingPast(long offset) {
+        return files().stream().filter(name -> endOf(name) > offset).toList();
+    }
+
+    /** It is 0 for the seed, and for a file that is too damaged to tell. */
+    private long endOf(String name) {
+        try (DiskFile file = folder.disk.open(name)) {
+            if (name.startsWith(Run.PREFIX)) {
+                Run run = Run.in(file, name);
+                return run == null ? 0 : run.end;
+            }
+            long[] header = FileHeader.read(file, name);
+            return header != null && name.equals(RangesFile.NAME) ? RangesFile.endIn(header) : 0;
+        }
+    }
+
     /** Reads the whole of one of the {@link #files}. */
     public boolean isIntact(String name) {
         DiskFile file = folder.open(name);
@@ -56,7 +73,12 @@ public final class StoredIndex {
      * gone, only makes it lower.
      */
     public long searchStart(int account, int instrument, ClientId id) {
-        long covered = 0;
+        return searchStart(account, instrument, id, 0);
+    }
+
+    /** The same for the events from a block's offset on. It passes no bust of the ID's order either. */
+    public long searchStart(int account, int instrument, ClientId id, long from) {
+        long covered = from;
         List<String> names =
                 files().stream().filter(name -> name.startsWith(Run.PREFIX)).toList();
         for (String name : names) {
@@ -67,7 +89,7 @@ public final class StoredIndex {
                 }
                 long hash = run.hasher.hash(account, instrument, id);
                 if (run.start <= covered && run.end > covered && run.hashes.includes(hash)) {
-                    long first = firstOffsetWith(run, hash);
+                    long first = firstOffsetWith(run, hash, from);
                     if (first < run.end) {
                         return run.thin == null ? first : Math.max(covered, firstBlockInStretch(first, names));
                     }
@@ -81,11 +103,14 @@ public final class StoredIndex {
     }
 
     /** That of a block, or in a thin run that of a stretch. */
-    private long firstOffsetWith(Run run, long hash) {
+    private long firstOffsetWith(Run run, long hash, long from) {
         long first = run.end;
         cursor.seek(run, hash, hash);
         while (cursor.next()) {
-            first = Math.min(first, Place.blockOffset(cursor.place));
+            long offset = Place.blockOffset(cursor.place);
+            if (offset + (1L << run.plan.stretchBits()) > from) {
+                first = Math.min(first, offset);
+            }
         }
         return first;
     }

@@ -84,7 +84,7 @@ public final class Backup {
         UUID id = UUID.randomUUID();
         var saved = new ArrayList<Saved>();
         try (var draft =
-                new DraftFolder(target, replicas.stream().map(Replica::folder).toList())) {
+                DraftFolder.named(target, replicas.stream().map(Replica::folder).toList())) {
             for (Replica replica : replicas) {
                 try (var from = new ReadOnlyDisk(replica.folder())) {
                     saved.add(new Backup(replica, from, draft, after).save(id, asIs));
@@ -116,10 +116,11 @@ public final class Backup {
                         : null;
         Set<String> indexPaths = copyHistory(end.historyOffset(), indexSource == null);
         Verifier.Report report = Verifier.verifyAfter(
-                copy, known, inherited.stream().map(Manifest.Entry::path).collect(Collectors.toSet()));
+                copy, known, inherited.stream().collect(Collectors.toMap(Manifest.Entry::path, Manifest.Entry::bytes)));
         if (!report.findings().isEmpty()) {
             throw original.damage(report.findings().get(0));
         }
+        report.verified().trimIndexOf(copy);
         // Only final events reach a history, and the verifier has held this one against the journal.
         if (copy.ask(StoredHistory::end) >= end.historyOffset()) {
             StoredJournal.markCopyFinal(to.folder("journal"), original.owner(), end.anchor());
@@ -208,7 +209,7 @@ public final class Backup {
                     copyIfThere(Archive.of(from.history()), Archive.of(history), name, Long.MAX_VALUE);
                 }
             }
-            // A start rebuilds what is missing from the index, and drops what lies past the log.
+            // A start rebuilds what is missing from the index.
             List<String> index = withIndex ? stored.index().files() : List.of();
             index.forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
             return index.stream().map(name -> HISTORY + name).collect(Collectors.toSet());

@@ -10,13 +10,17 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** A private folder that gets its name only once it is whole and on disk. Closing it any sooner deletes it. */
 final class DraftFolder implements AutoCloseable {
     static final String VENUE_FILE = "venue.toml";
 
+    private static final String OF_A_NEW_FILE_SYSTEM = "lost+found";
     private static final int CHUNK = 1 << 20;
 
     /** A large flush would delay the journals on the same disk. */
@@ -24,21 +28,45 @@ final class DraftFolder implements AutoCloseable {
 
     final Path path;
     private final Path target;
+    private final Path home;
     private final ByteBuffer chunk;
 
-    /** It may lie inside none of its {@code sources}. */
-    DraftFolder(Path name, Collection<Path> sources) throws IOException {
+    private DraftFolder(Path name, boolean fillsTarget, Collection<Path> sources) throws IOException {
         target = name.toAbsolutePath().normalize();
-        if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
-            throw new IllegalArgumentException(name + " is there already; give a new folder");
-        }
+        home = fillsTarget ? target : Objects.requireNonNull(target.getParent());
         for (Path source : sources) {
-            if (parent().toRealPath().startsWith(source.toRealPath())) {
+            if (home.toRealPath().startsWith(source.toRealPath())) {
                 throw new IllegalArgumentException(name + " is inside the folder that is to be copied");
             }
         }
-        path = Files.createTempDirectory(parent(), target.getFileName() + ".unfinished-");
+        if (Files.isDirectory(home) && !Files.isWritable(home)) {
+            throw new IllegalArgumentException("this user has no permission to write in " + home);
+        }
+        path = Files.createTempDirectory(home, target.getFileName() + ".unfinished-");
         chunk = new FileDisk(path).allocateAligned(CHUNK);
+    }
+
+    /** It may lie inside none of its {@code sources}. */
+    static DraftFolder named(Path name, Collection<Path> sources) throws IOException {
+        if (Files.exists(name.toAbsolutePath().normalize(), LinkOption.NOFOLLOW_LINKS)) {
+            throw new IllegalArgumentException(name + " is there already; give a new folder");
+        }
+        return new DraftFolder(name, false, sources);
+    }
+
+    /** Also takes an empty folder. That may be a mount point, so the draft is made inside it, and its contents move up. */
+    static DraftFolder newOrEmpty(Path name, Collection<Path> sources) throws IOException {
+        Path folder = name.toAbsolutePath().normalize();
+        if (!Files.isDirectory(folder)) {
+            return named(name, sources);
+        }
+        for (Path inside : contentsOf(folder)) {
+            if (!inside.endsWith(OF_A_NEW_FILE_SYSTEM)) {
+                throw new IllegalArgumentException(
+                        name + " is there already, and holds " + inside.getFileName() + "; give a new or empty folder");
+            }
+        }
+        return new DraftFolder(name, true, sources);
     }
 
     static void write(Path file, byte[] bytes) throws IOException {
@@ -68,8 +96,12 @@ final class DraftFolder implements AutoCloseable {
 
     void finish() throws IOException {
         new FileDisk(path).syncFolder();
-        Files.move(path, target);
-        new FileDisk(parent()).syncFolder();
+        if (home.equals(target)) {
+            moveContentsUp();
+        } else {
+            Files.move(path, target);
+        }
+        new FileDisk(home).syncFolder();
     }
 
     @Override
@@ -79,7 +111,23 @@ final class DraftFolder implements AutoCloseable {
         }
     }
 
-    private Path parent() {
-        return Objects.requireNonNull(target.getParent());
+    /** Each folder that moves is whole, and an engine takes a shard that lacks its folder for a lost one. */
+    private void moveContentsUp() throws IOException {
+        if (Files.getOwner(target).equals(Files.getOwner(path))) {
+            Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(path));
+        }
+        for (Path inside : contentsOf(path)) {
+            // The draft no longer shields it, and the target may be another user's.
+            Files.setPosixFilePermissions(
+                    inside, PosixFilePermissions.fromString(Files.isDirectory(inside) ? "rwx------" : "rw-------"));
+            Files.move(inside, target.resolve(path.relativize(inside)));
+        }
+        Files.delete(path);
+    }
+
+    private static List<Path> contentsOf(Path folder) throws IOException {
+        try (Stream<Path> inside = Files.list(folder)) {
+            return inside.sorted().toList();
+        }
     }
 }

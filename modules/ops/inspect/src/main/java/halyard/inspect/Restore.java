@@ -3,6 +3,7 @@ package halyard.inspect;
 import halyard.runtime.FileDisk;
 import halyard.runtime.FolderTree;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 
 /** Puts together the data folder that a backup stands for, from it and the earlier ones that it depends on. */
 public final class Restore {
+    private static final String NOT_AS_SAVED = " is missing, or has another size than it was saved with";
+
     private final Path latest;
     private final Manifest manifest;
     private final Map<String, Path> backupsById = new HashMap<>();
@@ -41,72 +44,118 @@ public final class Restore {
 
     /** Makes a verified data folder. Only the index may be damaged, since a start rebuilds what is left out of that. */
     public List<Verifier.Report> into(Path target, Consumer<String> notes) throws IOException {
-        var reports = new ArrayList<Verifier.Report>();
-        try (var draft = new DraftFolder(target, backupsById.values())) {
-            for (Manifest.Shard shard : manifest.shards()) {
-                Replica copy = replicaIn(draft.path, shard);
-                forEachFile(shard, copy, (source, file) -> {
-                    try (var from = new ReadOnlyDisk(parentOf(source))) {
-                        draft.copyFile(
-                                from, new FileDisk(parentOf(file)), String.valueOf(file.getFileName()), Long.MAX_VALUE);
-                    }
-                });
-                Verifier.Report report = Verifier.verify(copy);
-                if (dropDamagedIndex(shard, report, notes)) {
-                    report = Verifier.verify(copy);
-                }
-                reports.add(requireSound(shard, report));
-            }
+        try (var draft = DraftFolder.newOrEmpty(target, backupsById.values())) {
+            List<Verifier.Report> reports = assemble(
+                    draft.path,
+                    (source, file) -> {
+                        try (var from = new ReadOnlyDisk(parentOf(source))) {
+                            draft.copyFile(
+                                    from,
+                                    new FileDisk(parentOf(file)),
+                                    String.valueOf(file.getFileName()),
+                                    Long.MAX_VALUE);
+                        }
+                    },
+                    flaw -> notes.accept(flaw + ". It is left out, and the engine will rebuild it."));
             if (Files.exists(latest.resolve(DraftFolder.VENUE_FILE))) {
                 draft.addVenueFile(latest.resolve(DraftFolder.VENUE_FILE));
             }
             draft.finish();
+            return reports;
         }
-        return reports;
     }
 
-    /** Reads all that a restore would, where it lies. */
+    /** Reads all that a restore would, where it lies. A flaw in the index counts as damage too. */
     public List<Verifier.Report> verify() throws IOException {
-        var reports = new ArrayList<Verifier.Report>();
         Path links = Files.createTempDirectory("halyard-backup-");
         try {
-            for (Manifest.Shard shard : manifest.shards()) {
-                Replica linked = replicaIn(links, shard);
-                forEachFile(shard, linked, (source, file) -> {
-                    Files.createDirectories(parentOf(file));
-                    Files.createSymbolicLink(file, source);
-                });
-                reports.add(requireSound(shard, Verifier.verify(linked)));
+            var flaws = new ArrayList<String>();
+            List<Verifier.Report> reports = assemble(
+                    links,
+                    (source, file) -> {
+                        Files.createDirectories(parentOf(file));
+                        Files.createSymbolicLink(file, source);
+                    },
+                    flaws::add);
+            if (!flaws.isEmpty()) {
+                throw new DamageException(latest, flaws.get(0) + ", so a restored engine would have to rebuild that");
             }
+            if (Files.exists(latest.resolve(DraftFolder.VENUE_FILE))) {
+                Files.copy(latest.resolve(DraftFolder.VENUE_FILE), OutputStream.nullOutputStream());
+            }
+            return reports;
         } finally {
             FolderTree.delete(links);
         }
-        return reports;
     }
 
     private interface Placer {
         void place(Path source, Path file) throws IOException;
     }
 
-    private void forEachFile(Manifest.Shard shard, Replica in, Placer placer) throws IOException {
+    private List<Verifier.Report> assemble(Path dataFolder, Placer placer, Consumer<String> indexFlaws)
+            throws IOException {
+        var reports = new ArrayList<Verifier.Report>();
+        for (Manifest.Shard shard : manifest.shards()) {
+            Replica copy = replicaIn(dataFolder, shard);
+            placeFiles(shard, copy, placer, indexFlaws);
+            prefixUnderIndexOf(shard, copy, indexFlaws).trimIndexOf(copy);
+            Verifier.Report report = Verifier.verify(copy);
+            if (dropUnsoundIndex(shard, report, indexFlaws)) {
+                report = Verifier.verify(copy);
+            }
+            reports.add(requireSound(shard, report));
+        }
+        return reports;
+    }
+
+    private void placeFiles(Manifest.Shard shard, Replica in, Placer placer, Consumer<String> indexFlaws)
+            throws IOException {
         for (Manifest.Entry entry : shard.entries()) {
             Path source = sourceOf(shard, entry);
             if (Files.isRegularFile(source) && Files.size(source) == entry.bytes()) {
                 placer.place(source, in.folder().resolve(entry.path()));
-            } else if (!shard.index().contains(entry)) {
-                throw new DamageException(source, "it is missing, or has another size than it was saved with");
+            } else if (shard.index().contains(entry)) {
+                indexFlaws.accept(source + NOT_AS_SAVED);
+            } else {
+                throw new DamageException(source, "it" + NOT_AS_SAVED);
             }
         }
     }
 
-    private boolean dropDamagedIndex(Manifest.Shard shard, Verifier.Report report, Consumer<String> notes)
+    /** What the backup that saved a shard's index had verified. Release 0.3.0 saved files that reach further. */
+    private VerifiedPrefix prefixUnderIndexOf(Manifest.Shard shard, Replica copy, Consumer<String> indexFlaws)
+            throws IOException {
+        if (shard.index().isEmpty()) {
+            return VerifiedPrefix.NONE;
+        }
+        Path holder = holderOf(shard.index().get(0));
+        try {
+            Manifest saver = Manifest.read(holder);
+            Manifest.Shard saved = saver.find(copy);
+            if (saved != null && saver.id().equals(shard.index().get(0).holder())) {
+                return saved.verified();
+            }
+        } catch (DamageException | IllegalArgumentException unreadable) {
+            // The events need only the latest manifest, so the restore goes on.
+        }
+        indexFlaws.accept(holder + " has lost the manifest that vouches for its ID index");
+        return VerifiedPrefix.NONE;
+    }
+
+    private boolean dropUnsoundIndex(Manifest.Shard shard, Verifier.Report report, Consumer<String> indexFlaws)
             throws IOException {
         List<Manifest.Entry> damaged = namedIn(report.findings(), shard.index());
         for (Manifest.Entry entry : damaged) {
-            notes.accept(sourceOf(shard, entry) + " is damaged. It is left out, and the engine will rebuild it.");
+            indexFlaws.accept(sourceOf(shard, entry) + " is damaged");
             Files.delete(report.replica().folder().resolve(entry.path()));
         }
-        return !damaged.isEmpty();
+        boolean isOfOtherEvents = report.findings().contains(Verifier.OTHER_INDEX);
+        if (isOfOtherEvents) {
+            indexFlaws.accept("the ID index of " + report.replica() + " is of other events");
+            VerifiedPrefix.NONE.trimIndexOf(report.replica());
+        }
+        return isOfOtherEvents || !damaged.isEmpty();
     }
 
     private Verifier.Report requireSound(Manifest.Shard shard, Verifier.Report report) {

@@ -2,6 +2,10 @@ package halyard.inspect;
 
 import halyard.events.EventBlock;
 import halyard.history.StoredHistory;
+import halyard.runtime.FileDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Map;
 
 /**
@@ -11,6 +15,18 @@ import java.util.Map;
  */
 public record VerifiedPrefix(long end, long lastBlock, int lastChecksum, long digest, EventOrder.Counts counts) {
     static final VerifiedPrefix NONE = new VerifiedPrefix(0, 0, 0, 0, new EventOrder.Counts(0, 0, 0, 0, Map.of()));
+
+    /**
+     * Deletes the files of a copy's index that cover later events. A later backup proves only that its history begins
+     * with this prefix, and after a restore or a resume it has other events from there on.
+     */
+    void trimIndexOf(Replica copy) throws IOException {
+        Path folder = copy.folder().resolve("history");
+        for (String name : copy.ask(history -> history.index().filesReachingPast(end))) {
+            Files.delete(folder.resolve(name));
+        }
+        new FileDisk(folder).syncFolder();
+    }
 
     /** A quick test. Only the digest proves it. */
     boolean seemsToStart(StoredHistory history) {

@@ -2,13 +2,14 @@ package halyard.inspect;
 
 import halyard.engine.StoredState;
 import halyard.events.EventBlock;
+import halyard.history.IndexSpotCheck;
 import halyard.history.StoredHistory;
 import halyard.history.StoredIndex;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.agrona.DirectBuffer;
 
 /** Reads all that a replica needs of its folder, and checks that the parts agree with each other. */
@@ -27,6 +28,9 @@ public final class Verifier {
 
     private record Checkpoint(long position, long historyOffset, long eventDigest) {}
 
+    static final String OTHER_INDEX = "the ID index is of other events than the history's. Stop the engine and delete"
+            + " history/ids-* and history/ranges, which it then rebuilds";
+
     private static final int MAX_FINDINGS = 20;
     private static final String OTHER_HISTORY = "the history is not the one that the checkpoint was made from";
 
@@ -34,14 +38,14 @@ public final class Verifier {
     private final StoredHistory history;
     private final List<String> findings = new ArrayList<>();
     private final EventOrder order;
-    private final Set<String> leftOut;
+    private final Map<String, Long> leftOut;
     private VerifiedPrefix verified;
     private Checkpoint checkpoint = new Checkpoint(0, 0, 0);
     private long journalBytes;
     private boolean incomplete;
     private boolean unfetched;
 
-    private Verifier(Replica replica, StoredHistory history, VerifiedPrefix known, Set<String> leftOut) {
+    private Verifier(Replica replica, StoredHistory history, VerifiedPrefix known, Map<String, Long> leftOut) {
         this.leftOut = leftOut;
         verified = known;
         order = new EventOrder(this::report, known.counts());
@@ -51,11 +55,15 @@ public final class Verifier {
 
     /** Throws {@link UnfetchedException} if it finds no damage, but the history is not all there yet. */
     public static Report verify(Replica replica) {
-        return verifyAfter(replica, VerifiedPrefix.NONE, Set.of());
+        return verifyAfter(replica, VerifiedPrefix.NONE, Map.of());
     }
 
-    /** Reads only the later events, and checks that they go on from the known ones, whose files may be left out. */
-    static Report verifyAfter(Replica replica, VerifiedPrefix known, Set<String> leftOut) {
+    /**
+     * Checks that the later events go on from the known ones, and that all files of those are intact or left out.
+     *
+     * @param leftOut the sizes of such files, by path
+     */
+    static Report verifyAfter(Replica replica, VerifiedPrefix known, Map<String, Long> leftOut) {
         try (var disk = new ReadOnlyDisk(replica.folder());
                 var history = new StoredHistory(disk.history())) {
             return new Verifier(replica, history, known, leftOut).verify();
@@ -69,10 +77,15 @@ public final class Verifier {
         } catch (DamageException e) {
             report(e.finding);
         }
-        checkHistory();
+        checkKnownEvents();
+        var spots = new IndexSpotCheck(history.index());
+        checkHistory(spots);
+        if (spots.hasMissed() && findings.isEmpty()) {
+            report(OTHER_INDEX);
+        }
         history.badHeaders().forEach(name -> report("history/" + name + " has a damaged header"));
         history.badArchivedFiles().stream()
-                .filter(name -> !leftOut.contains("history/" + name))
+                .filter(name -> !leftOut.containsKey("history/" + name))
                 .filter(name -> findings.stream().noneMatch(finding -> finding.contains(name)))
                 .forEach(name -> report("history/" + name + " is damaged or missing"));
         StoredIndex index = history.index();
@@ -119,7 +132,14 @@ public final class Verifier {
         }
     }
 
-    private void checkHistory() {
+    private void checkKnownEvents() {
+        long offset = history.firstBreakBefore(verified.end(), name -> leftOut.getOrDefault("history/" + name, 0L));
+        if (offset >= 0) {
+            report(Blocks.describeDamage(history, offset));
+        }
+    }
+
+    private void checkHistory(IndexSpotCheck spots) {
         if (checkpoint.historyOffset == verified.end() && checkpoint.eventDigest != verified.digest()) {
             report(OTHER_HISTORY);
         }
@@ -130,6 +150,7 @@ public final class Verifier {
             int block = history.find(offset);
             if (block >= 0) {
                 order.check(history.buffer(), block);
+                spots.onBlock(history.buffer(), block, offset);
                 digest = StoredState.digestAfter(digest, EventBlock.checksum(history.buffer(), block));
                 long start = offset;
                 offset += EventBlock.length(history.buffer(), block);

@@ -1,19 +1,27 @@
 package halyard.inspect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.orders.Action;
 import halyard.orders.Era;
+import halyard.orders.Side;
 import halyard.orders.Site;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IncrementalBackupTest {
     private final List<Action> flow = Flow.random(21, 4000);
@@ -93,6 +101,152 @@ class IncrementalBackupTest {
 
         assertThat(restore("first", "new").get(0).actions()).isEqualTo(500);
         assertThat(notes).singleElement().asString().contains("seed is damaged");
+    }
+
+    @Test
+    void aBackupSavesNoIndexOfEventsPastItsCheckpoint() throws IOException {
+        Verifier.Report report = backUp(new TradingShard(root.resolve("live")), 0, 2400, "first", null);
+
+        assertThat(FileTree.files(root.resolve("first/shard-0/history"), "ids-"))
+                .isNotEmpty()
+                .allMatch(run -> endOf(run) <= report.verified().end());
+    }
+
+    @Test
+    void aReleasedChainThatCrossesARestoreLeavesTheLostHistorysIndexBehind() throws IOException {
+        List<Action> later = ordersNamed("later-");
+        TradingShard resumed = loseEventsThatTheFirstBackupHasIndexed().trade(later);
+        backUp(resumed, 0, 0, "second", "first");
+        assertThat(root.resolve("second/changes-0/history/seed")).doesNotExist();
+
+        assertThat(new Restore(root.resolve("second"), List.of()).verify()).hasSize(1);
+        restore("second", "again");
+
+        assertKnows(later, Replica.at(root.resolve("again/shard-0")));
+        assertThat(FileTree.files(root.resolve("again/shard-0/history"), "ids-"))
+                .isNotEmpty();
+        assertThat(notes).isEmpty();
+    }
+
+    @Test
+    void aLostHistorysIndexIsFoundInAFolderThatHasItAlreadyAndInThatFoldersBackup() throws IOException {
+        List<Action> later = ordersNamed("later-");
+        TradingShard resumed = loseEventsThatTheFirstBackupHasIndexed().trade(later);
+        backUp(resumed, 2400, 4000, "full", null);
+        replaceIndex("full", root.resolve("first/shard-0"));
+
+        assertThat(Verifier.verify(Replica.at(root.resolve("full/shard-0"))).findings())
+                .singleElement()
+                .asString()
+                .contains("the ID index is of other events");
+        restore("full", "again");
+
+        assertKnows(later, Replica.at(root.resolve("again/shard-0")));
+        assertThat(notes).singleElement().asString().contains("is of other events");
+    }
+
+    @Test
+    void anIncrementRefusesDamageInWhatItCopiesAgainAndAGapAmongTheOlderFiles() throws IOException {
+        var shard = new TradingShard(root.resolve("live"));
+        VerifiedPrefix known = backUp(shard, 0, 2400, "first", null).verified();
+        Replica west = shard.trade(flow.subList(2400, 3600)).rest().replica(Site.WEST);
+        Manifest first = Manifest.read(root.resolve("first"));
+        Path history = west.folder().resolve("history");
+        Path copiedAgain = history.resolve(west.<String>ask(stored -> stored.fileNameOf(known.lastBlock())));
+        ThrowingCallable increment = () -> Backup.make(List.of(west), null, root.resolve("second"), first, false);
+
+        flipByte(copiedAgain, 150);
+        assertThatThrownBy(increment).isInstanceOf(DamageException.class);
+        flipByte(copiedAgain, 150);
+
+        for (Path older : FileTree.files(history, "events-").subList(0, 2)) {
+            Path away = Files.move(older, root.resolve("away"));
+            assertThatThrownBy(increment).isInstanceOf(DamageException.class);
+            Files.move(away, older);
+        }
+        assertThatNoException().isThrownBy(increment);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"shard-0/history/seed", "shard-0/history/ids-", "manifest.json.gz"})
+    void aBaseThatHasLostPartOfItsIndexFailsTheCheckAndIsRestoredWithARemark(String lost) throws IOException {
+        var shard = new TradingShard(root.resolve("live"));
+        backUp(shard, 0, 2500, "first", null);
+        backUp(shard, 2500, 2600, "second", "first");
+        Files.delete(FileTree.files(root.resolve("first"), lost).get(0));
+
+        assertThatThrownBy(new Restore(root.resolve("second"), List.of())::verify)
+                .isInstanceOf(DamageException.class)
+                .hasMessageContaining("first");
+        assertThat(restore("second", "new").get(0).actions()).isEqualTo(2600);
+        assertThat(notes).hasSize(1);
+    }
+
+    @Test
+    void aRestoreFillsANewlyMountedDiskButNoFolderInUse() throws IOException {
+        backUp(new TradingShard(root.resolve("live")), 0, 100, "first", null);
+        Path disk = root.resolve("disk");
+        Files.createDirectories(disk.resolve("lost+found"));
+        Object mountPoint = Files.getAttribute(disk, "fileKey");
+
+        restore("first", "disk");
+
+        assertThat(Files.getAttribute(disk, "fileKey")).isEqualTo(mountPoint);
+        assertThat(disk.toFile().list()).containsExactlyInAnyOrder("lost+found", "shard-0");
+        assertThat(Files.getPosixFilePermissions(disk)).isEqualTo(PosixFilePermissions.fromString("rwx------"));
+        assertThatThrownBy(() -> restore("first", "disk")).hasMessageContaining("holds shard-0");
+        assertThat(Verifier.verify(Replica.at(disk.resolve("shard-0"))).actions())
+                .isEqualTo(100);
+    }
+
+    /** Release 0.3.0 copied the index last, so under load that went further than the backup's events. */
+    private TradingShard loseEventsThatTheFirstBackupHasIndexed() throws IOException {
+        var shard = new TradingShard(root.resolve("live"));
+        backUp(shard, 0, 2400, "first", null);
+        shard.trade(ordersNamed("lost-").subList(0, 150)).rest();
+        replaceIndex("first", shard.folder(Site.WEST));
+        return restoreAndResume("first", "resumed");
+    }
+
+    private void replaceIndex(String fullBackup, Path shardFolder) throws IOException {
+        Path backup = root.resolve(fullBackup);
+        Path copy = backup.resolve("shard-0");
+        Manifest manifest = Manifest.read(backup);
+        Manifest.Shard saved = manifest.shards().get(0);
+        for (Manifest.Entry entry : saved.index()) {
+            Files.delete(copy.resolve(entry.path()));
+        }
+        var index = new ArrayList<Manifest.Entry>();
+        for (String name :
+                Replica.at(shardFolder).ask(history -> history.index().files())) {
+            String path = "history/" + name;
+            long bytes = Files.size(Files.copy(shardFolder.resolve(path), copy.resolve(path)));
+            index.add(new Manifest.Entry(path, bytes, manifest.id()));
+        }
+        Files.delete(backup.resolve("manifest.json.gz"));
+        Files.delete(backup.resolve("backup-id"));
+        var shard = new Manifest.Shard(saved.owner(), saved.verified(), saved.files(), saved.indexSavedAt(), index);
+        new Manifest(Manifest.FORMAT, manifest.id(), List.of(shard)).write(backup);
+    }
+
+    private static List<Action> ordersNamed(String stem) {
+        return IntStream.range(0, 220)
+                .mapToObj(number -> Flow.order(1, stem + number, Side.BUY, 1, 1))
+                .toList();
+    }
+
+    /** A trace starts where the index says, so it finds only the IDs that a resubmission would. */
+    private static void assertKnows(List<Action> orders, Replica replica) throws IOException {
+        var trace = new OrderTrace(replica, TradingShard.GOLD, TradingShard.names(replica), note -> {});
+        for (Action order : orders) {
+            var out = new StringWriter();
+            trace.write(new OrderTrace.Name(order.account, order.clientId), out);
+            assertThat(out.toString()).contains(",new," + order.clientId + ",");
+        }
+    }
+
+    private static long endOf(Path run) {
+        return Long.parseLong(String.valueOf(run.getFileName()).split("-", -1)[2], 16);
     }
 
     private Verifier.Report backUp(TradingShard shard, int from, int to, String name, @Nullable String after)

@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
         description = "Makes a verified data folder from a backup and the earlier ones that it depends on.")
 final class JournalRestoreCommand implements Callable<Integer> {
     static final class Outcome {
-        @Option(names = "--to", paramLabel = "NEW", description = "The folder to make.")
+        @Option(names = "--to", paramLabel = "NEW", description = "The folder to make, or an empty one.")
         @Nullable
         Path target;
 
