@@ -4,6 +4,7 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.history.StoredHistory;
+import halyard.orders.ClientId;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
@@ -47,6 +48,13 @@ final class Blocks implements AutoCloseable {
     /** Where the next block starts. */
     long nextOffset() {
         return nextOffset;
+    }
+
+    /** Passes the blocks in which the index knows nothing of an ID. */
+    void skipTo(int account, int instrument, ClientId id) {
+        if (replay == null) {
+            nextOffset = history.index().searchStart(account, instrument, id, nextOffset);
+        }
     }
 
     static String describeDamage(StoredHistory history, long offset) {

@@ -11,21 +11,23 @@ import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Reopening;
 import halyard.orders.Revocation;
-import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.venue.EditText;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.io.IOException;
 import java.io.Writer;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes what operators changed as CSV, one shard after another, each in the order in which it took effect. */
 public final class ControlExport {
     private static final String HEADER = "time,operator,change,subject,detail,shard,epoch,position";
     private static final String NONE = "none";
 
+    /** All are plain text, which only {@link #row} makes safe for a spreadsheet. */
     record Change(String kind, String subject, String detail) {}
 
     private final Names names;
@@ -37,6 +39,11 @@ public final class ControlExport {
     private int signedSettings;
     private long lastControlPosition;
     private long count;
+
+    /** A market control's row waits for the end of its group, in which the shard may decline it. */
+    private @Nullable List<String> waitingRow;
+
+    private @Nullable MarketControl lastOfCommand;
     private boolean seedHasBegun;
 
     /** Tells a change to the directory from one that lost its number to another. */
@@ -57,7 +64,7 @@ public final class ControlExport {
         seedHasBegun = false;
         defined = new Definitions();
         try (var blocks = Blocks.near(replica, 1, notes)) {
-            while (blocks.next()) {
+            while (blocks.nextAfter(event)) {
                 event.wrapBlock(blocks.buffer(), blocks.block());
                 boolean wanted = event.timeMicros >= fromMicros && event.timeMicros < toMicros;
                 while (event.next()) {
@@ -66,6 +73,10 @@ public final class ControlExport {
                     } else if (event.kind == EventKind.CONTROL) {
                         onControl(Objects.requireNonNull(event.control), replica.shard(), wanted);
                         lastControlPosition = event.position;
+                    }
+                    if (event.endsGroup && waitingRow != null) {
+                        write(waitingRow);
+                        waitingRow = null;
                     }
                 }
             }
@@ -78,13 +89,19 @@ public final class ControlExport {
         if (control instanceof Control.Signature signature) {
             operator = signature.operator();
             signedSettings = signature.settings();
+            lastOfCommand = null;
         } else if (control instanceof MarketControl market && !(market instanceof MarketControl.ByPrimary)) {
             String who = takeSignature() ? operator : "";
-            if (wanted) {
-                writeRow(who, new MarketChanges(names).describe(market), shard);
+            // One command cancels twice, for the two sides of a quote.
+            boolean isOtherSide = market instanceof MarketControl.Cancel && market.equals(lastOfCommand);
+            lastOfCommand = market;
+            if (wanted && !isOtherSide) {
+                waitingRow = row(who, new MarketChanges(names).describe(market), shard);
             }
         } else if (control instanceof Notice.Declined && event.position != lastControlPosition) {
             takeSignature(); // It stands in place of a setting.
+        } else if (control instanceof Notice.Declined || control instanceof Notice.RepeatedBust) {
+            waitingRow = null;
         } else if (control instanceof Setting setting && !comesFromAGateway(setting)) {
             boolean signed = takeSignature();
             // A venue file's definitions are unsigned, and begin with its firms. So was all that 0.1.0's operators
@@ -92,7 +109,7 @@ public final class ControlExport {
             seedHasBegun |= setting instanceof Setting.Definition && !(setting instanceof Setting.Listing);
             boolean isChange = !(setting instanceof Setting.AskedState); // The states that come of it follow.
             if (isOperators(setting, signed, shard) && wanted && isChange) {
-                writeRow(signed ? operator : "", describe(setting), shard);
+                write(row(signed ? operator : "", describe(setting), shard));
             }
         }
     }
@@ -120,17 +137,21 @@ public final class ControlExport {
         return setting instanceof Setting.Guard || setting instanceof Setting.Access;
     }
 
-    private void writeRow(String who, Change change, int shard) {
-        csv.writeRecord(
+    private void write(List<String> row) {
+        csv.writeRecord(row);
+        count++;
+    }
+
+    private List<String> row(String who, Change change, int shard) {
+        return List.of(
                 Cells.time(event.timeMicros),
                 Cells.text(who),
                 change.kind,
-                change.subject,
-                change.detail,
+                Cells.text(change.subject),
+                Cells.text(change.detail),
                 Integer.toString(shard),
                 Integer.toString(event.epoch),
                 Long.toString(event.position));
-        count++;
     }
 
     private Change describe(Setting setting) {
@@ -147,12 +168,11 @@ public final class ControlExport {
             return new Change("rate", firmOf(setting), "per-second=" + (rate.isDefault() ? NONE : rate.perSecond()));
         }
         if (setting instanceof Setting.Listing listing) {
-            return new Change(
-                    "listed", Cells.text(listing.symbol()), "tick=" + listing.tick() + " lot=" + listing.lot());
+            return new Change("listed", listing.symbol(), "tick=" + listing.tick() + " lot=" + listing.lot());
         }
         if (setting instanceof DirectoryChange change) {
-            EditText text = EditText.of(change.edit(), firm -> names.firmOf(SessionKey.of(firm, 0)));
-            return new Change(text.kind(), Cells.text(text.subject()), text.detail());
+            EditText text = EditText.of(change.edit(), names::ofFirm);
+            return new Change(text.kind(), text.subject(), text.detail());
         }
         if (setting instanceof Reopening reopening) {
             return new Change("reopened", "", "era=" + reopening.era());
@@ -166,7 +186,7 @@ public final class ControlExport {
         if (setting instanceof Setting.DayEnd end) {
             return new Change("end_of_day", "", "day=" + end.day());
         }
-        return new Change("other", "", Cells.text(setting));
+        return new Change("other", "", setting.toString());
     }
 
     private String describeLimits(Setting.Limits limits) {
@@ -182,7 +202,7 @@ public final class ControlExport {
     }
 
     private String symbolOf(Setting setting) {
-        return Cells.text(instrumentOf(setting).symbol());
+        return instrumentOf(setting).symbol();
     }
 
     private Instrument instrumentOf(Setting setting) {
@@ -190,6 +210,6 @@ public final class ControlExport {
     }
 
     private String firmOf(Setting setting) {
-        return names.firmOf(SessionKey.of(setting.subject(), 0));
+        return names.ofFirm(setting.subject());
     }
 }

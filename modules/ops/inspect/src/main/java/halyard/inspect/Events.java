@@ -4,17 +4,22 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.history.StoredHistory;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One instrument's steps, fills, cuts and busts. */
 final class Events implements AutoCloseable {
+    /** Asking the index opens each of its files, which is worth about so much reading. */
+    private static final long BYTES_BETWEEN_SKIPS = 16 << 20;
+
     /** Holds the event. Its action and result stay through the fills that follow them. */
     final EventReader event = new EventReader();
 
     private final Blocks blocks;
     private final int instrument;
     private long endOffset = Long.MAX_VALUE;
-    private long endMicros = Long.MAX_VALUE;
-
+    private OrderTrace.@Nullable Name sought;
+    private long skipAfterMicros;
+    private long nextSkipOffset;
     /** Starts with the first action from a block's offset on. */
     Events(Replica replica, int instrument, long offset, Consumer<String> notes) {
         this.instrument = instrument;
@@ -40,14 +45,10 @@ final class Events implements AutoCloseable {
         return low == 0 ? 0 : starts[low];
     }
 
-    /** Ends with the first block that is stamped later. */
-    void endAfter(long micros) {
-        endMicros = micros;
-    }
-
-    /** Whether it has ended so, and not at the replica's end. */
-    boolean hasEndedEarly() {
-        return event.timeMicros > endMicros;
+    /** Once a block is stamped later, it may pass all but an order's busts. */
+    void skipToBustsAfter(long micros, OrderTrace.Name order) {
+        skipAfterMicros = micros;
+        sought = order;
     }
 
     boolean next() {
@@ -58,7 +59,14 @@ final class Events implements AutoCloseable {
                     return true;
                 }
             }
-            if (hasEndedEarly() || blocks.nextOffset() >= endOffset || !blocks.nextAfter(event)) {
+            if (sought != null
+                    && event.timeMicros > skipAfterMicros
+                    && event.endsGroup
+                    && blocks.nextOffset() >= nextSkipOffset) {
+                blocks.skipTo(sought.account(), instrument, sought.id());
+                nextSkipOffset = blocks.nextOffset() + BYTES_BETWEEN_SKIPS;
+            }
+            if (blocks.nextOffset() >= endOffset || !blocks.nextAfter(event)) {
                 return false;
             }
             event.wrapBlock(blocks.buffer(), blocks.block());

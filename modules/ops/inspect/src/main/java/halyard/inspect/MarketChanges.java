@@ -2,7 +2,6 @@ package halyard.inspect;
 
 import halyard.inspect.ControlExport.Change;
 import halyard.orders.MarketControl;
-import halyard.orders.SessionKey;
 import halyard.venue.Instrument;
 import java.math.BigDecimal;
 
@@ -12,7 +11,7 @@ record MarketChanges(Names names) {
         if (control instanceof MarketControl.OfInstrument named) {
             Instrument instrument = names.orUnlisted(named.instrument());
             String[] words = (words(named, instrument) + " ").split(" ", 2);
-            return new Change(words[0], Cells.text(instrument.symbol()), words[1].strip());
+            return new Change(words[0], instrument.symbol(), words[1].strip());
         } else if (control instanceof MarketControl.BlockAccount block) {
             return new Change(
                     block.blocked() ? "account_blocked" : "account_unblocked",
@@ -64,7 +63,7 @@ record MarketChanges(Names names) {
     }
 
     private String firm(int firm) {
-        return names.firmOf(SessionKey.of(firm, 0));
+        return names.ofFirm(firm);
     }
 
     private static String lots(long limit) {

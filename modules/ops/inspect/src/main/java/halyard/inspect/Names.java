@@ -7,7 +7,9 @@ import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 import halyard.venue.Seed;
 import halyard.venue.Venue;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -19,6 +21,7 @@ public final class Names {
     private final Int2ObjectHashMap<Instrument> instruments = new Int2ObjectHashMap<>();
     private final Int2ObjectHashMap<String> firms = new Int2ObjectHashMap<>();
 
+    private final Map<String, String> cells = new HashMap<>();
     private final Set<Integer> learntShards = new HashSet<>();
     private final Venue venue;
     private final Replicas replicas;
@@ -27,7 +30,7 @@ public final class Names {
     public Names(Venue venue, Replicas replicas) {
         this.venue = venue;
         this.replicas = replicas;
-        venue.firms().forEach(firm -> firms.put(firm.id(), Cells.text(firm.name())));
+        venue.firms().forEach(firm -> firms.put(firm.id(), firm.name()));
     }
 
     /** In any letter case. */
@@ -71,7 +74,12 @@ public final class Names {
     /** The name of a session's firm as a cell, or its number if it left the venue file before the journal was seeded. */
     String firmOf(int session) {
         String name = firms.get(SessionKey.firm(session));
-        return name == null ? Integer.toString(SessionKey.firm(session)) : name;
+        return name == null ? Integer.toString(SessionKey.firm(session)) : cells.computeIfAbsent(name, Cells::text);
+    }
+
+    /** The same as plain text, by the firm's number. */
+    String ofFirm(int firm) {
+        return firms.getOrDefault(firm, Integer.toString(firm));
     }
 
     private void read(int shard) {
@@ -80,7 +88,7 @@ public final class Names {
         new Seed(venue).instrumentsWith(journal, shard).forEach(each -> instruments.put(each.id(), each));
         new Seed(venue).requireAgreesWith(journal.directory());
         Stream.concat(journal.accounts().stream(), journal.directory().accounts().stream())
-                .forEach(each -> firms.put(each.firm(), Cells.text(each.name())));
+                .forEach(each -> firms.put(each.firm(), each.name()));
     }
 
     private static Definitions definitionsIn(Replica replica) {

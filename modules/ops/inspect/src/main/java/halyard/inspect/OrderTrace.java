@@ -92,7 +92,11 @@ public final class OrderTrace {
         CsvWriter csv = Cells.writer(out, HEADER);
         try (var events = new Events(replica, instrument.id(), start, notes)) {
             EventReader event = events.event;
+            long endMicros = Long.MAX_VALUE;
             while (events.next()) {
+                if (event.timeMicros > endMicros && event.kind != EventKind.BUST) {
+                    continue;
+                }
                 if (event.kind == EventKind.CUT || event.kind == EventKind.BUST) {
                     lossCells(event, name).map(cells -> row(event, cells)).forEach(csv::writeRecord);
                     continue;
@@ -116,11 +120,11 @@ public final class OrderTrace {
                                 && event.result.orderId != 0
                                 && event.result.openQuantity == 0
                                 && !event.result.details.terms.quote) {
-                    events.endAfter(
-                            Math.max(throughMicros, event.timeMicros + TimeUnit.SECONDS.toMicros(LATE_SECONDS)));
+                    endMicros = Math.max(throughMicros, event.timeMicros + TimeUnit.SECONDS.toMicros(LATE_SECONDS));
+                    events.skipToBustsAfter(endMicros, name);
                 }
             }
-            if (events.hasEndedEarly()) {
+            if (event.timeMicros > endMicros) {
                 notes.accept(
                         "Actions that came over " + LATE_SECONDS + " s after the order had ended were not looked for.");
             }

@@ -27,6 +27,7 @@ public final class TradeExport {
     private final Int2ObjectHashMap<String> symbols = new Int2ObjectHashMap<>();
     private int fillNumber;
     private long count;
+    private long busts;
 
     public TradeExport(Names names, Filter filter, Writer out, Consumer<String> notes) {
         this.names = names;
@@ -42,6 +43,11 @@ public final class TradeExport {
         }
     }
 
+    public long busts() {
+        return busts;
+    }
+
+    /** Of trades, whether or not they were busted later. */
     public long count() {
         return count;
     }
@@ -128,6 +134,10 @@ public final class TradeExport {
                 Integer.toString(shard),
                 Integer.toString(event.epoch),
                 Long.toString(event.position));
-        count++;
+        if (isBust) {
+            busts++;
+        } else {
+            count++;
+        }
     }
 }

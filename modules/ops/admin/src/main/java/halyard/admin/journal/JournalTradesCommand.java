@@ -61,7 +61,8 @@ final class JournalTradesCommand extends JournalSubcommand {
         for (Replica replica : chosen) {
             ends.add(export.write(replica, startOf(replica), unconfirmed));
         }
-        note("Exported " + count(export.count(), "trade") + "."
+        note("Exported " + count(export.count(), "trade")
+                + (export.busts() == 0 ? "" : " and " + count(export.busts(), "bust")) + "."
                 + (period.toMicros == Long.MAX_VALUE && !unconfirmed
                         ? " To go on from here: --after " + Mark.join(ends)
                         : ""));
