@@ -30,6 +30,8 @@ final class InstrumentView {
     /** By channel, for those that may stay the same while the sequence number moves, or change while it stands. */
     private final @Nullable Object[] contents = new Object[CHANNELS];
 
+    private @Nullable TradeMessages burst;
+
     InstrumentView(FeedHub hub, Instrument instrument, Watch watch) {
         this.hub = hub;
         this.instrument = instrument;
@@ -48,6 +50,9 @@ final class InstrumentView {
 
     /** Null if there is nothing new. */
     byte @Nullable [] next(Channel channel, int levels) {
+        if (channel == Channel.TRADES) {
+            return has(channel) ? nextTrades(trades.summary()) : null;
+        }
         if (!channel.needsBook()) {
             return has(channel) ? nextOfTrades(channel, trades.summary()) : null;
         }
@@ -55,6 +60,10 @@ final class InstrumentView {
         return edition == null || edition.levels() < levels
                 ? null
                 : nextOfBook(channel, edition, channel == Channel.DEPTH ? levels : 1);
+    }
+
+    boolean isAmidBurst() {
+        return burst != null;
     }
 
     void close() {
@@ -85,6 +94,20 @@ final class InstrumentView {
                         .keep(form, first, ViewerMessages.ofBook(channel, instrument, first, edition, levels));
     }
 
+    private byte @Nullable [] nextTrades(TradeSummary summary) {
+        TradeMessages messages = burst;
+        if (messages == null) {
+            long first = advance(Channel.TRADES, summary.sequence(), null);
+            if (first == 0) {
+                return null;
+            }
+            messages = new TradeMessages(instrument, summary, first);
+        }
+        byte[] message = messages.next();
+        burst = messages.hasNext() ? messages : null;
+        return message;
+    }
+
     private byte @Nullable [] nextOfTrades(Channel channel, TradeSummary summary) {
         long first = advance(
                 channel,
@@ -101,7 +124,6 @@ final class InstrumentView {
                                 channel.ordinal(),
                                 first,
                                 switch (channel) {
-                                    case TRADES -> ViewerMessages.trades(instrument, first, summary);
                                     case TICKER ->
                                         ViewerMessages.ticker(
                                                 instrument,

@@ -78,6 +78,7 @@ public final class Viewer {
     private int sendNews(long tick) {
         int sent = 0;
         int left = views.length;
+        boolean isAmidBurst = false;
         for (; left > 0 && output.backlog() <= MAX_BACKLOG; left--) {
             for (int i = 0; i < watch.channels().size(); i++) {
                 byte[] message = views[nextView].next(watch.channels().get(i), watch.levels());
@@ -86,9 +87,10 @@ public final class Viewer {
                     sent++;
                 }
             }
+            isAmidBurst |= views[nextView].isAmidBurst();
             nextView = (nextView + 1) % views.length;
         }
-        if (left == 0 && sent > 0) {
+        if (left == 0 && sent > 0 && !isAmidBurst) {
             dueTick = (tick / watch.intervalTicks() + 1) * watch.intervalTicks();
         }
         return sent;

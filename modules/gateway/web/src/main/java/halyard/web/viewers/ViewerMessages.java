@@ -29,9 +29,8 @@ final class ViewerMessages {
         return out.finish();
     }
 
-    static byte[] trades(Instrument instrument, long firstSequence, TradeSummary summary) {
-        TradeSummary.Stretch stretch = summary.after(firstSequence - 1);
-        JsonOut out = head(Channel.TRADES, instrument, stretch.firstSequence(), summary.sequence());
+    static byte[] trades(Instrument instrument, TradeSummary.Stretch stretch) {
+        JsonOut out = head(Channel.TRADES, instrument, stretch.firstSequence(), stretch.sequence());
         Trades.list(
                 out,
                 "trades",

@@ -32,7 +32,9 @@ public final class FeedLog {
     private final ArrayDeque<LogChunk> withEncodings = new ArrayDeque<>();
     private LogChunk newest;
     private long lastPosition;
-    private long bytes;
+    /** Of all chunks but the newest, which still grows. */
+    private long closedBytes;
+
     private volatile LogChunk oldest;
     private volatile Head head;
     private volatile boolean isClosed;
@@ -100,11 +102,12 @@ public final class FeedLog {
             return false;
         }
         head = new Head(newest, newest.count, Math.max(position, before.position), definitions);
-        while (bytes > settings.logBytes() && !oldest.equals(newest)) {
+        while (closedBytes + newest.bytes() > settings.logBytes() && !oldest.equals(newest)) {
             LogChunk dropped = oldest;
             oldest = Objects.requireNonNull(dropped.next);
             dropped.next = null;
-            bytes -= dropped.bytes();
+            withEncodings.remove(dropped);
+            closedBytes -= dropped.bytes();
         }
         return true;
     }
@@ -121,6 +124,7 @@ public final class FeedLog {
     private LogChunk withRoomFor(int wordCount) {
         if (!newest.hasRoomFor(wordCount)) {
             LogChunk next = newChunk(wordCount);
+            closedBytes += newest.bytes();
             newest.next = next;
             newest = next;
         }
@@ -129,7 +133,6 @@ public final class FeedLog {
 
     private LogChunk newChunk(int leastWords) {
         var chunk = new LogChunk(lastPosition, settings.chunkEntries(), leastWords, shardCount);
-        bytes += chunk.bytes();
         withEncodings.add(chunk);
         if (withEncodings.size() > CHUNKS_WITH_ENCODINGS) {
             withEncodings.remove().dropEncodings();

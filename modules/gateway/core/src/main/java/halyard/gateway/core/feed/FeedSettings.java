@@ -17,6 +17,12 @@ public record FeedSettings(
 
     private static final int BYTES_AN_ORDER = 160;
     private static final int BYTES_A_CANDLE = 96;
+    private static final int BYTES_A_TRADE = 120;
+
+    /** How many of a shard's latest trades are held for viewers, beyond those that each instrument always keeps. */
+    public long freshTrades() {
+        return logBytes / BYTES_A_TRADE;
+    }
 
     /** It takes at most a quarter of the heap. */
     public static FeedSettings ofGateway(long heapBytes, int shards) {

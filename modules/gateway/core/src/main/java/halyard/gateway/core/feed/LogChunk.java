@@ -1,6 +1,7 @@
 package halyard.gateway.core.feed;
 
 import halyard.gateway.core.streams.FeedUpdate;
+import halyard.gateway.core.streams.Sequences;
 import java.util.BitSet;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,10 @@ final class LogChunk {
 
     private static final int WORDS_AN_ENTRY = 8;
     private static final int INDEX_BYTES_AN_ENTRY = 24;
+    /** A status or a notice, or what is around a list. */
+    private static final int BYTES_OF_NEWS = 256;
+
+    private static final int BYTES_A_SEQUENCE = Integer.BYTES + Long.BYTES;
 
     /** All that comes after this position is in this chunk or a later one. */
     final long startPosition;
@@ -36,6 +41,7 @@ final class LogChunk {
     private final int[] olderInChain;
 
     private volatile @Nullable Encodings encodings;
+    private long newsBytes;
 
     LogChunk(long startPosition, int entries, int leastWords, int shardCount) {
         this.startPosition = startPosition;
@@ -50,11 +56,15 @@ final class LogChunk {
     }
 
     long bytes() {
+        return arrayBytes() + newsBytes;
+    }
+
+    private long arrayBytes() {
         return (long) Long.BYTES * words.length + (long) INDEX_BYTES_AN_ENTRY * instruments.length;
     }
 
     boolean hasRoomFor(int wordCount) {
-        return count < instruments.length && starts[count] + wordCount <= words.length;
+        return count < instruments.length && starts[count] + wordCount <= words.length && newsBytes < arrayBytes();
     }
 
     void add(FeedUpdate update) {
@@ -65,6 +75,7 @@ final class LogChunk {
     void add(int instrument, long position, Object item) {
         words[starts[count]] = position;
         news[count] = item;
+        newsBytes += BYTES_OF_NEWS + (item instanceof Sequences idle ? (long) BYTES_A_SEQUENCE * idle.size() : 0);
         index(instrument, 1);
     }
 

@@ -39,7 +39,9 @@ public final class Sequences {
     public Sequences copy() {
         var copy = new Sequences();
         copy.instruments.addAll(instruments);
+        copy.instruments.trimToSize();
         copy.sequences.addAll(sequences);
+        copy.sequences.trimToSize();
         return copy;
     }
 }

@@ -25,6 +25,9 @@ public record Candle(
     public static final long DAY_MICROS = TimeUnit.DAYS.toMicros(1);
     public static final long TOO_LARGE = Long.MAX_VALUE;
 
+    /** A stamp further behind shows that a clock was wrong. */
+    private static final long MAX_SETBACK_MICROS = TimeUnit.SECONDS.toMicros(5);
+
     static Candle of(TapeEntry trade) {
         return new Candle(
                 trade.timeMicros,
@@ -43,14 +46,19 @@ public record Candle(
         var joined = new ArrayList<Candle>(2);
         for (Candle candle : candles) {
             int last = joined.size() - 1;
-            // A stamp may run backwards at a takeover. Its trade then counts where the one before it did.
-            if (last >= 0 && candle.startMicros < joined.get(last).startMicros + lengthMicros) {
+            // A stamp may run a little backwards at a takeover. Its trade then counts where the one before it did.
+            long afterLastMicros = last < 0 ? Long.MAX_VALUE : candle.startMicros - joined.get(last).startMicros;
+            if (afterLastMicros >= -MAX_SETBACK_MICROS && afterLastMicros < lengthMicros) {
                 joined.set(last, joined.get(last).followedBy(candle));
             } else {
                 joined.add(candle.startingAt(candle.startMicros - Math.floorMod(candle.startMicros, lengthMicros)));
             }
         }
         return joined;
+    }
+
+    boolean isOfSameDay(Candle other) {
+        return Math.floorDiv(startMicros, DAY_MICROS) == Math.floorDiv(other.startMicros, DAY_MICROS);
     }
 
     Candle after(TapeEntry bust) {

@@ -14,12 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class InstrumentTrades {
     public static final int TRADES_KEPT = 100;
 
-    /** More are kept for a moment, so that a stream misses none of a burst. */
-    private static final int MAX_FRESH_TRADES = 10_000;
+    /** More are kept until {@link #age} has seen them published so many times, so that a stream misses none of a burst. */
+    static final int FRESH_ROUNDS = 3;
 
-    private static final long FRESH_MICROS = 2_000_000;
+    /** The sequence number that was published at each of the last rounds, oldest first. */
+    private final long[] publishedAtRound = new long[FRESH_ROUNDS];
 
-    private final ArrayDeque<TapeEntry> tape = new ArrayDeque<>(0);
+    private ArrayDeque<TapeEntry> tape = new ArrayDeque<>(0);
     private List<Candle> earlierMinutes = List.of();
     private @Nullable Candle minute;
     private @Nullable Candle day;
@@ -49,8 +50,6 @@ public final class InstrumentTrades {
     void addTrade(TapeEntry trade, int maxMinutes) {
         link(trade);
         Candle own = Candle.of(trade);
-        List<Candle> days = Candle.join(day == null ? List.of(own) : List.of(day, own), Candle.DAY_MICROS);
-        day = days.get(days.size() - 1);
         List<Candle> minutes = Candle.join(minute == null ? List.of(own) : List.of(minute, own), Candle.MINUTE_MICROS);
         minute = minutes.get(minutes.size() - 1);
         if (minutes.size() > 1) {
@@ -58,14 +57,22 @@ public final class InstrumentTrades {
                     .skip(Math.max(0, earlierMinutes.size() + 1 - maxMinutes))
                     .toList();
         }
+        List<Candle> days = Candle.join(day == null ? List.of(own) : List.of(day, own), Candle.DAY_MICROS);
+        day = days.size() == 1 ? days.get(0) : dayOf(own);
+    }
+
+    /** A day can have had trades before those that a wrong clock put into another. */
+    private Candle dayOf(Candle latest) {
+        return Candle.join(
+                        Stream.concat(earlierMinutes.stream().filter(latest::isOfSameDay), Stream.of(latest))
+                                .toList(),
+                        Candle.DAY_MICROS)
+                .get(0);
     }
 
     void addBust(TapeEntry bust) {
         link(bust);
         long sequence = bust.trade.sequence();
-        if (day != null && day.firstSequence() <= sequence) {
-            day = day.after(bust);
-        }
         var minutes = new ArrayList<>(earlierMinutes);
         if (minute != null) {
             minutes.add(minute);
@@ -74,6 +81,9 @@ public final class InstrumentTrades {
                         .filter(candle -> candle.firstSequence() <= sequence)
                         .count()
                 - 1;
+        if (day != null && day.firstSequence() <= sequence && (holder < 0 || day.isOfSameDay(minutes.get(holder)))) {
+            day = day.after(bust);
+        }
         if (holder >= 0) {
             minutes.set(holder, minutes.get(holder).after(bust));
             minute = minutes.remove(minutes.size() - 1);
@@ -92,11 +102,26 @@ public final class InstrumentTrades {
                 position, tape.peekLast(), earlierMinutes, minute, day, officialPrices, new Renderings());
     }
 
-    void trim(long nowMicros) {
-        while (tape.size() > MAX_FRESH_TRADES
-                || (tape.size() > TRADES_KEPT && nowMicros - tape.getFirst().timeMicros > FRESH_MICROS)) {
+    /** Counts a round, and lets go of the whole sequence numbers that are no longer fresh. */
+    void age() {
+        System.arraycopy(publishedAtRound, 1, publishedAtRound, 0, FRESH_ROUNDS - 1);
+        publishedAtRound[FRESH_ROUNDS - 1] = summary.sequence();
+        // A cut of the history gives sequence numbers out again.
+        trimThrough(Math.min(publishedAtRound[0], summary.sequence()));
+    }
+
+    int freshCount() {
+        return Math.max(0, tape.size() - TRADES_KEPT);
+    }
+
+    void trimThrough(long sequence) {
+        int before = tape.size();
+        while (tape.size() > TRADES_KEPT && tape.getFirst().sequence <= sequence) {
             tape.removeFirst();
             tape.getFirst().older = null;
+        }
+        if (before > 4 * tape.size()) {
+            tape = new ArrayDeque<>(tape); // It never shrinks by itself.
         }
     }
 

@@ -10,6 +10,7 @@ import halyard.orders.TradeId;
 import halyard.runtime.Loop;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -34,6 +35,10 @@ public final class ShardTrades {
     /** Where the shard was when the reading began. */
     private long startPosition;
 
+    /** Where the shard was when the first reading began. No viewer waits for what came before. */
+    private long pastEnd = Long.MAX_VALUE;
+
+    private long freshCount;
     private int fillIndex;
 
     public ShardTrades(FeedHub hub, Loop loop, int shard) {
@@ -71,6 +76,7 @@ public final class ShardTrades {
         own().map(Map.Entry::getValue).forEach(trades -> trades.restore(trades.summary()));
         fillIndex = 0;
         startPosition = shardPosition;
+        pastEnd = Math.min(pastEnd, shardPosition);
         return cursor();
     }
 
@@ -83,6 +89,7 @@ public final class ShardTrades {
     public void forget() {
         pause();
         hasPlace = false;
+        pastEnd = Long.MAX_VALUE;
         own().forEach(entry -> entry.getValue().restore(TradeSummary.empty()));
     }
 
@@ -135,9 +142,25 @@ public final class ShardTrades {
         }
     }
 
-    /** Lets go of bursts that are no longer fresh. */
+    /** Lets go of bursts that are no longer fresh. It counts calls, so neither a late trade nor a pause costs viewers their turn. */
     public void trim() {
-        own().forEach(entry -> entry.getValue().trim(loop.wallMicros()));
+        trimEach(InstrumentTrades::age);
+    }
+
+    private void trimEach(Consumer<InstrumentTrades> how) {
+        own().map(Map.Entry::getValue).forEach(how);
+        freshCount = own().mapToLong(entry -> entry.getValue().freshCount()).sum();
+    }
+
+    /** The oldest go first, since steady viewers have had those. */
+    private void makeRoom() {
+        long wanted = hub.settings.freshTrades() * 3 / 4;
+        for (int round = 0; round < InstrumentTrades.FRESH_ROUNDS && freshCount > wanted; round++) {
+            trim();
+        }
+        if (freshCount > wanted) {
+            trimEach(trades -> trades.trimThrough(Long.MAX_VALUE));
+        }
     }
 
     private void addTrade(FeedUpdate update, int event) {
@@ -155,7 +178,11 @@ public final class ShardTrades {
                             update.side(event).opposite(),
                             olderThan(sequence, trades)),
                     board.maxMinutes());
-            trades.trim(loop.wallMicros());
+            if (seen <= pastEnd) {
+                trades.trimThrough(sequence);
+            } else if (trades.freshCount() > 0 && ++freshCount > hub.settings.freshTrades()) {
+                makeRoom();
+            }
         }
     }
 

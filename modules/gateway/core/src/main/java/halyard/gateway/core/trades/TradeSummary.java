@@ -29,8 +29,18 @@ public record TradeSummary(
         Map<CallKind, Long> officialPrices,
         Renderings renderings) {
 
-    /** Every trade and bust from one sequence number to the summary's, oldest first. */
-    public record Stretch(long firstSequence, List<TapeEntry> entries) {}
+    /** Every trade and bust from one sequence number to another, oldest first, and perhaps the first fills of the next. */
+    public record Stretch(long firstSequence, long sequence, List<TapeEntry> entries) {
+        public Stretch first(int count) {
+            return entries.size() <= count
+                    ? this
+                    : new Stretch(firstSequence, entries.get(count).sequence - 1, entries.subList(0, count));
+        }
+
+        public Stretch beyond(Stretch first) {
+            return new Stretch(first.sequence + 1, sequence, entries.subList(first.entries.size(), entries.size()));
+        }
+    }
 
     static TradeSummary empty() {
         return new TradeSummary(0, null, List.of(), null, null, Map.of(), new Renderings());
@@ -45,15 +55,22 @@ public record TradeSummary(
         return Stream.concat(earlierMinutes.stream(), Stream.ofNullable(minute)).toList();
     }
 
-    /** What came after a sequence number, as far back as that is still held. */
+    /** What came after a sequence number, as far back as that is still held. Only after 0 can it begin inside one. */
     public Stretch after(long sequence) {
         List<TapeEntry> held =
                 newestFirst().takeWhile(entry -> entry.sequence > sequence).toList();
         long first = 1 + (held.isEmpty() ? sequence : Math.max(sequence, held.get(held.size() - 1).olderSequence));
+        if (sequence == 0 && !held.isEmpty()) {
+            return stretchFrom(Math.min(first, held.get(held.size() - 1).sequence), held);
+        }
+        return stretchFrom(first, held);
+    }
+
+    private Stretch stretchFrom(long first, List<TapeEntry> held) {
         var entries = new ArrayList<>(held);
         entries.removeIf(entry -> entry.sequence < first);
         Collections.reverse(entries);
-        return new Stretch(first, entries);
+        return new Stretch(first, sequence(), entries);
     }
 
     /** Those that stand, newest first. */

@@ -71,9 +71,73 @@ class ShardTradesTest {
     void aStretchBeginsAfterASequenceNumberWhoseTradesArePartlyGone() {
         trade(4, 0, true, 10, 10);
         trade(7, 0, true, LongStream.range(1, InstrumentTrades.TRADES_KEPT).toArray());
+        letSecondsPass(3);
 
-        assertThat(summary().after(0).firstSequence()).isEqualTo(5);
-        assertThat(summary().after(0).entries()).hasSize(InstrumentTrades.TRADES_KEPT - 1);
+        assertThat(summary().after(1).firstSequence()).isEqualTo(5);
+        assertThat(summary().after(1).entries()).hasSize(InstrumentTrades.TRADES_KEPT - 1);
+    }
+
+    @Test
+    void butAFirstOneHasTheLatestHundred() {
+        trade(4, 0, true, LongStream.rangeClosed(1, 101).toArray());
+        letSecondsPass(3);
+
+        assertThat(summary().after(0).firstSequence()).isEqualTo(4);
+        assertThat(summary().after(0).entries()).hasSize(100);
+    }
+
+    @Test
+    void aViewerGetsEveryTradeOfALargeUncross() {
+        hub = new FeedHub(FeedSettings.ofGateway(512 << 20, 4), 1);
+        trades = new ShardTrades(hub, loop, 0);
+        trades.begin(0, 0);
+        trade(1, loop.wallMicros(), true, 10);
+
+        trade(2, loop.wallMicros(), true, LongStream.rangeClosed(1, 50_000).toArray());
+
+        assertThat(summary().after(1).entries()).hasSize(50_000);
+    }
+
+    @Test
+    void tradesThatComeLateAreHeldForTwoSecondsFromThen() {
+        LongStream.rangeClosed(1, 301).forEach(sequence -> trade(sequence, 0, true, 10));
+
+        letSecondsPass(2);
+        assertThat(summary().after(1).entries()).hasSize(300);
+        letSecondsPass(1);
+        assertThat(summary().after(1).entries()).hasSize(InstrumentTrades.TRADES_KEPT);
+    }
+
+    @Test
+    void thePartsOfAStretchCoverEachSequenceNumberOnceItIsWhole() {
+        trade(4, 0, true, 10, 11, 12, 13, 14);
+        TradeSummary.Stretch all = summary().after(1);
+        TradeSummary.Stretch first = all.first(2);
+        TradeSummary.Stretch second = all.beyond(first).first(2);
+
+        assertThat(List.of(first, second, all.beyond(first).beyond(second).first(2)))
+                .extracting(part -> part.firstSequence() + "-" + part.sequence() + " from "
+                        + part.entries().get(0).price)
+                .containsExactly("2-3 from 10", "4-3 from 12", "4-4 from 14");
+    }
+
+    @Test
+    void aBurstKeepsToTheBudget() {
+        trade(1, 0, true, LongStream.rangeClosed(1, 5000).toArray());
+
+        assertThat(summary().newestFirst().count())
+                .isLessThanOrEqualTo(InstrumentTrades.TRADES_KEPT + FeedSettings.TINY.logBytes() / 100);
+    }
+
+    @Test
+    void aTradeUnderAFastClockSwallowsNoLaterCandle() {
+        trade(1, MINUTE, true, 10);
+        trade(2, Candle.DAY_MICROS + MINUTE, true, 20);
+        trade(3, 2 * MINUTE, true, 12);
+        trades.onNotice(new FeedNotice(4, 1, 3 * MINUTE, 1, 4, new FeedNotice.Bust(new TradeId(1, 2, 0), 20, 2)));
+
+        assertThat(summary().minute()).isEqualTo(new Candle(2 * MINUTE, 3, 3, 12, 12, 12, 12, 2, 1));
+        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 3, 10, 12, 10, 12, 4, 2));
     }
 
     @Test
@@ -108,6 +172,12 @@ class ShardTradesTest {
             builder.trade(1, Side.SELL, price, 2);
         }
         trades.onUpdate(builder.finish(sequence, 1, timeMicros, 1, sequence, isLast));
+    }
+
+    private void letSecondsPass(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            trades.trim();
+        }
     }
 
     private TradeSummary summary() {

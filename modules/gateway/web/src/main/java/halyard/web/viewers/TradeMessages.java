@@ -1,0 +1,35 @@
+package halyard.web.viewers;
+
+import halyard.gateway.core.trades.TradeSummary;
+import halyard.venue.Instrument;
+
+/** The trades that one viewer lacks, as one message, or as several after a burst. */
+final class TradeMessages {
+    private static final int MAX_TRADES = 5000;
+    private static final int CHANNELS = Channel.values().length;
+
+    private final Instrument instrument;
+    private final TradeSummary summary;
+    private TradeSummary.Stretch unsent;
+
+    TradeMessages(Instrument instrument, TradeSummary summary, long firstSequence) {
+        this.instrument = instrument;
+        this.summary = summary;
+        unsent = summary.after(firstSequence - 1);
+    }
+
+    boolean hasNext() {
+        return !unsent.entries().isEmpty();
+    }
+
+    byte[] next() {
+        // Viewers share a message only if they lack the same trades.
+        int form = unsent.entries().size() * CHANNELS + Channel.TRADES.ordinal();
+        TradeSummary.Stretch part = unsent.first(MAX_TRADES);
+        unsent = unsent.beyond(part);
+        byte[] shared = summary.renderings().find(form, part.firstSequence());
+        return shared != null
+                ? shared
+                : summary.renderings().keep(form, part.firstSequence(), ViewerMessages.trades(instrument, part));
+    }
+}
