@@ -89,6 +89,8 @@
       <field name="ExpireTime" required="N"/>
       <field name="ExpireDate" required="N"/>
       <field name="SelfTradeMode" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="OrderCancelRequest" msgtype="F" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -100,6 +102,8 @@
       <field name="OrderQty" required="N"/>
       <field name="ReduceQty" required="N"/>
       <field name="TransactTime" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="OrderCancelReplaceRequest" msgtype="G" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -119,6 +123,8 @@
       <field name="ExpireTime" required="N"/>
       <field name="ExpireDate" required="N"/>
       <field name="SelfTradeMode" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="OrderStatusRequest" msgtype="H" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -127,6 +133,8 @@
       <field name="Symbol" required="Y"/>
       <field name="Side" required="Y"/>
       <field name="OrdStatusReqID" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="OrderMassCancelRequest" msgtype="q" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -135,6 +143,8 @@
       <field name="Account" required="N"/>
       <field name="OrderSession" required="N"/>
       <field name="TransactTime" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="ExecutionReport" msgtype="8" msgcat="app">
       <field name="ExecID" required="Y"/>
@@ -230,6 +240,8 @@
       <field name="SecurityListRequestType" required="Y"/>
       <field name="Symbol" required="N"/>
       <field name="SubscriptionRequestType" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="SecurityList" msgtype="y" msgcat="app">
       <field name="SecurityReqID" required="Y"/>
@@ -249,6 +261,8 @@
       <field name="SecurityStatusReqID" required="Y"/>
       <field name="Symbol" required="Y"/>
       <field name="SubscriptionRequestType" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="SecurityStatus" msgtype="f" msgcat="app">
       <field name="SecurityStatusReqID" required="Y"/>
@@ -269,16 +283,22 @@
       <field name="Account" required="Y"/>
       <group name="NoQuoteSets" required="Y">
         <field name="QuoteSetID" required="Y"/>
+        <field name="UnderlyingSymbol" required="N"/>
         <field name="TotNoQuoteEntries" required="N"/>
+        <field name="LastFragment" required="N"/>
         <group name="NoQuoteEntries" required="Y">
           <field name="QuoteEntryID" required="Y"/>
           <field name="Symbol" required="Y"/>
+          <component name="InstrumentDescription" required="N"/>
           <field name="BidPx" required="N"/>
           <field name="OfferPx" required="N"/>
           <field name="BidSize" required="N"/>
           <field name="OfferSize" required="N"/>
+          <field name="TransactTime" required="N"/>
+          <field name="Currency" required="N"/>
         </group>
       </group>
+      <component name="Parties" required="N"/>
     </message>
     <message name="QuoteCancel" msgtype="Z" msgcat="app">
       <field name="QuoteID" required="Y"/>
@@ -286,7 +306,10 @@
       <field name="Account" required="Y"/>
       <group name="NoQuoteEntries" required="N">
         <field name="Symbol" required="Y"/>
+        <component name="InstrumentDescription" required="N"/>
+        <field name="Currency" required="N"/>
       </group>
+      <component name="Parties" required="N"/>
     </message>
     <message name="MassQuoteAcknowledgement" msgtype="b" msgcat="app">
       <field name="QuoteID" required="Y"/>
@@ -320,6 +343,8 @@
       <field name="MaxQuoteNet" required="N"/>
       <field name="WindowMs" required="N"/>
       <field name="FreezeMs" required="N"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="RiskChangeAck" msgtype="U2" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -328,6 +353,8 @@
       <field name="ClOrdID" required="Y"/>
       <field name="Account" required="Y"/>
       <field name="Symbol" required="Y"/>
+      <component name="Parties" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
     </message>
     <message name="RiskReport" msgtype="U4" msgcat="app">
       <field name="ClOrdID" required="Y"/>
@@ -349,7 +376,51 @@
       <field name="FreezeMs" required="N"/>
     </message>
   </messages>
-  <components/>
+  <!-- The venue ignores these. An engine must know a group and all its fields to resend it whole. -->
+  <components>
+    <component name="Parties">
+      <group name="NoPartyIDs" required="N">
+        <field name="PartyID" required="N"/>
+        <field name="PartyIDSource" required="N"/>
+        <field name="PartyRole" required="N"/>
+        <group name="NoPartySubIDs" required="N">
+          <field name="PartySubID" required="N"/>
+          <field name="PartySubIDType" required="N"/>
+        </group>
+      </group>
+    </component>
+    <component name="SecAltIDGrp">
+      <group name="NoSecurityAltID" required="N">
+        <field name="SecurityAltID" required="N"/>
+        <field name="SecurityAltIDSource" required="N"/>
+      </group>
+    </component>
+    <component name="InstrumentDescription">
+      <field name="SecurityID" required="N"/>
+      <field name="SecurityIDSource" required="N"/>
+      <component name="SecAltIDGrp" required="N"/>
+      <field name="Product" required="N"/>
+      <field name="CFICode" required="N"/>
+      <field name="SecurityType" required="N"/>
+      <field name="SecuritySubType" required="N"/>
+      <field name="IssueDate" required="N"/>
+      <field name="Factor" required="N"/>
+      <field name="CreditRating" required="N"/>
+      <field name="InstrRegistry" required="N"/>
+      <field name="CountryOfIssue" required="N"/>
+      <field name="StateOrProvinceOfIssue" required="N"/>
+      <field name="LocaleOfIssue" required="N"/>
+      <field name="ContractMultiplier" required="N"/>
+      <field name="CouponRate" required="N"/>
+      <field name="SecurityExchange" required="N"/>
+      <field name="Issuer" required="N"/>
+      <field name="EncodedIssuerLen" required="N"/>
+      <field name="EncodedIssuer" required="N"/>
+      <field name="SecurityDesc" required="N"/>
+      <field name="EncodedSecurityDescLen" required="N"/>
+      <field name="EncodedSecurityDesc" required="N"/>
+    </component>
+  </components>
   <fields>
     <field number="1" name="Account" type="STRING"/>
     <field number="6" name="AvgPx" type="PRICE"/>
@@ -359,6 +430,7 @@
     <field number="10" name="CheckSum" type="STRING"/>
     <field number="11" name="ClOrdID" type="STRING"/>
     <field number="14" name="CumQty" type="QTY"/>
+    <field number="15" name="Currency" type="CURRENCY"/>
     <field number="16" name="EndSeqNo" type="SEQNUM"/>
     <field number="17" name="ExecID" type="STRING"/>
     <field number="18" name="ExecInst" type="MULTIPLEVALUESTRING">
@@ -463,6 +535,8 @@
       <value enum="15" description="UNKNOWN_ACCOUNT"/>
       <value enum="99" description="OTHER"/>
     </field>
+    <field number="106" name="Issuer" type="STRING"/>
+    <field number="107" name="SecurityDesc" type="STRING"/>
     <field number="108" name="HeartBtInt" type="INT"/>
     <field number="111" name="MaxFloor" type="QTY"/>
     <field number="112" name="TestReqID" type="STRING"/>
@@ -495,6 +569,13 @@
       <value enum="I" description="ORDER_STATUS"/>
     </field>
     <field number="151" name="LeavesQty" type="QTY"/>
+    <field number="167" name="SecurityType" type="STRING"/>
+    <field number="207" name="SecurityExchange" type="EXCHANGE"/>
+    <field number="223" name="CouponRate" type="PERCENTAGE"/>
+    <field number="225" name="IssueDate" type="LOCALMKTDATE"/>
+    <field number="228" name="Factor" type="FLOAT"/>
+    <field number="231" name="ContractMultiplier" type="FLOAT"/>
+    <field number="255" name="CreditRating" type="STRING"/>
     <field number="263" name="SubscriptionRequestType" type="CHAR"/>
     <field number="295" name="NoQuoteEntries" type="NUMINGROUP"/>
     <field number="296" name="NoQuoteSets" type="NUMINGROUP"/>
@@ -512,6 +593,7 @@
     <field number="299" name="QuoteEntryID" type="STRING"/>
     <field number="302" name="QuoteSetID" type="STRING"/>
     <field number="304" name="TotNoQuoteEntries" type="INT"/>
+    <field number="311" name="UnderlyingSymbol" type="STRING"/>
     <field number="320" name="SecurityReqID" type="STRING"/>
     <field number="322" name="SecurityResponseID" type="STRING"/>
     <field number="324" name="SecurityStatusReqID" type="STRING"/>
@@ -519,6 +601,10 @@
     <field number="326" name="SecurityTradingStatus" type="INT"/>
     <field number="332" name="HighPx" type="PRICE"/>
     <field number="333" name="LowPx" type="PRICE"/>
+    <field number="348" name="EncodedIssuerLen" type="LENGTH"/>
+    <field number="349" name="EncodedIssuer" type="DATA"/>
+    <field number="350" name="EncodedSecurityDescLen" type="LENGTH"/>
+    <field number="351" name="EncodedSecurityDesc" type="DATA"/>
     <field number="368" name="QuoteEntryRejectReason" type="INT">
       <value enum="1" description="UNKNOWN_SYMBOL"/>
       <value enum="2" description="EXCHANGE_CLOSED"/>
@@ -559,6 +645,19 @@
       <value enum="1" description="ORDER_CANCEL_REQUEST"/>
       <value enum="2" description="ORDER_CANCEL_REPLACE_REQUEST"/>
     </field>
+    <field number="447" name="PartyIDSource" type="CHAR"/>
+    <field number="448" name="PartyID" type="STRING"/>
+    <field number="452" name="PartyRole" type="INT"/>
+    <field number="453" name="NoPartyIDs" type="NUMINGROUP"/>
+    <field number="454" name="NoSecurityAltID" type="NUMINGROUP"/>
+    <field number="455" name="SecurityAltID" type="STRING"/>
+    <field number="456" name="SecurityAltIDSource" type="STRING"/>
+    <field number="460" name="Product" type="INT"/>
+    <field number="461" name="CFICode" type="STRING"/>
+    <field number="470" name="CountryOfIssue" type="COUNTRY"/>
+    <field number="471" name="StateOrProvinceOfIssue" type="STRING"/>
+    <field number="472" name="LocaleOfIssue" type="STRING"/>
+    <field number="523" name="PartySubID" type="STRING"/>
     <field number="530" name="MassCancelRequestType" type="CHAR">
       <value enum="1" description="CANCEL_ORDERS_FOR_A_SECURITY"/>
       <value enum="7" description="CANCEL_ALL_ORDERS"/>
@@ -573,6 +672,7 @@
       <value enum="1" description="UNKNOWN_SECURITY"/>
     </field>
     <field number="533" name="TotalAffectedOrders" type="INT"/>
+    <field number="543" name="InstrRegistry" type="STRING"/>
     <field number="553" name="Username" type="STRING"/>
     <field number="554" name="Password" type="STRING"/>
     <field number="559" name="SecurityListRequestType" type="INT"/>
@@ -580,8 +680,11 @@
     <field number="561" name="RoundLot" type="QTY"/>
     <field number="625" name="TradingSessionSubID" type="STRING"/>
     <field number="636" name="WorkingIndicator" type="BOOLEAN"/>
+    <field number="762" name="SecuritySubType" type="STRING"/>
     <field number="789" name="NextExpectedMsgSeqNum" type="SEQNUM"/>
     <field number="790" name="OrdStatusReqID" type="STRING"/>
+    <field number="802" name="NoPartySubIDs" type="NUMINGROUP"/>
+    <field number="803" name="PartySubIDType" type="INT"/>
     <field number="851" name="LastLiquidityInd" type="INT">
       <value enum="1" description="ADDED_LIQUIDITY"/>
       <value enum="2" description="REMOVED_LIQUIDITY"/>

@@ -100,7 +100,7 @@ class MarketTest extends SharedVenue {
             client.expectNothingMore();
         }
         try (var again = new RawClient(venue().address(SOUTH), session)) {
-            again.logOn(TestVenue.ACME_KEY, "141=Y|20030=Y");
+            again.logOn(TestVenue.ACME_KEY, "141=Y|20030=Y|20037=Y");
             for (Received first : told) {
                 Received second = again.next();
                 IntStream.of(17, 11, 150, 39, 38, 40, 99, 14, 151, 6, 19)

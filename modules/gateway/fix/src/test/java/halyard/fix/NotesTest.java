@@ -207,7 +207,7 @@ class NotesTest {
                 broken.logOn(ACME_KEY, "141=Y").has("35=A|20031=Y");
             }
             RawClient told = client(venue, "71", "HALYARD");
-            told.logOn(ACME_KEY, "141=Y").has("35=A|20031=Y");
+            told.logOn(ACME_KEY, "141=Y|20037=Y").has("35=A|20031=Y");
             told.next().has("35=B|148=HistoryChanged|20034=0|20035=1|20036=0");
             told.next().has("35=B|20034=1");
             told.logOut();

@@ -41,7 +41,7 @@ class ShardsResumedApartTest {
             }
             try (var lostItsMarks = new RawClient(venue.address(SOUTH), 72)) {
                 lostItsMarks.number = 9;
-                lostItsMarks.logOn(ACME_KEY, "789=9").has("35=A|20031=Y");
+                lostItsMarks.logOn(ACME_KEY, "789=9|20037=Y").has("35=A|20031=Y");
                 lostItsMarks
                         .next()
                         .has("35=B|20034=0|20003=" + venue.markOf(72, 0).position());

@@ -113,7 +113,8 @@ public final class AllowedTags {
                     && (type == MsgType.MASS_QUOTE ? IN_QUOTE_SETS : IN_CANCELLED_QUOTES).contains(tag)) {
                 continue; // QuoteReader checks the groups.
             }
-            if (GROUPS.containsKey(tag)) {
+            // An engine whose dictionary lacks a group sorts its fields among the others when it resends.
+            if (GROUPS.containsKey(tag) && !Fields.flag(message, Tag.POSS_DUP_FLAG)) {
                 checkCount(message, i);
             }
             if (Header.isEnvelope(tag) || allowed.contains(tag)) {

@@ -80,6 +80,9 @@ public final class FixSession implements Sequencing.Listener {
         this.logon = logon;
         firm = login.firm().id();
         sender = connection.sender();
+        if (logon.codes() == Codes.RELEASED) {
+            sender.useReleasedForm();
+        }
         sequencing = new Sequencing(connection, server, this);
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
