@@ -48,6 +48,34 @@ public final class BooksLoader {
 
     /** Copies the order, or throws {@link MalformedDataException} if no book could have held it. */
     public void order(OpenOrder order) {
+        place(order);
+        count++;
+    }
+
+    /** Loads an order and takes it out again, so that it needs no memory. Returns what it adds to the books' hash. */
+    public long tryOrder(OpenOrder order) {
+        int created = place(order);
+        long at = resting.table().at(created);
+        resting.index().add(created, at);
+        resting.enqueue(resting.levelOf(at), created, at);
+        long hashWithIt = resting.stateHash();
+        resting.withdraw(resting.ladderOf(at), created, at);
+        resting.discard(resting.existingBook(order.instrument), created, at);
+        return hashWithIt - resting.stateHash();
+    }
+
+    /** The same for a position. */
+    public long tryPosition(AccountPosition position) {
+        position(position);
+        long hashWithIt = resting.exposures().hash();
+        WideSum opposite =
+                new WideSum().set(~position.highWord(), ~position.lowWord()).add(1);
+        position(new AccountPosition(
+                position.firm(), position.account(), position.instrument(), (int) opposite.high, opposite.low));
+        return hashWithIt - resting.exposures().hash();
+    }
+
+    private int place(OpenOrder order) {
         long book = book(order.instrument);
         if (order.account < 1
                 || order.priority < 1
@@ -74,8 +102,8 @@ public final class BooksLoader {
                 resting.terms().isParked(at) ? order.details.terms.stopPrice : Ladder.filingPrice(ladder, order.price);
         resting.place(
                 ladder, at, price, order.priority, order.openQuantity, order.filledQuantity, order.details.reserve);
-        count++;
         Reference.reachabilityFence(resting);
+        return created;
     }
 
     /** Ends the loader's use. */

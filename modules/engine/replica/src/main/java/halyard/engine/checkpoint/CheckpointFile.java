@@ -54,9 +54,11 @@ public final class CheckpointFile {
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
 
+    private static final int SESSIONS_IN_A_TRIAL = 1024;
+
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
-    private final SessionRecords sessions = new SessionRecords();
+    private SessionRecords sessions = new SessionRecords();
     private final List<Setting> settings = new ArrayList<>();
     private final List<Sweep> sweeps = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
@@ -65,6 +67,12 @@ public final class CheckpointFile {
     private long journalMicros;
     private boolean hasAllTrails;
     private int featureLevel = FeatureLevel.FIRST;
+
+    /** Whether it forgets each order, position and session once that is loaded, all but for its part of the hash. */
+    private boolean isTrial;
+
+    private long forgottenHash;
+    private int sessionsRead;
 
     private CheckpointFile(long hashSeed, BookMemory memory) {
         books = new BooksLoader(hashSeed, memory);
@@ -150,7 +158,17 @@ public final class CheckpointFile {
 
     /** Blocks. Throws {@link MalformedDataException} if the file is damaged. */
     public static MatchedState read(DiskFile file, long hashSeed, BookMemory memory) {
-        var reading = new CheckpointFile(hashSeed, memory);
+        return read(file, new CheckpointFile(hashSeed, memory));
+    }
+
+    /** Blocks. Throws whatever {@link #read} would, without the memory for a second set of books. */
+    public static void tryToLoad(DiskFile file) {
+        var reading = new CheckpointFile(0, BookMemory.UNBOUNDED);
+        reading.isTrial = true;
+        read(file, reading);
+    }
+
+    private static MatchedState read(DiskFile file, CheckpointFile reading) {
         var lengthField = ByteBuffer.allocate(Integer.BYTES).order(ByteOrder.LITTLE_ENDIAN);
         var in = new ByteReader();
         byte[] chunk = new byte[0];
@@ -186,13 +204,13 @@ public final class CheckpointFile {
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
-                case SESSION -> sessions.restore(in.readVarInt(), SessionRecord.read(in));
+                case SESSION -> load(in.readVarInt(), SessionRecord.read(in));
                 case ORDER -> {
                     order.read(in);
-                    books.order(order);
+                    load(order);
                 }
                 case MARKETS -> books.markets(in);
-                case POSITION -> books.position(AccountPosition.read(in));
+                case POSITION -> load(AccountPosition.read(in));
                 case SETTING -> settings.add(Setting.read(in));
                 case SWEEP -> sweeps.add(Sweep.read(in));
                 case END -> {
@@ -202,6 +220,30 @@ public final class CheckpointFile {
             }
         }
         return null;
+    }
+
+    private void load(OpenOrder read) {
+        if (isTrial) {
+            forgottenHash += books.tryOrder(read);
+        } else {
+            books.order(read);
+        }
+    }
+
+    private void load(AccountPosition position) {
+        if (isTrial) {
+            forgottenHash += books.tryPosition(position);
+        } else {
+            books.position(position);
+        }
+    }
+
+    private void load(int session, SessionRecord record) {
+        if (isTrial && ++sessionsRead % SESSIONS_IN_A_TRIAL == 0) {
+            forgottenHash += sessions.hash();
+            sessions = new SessionRecords();
+        }
+        sessions.restore(session, record);
     }
 
     private void setReportNumber(int session, long number) {
@@ -220,7 +262,7 @@ public final class CheckpointFile {
         sweeps.forEach(state.sweeps::add);
         state.hasAllTrails = hasAllTrails;
         state.raiseFeatureLevel(featureLevel);
-        if (state.books.stateHash() + state.controlsHash() != booksHash) {
+        if (state.books.stateHash() + state.controlsHash() + forgottenHash != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }
         state.shardMark = shardMark;

@@ -8,6 +8,7 @@ import halyard.orders.ByteWriter;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Worker;
+import java.io.UncheckedIOException;
 import org.agrona.ExpandableArrayBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,7 @@ public final class CheckpointWriter {
     private boolean scanned;
     private boolean busy;
     private long nextChunkNs;
+    private @Nullable RuntimeException loadFailure;
 
     public CheckpointWriter(MatchedState state, Disk disk, Worker worker, int chunkBytes) {
         this.disk = disk;
@@ -57,6 +59,11 @@ public final class CheckpointWriter {
     /** Whether the whole file is on disk, under its unfinished name. */
     public boolean isWritten() {
         return scanned && !busy && out.offset() == CheckpointFile.CHUNK_HEADER_LENGTH;
+    }
+
+    /** Once it is written: what a start that loaded it would throw, if anything. */
+    public @Nullable RuntimeException loadFailure() {
+        return loadFailure;
     }
 
     /** Returns the next deadline. */
@@ -102,9 +109,20 @@ public final class CheckpointWriter {
                         file.sync();
                     }
                     if (last) {
+                        tryToLoad(file);
                         file.close();
                     }
                 },
                 () -> busy = false);
+    }
+
+    private void tryToLoad(DiskFile written) {
+        try {
+            CheckpointFile.tryToLoad(written);
+        } catch (UncheckedIOException failedDisk) {
+            throw failedDisk;
+        } catch (RuntimeException e) {
+            loadFailure = e;
+        }
     }
 }

@@ -6,7 +6,7 @@ import halyard.history.DigestAt;
 import halyard.runtime.Worker;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when to write a checkpoint, and puts a finished one in place once the history under it is on disk. */
+/** Decides when to write a checkpoint, and puts a finished one in place once it has been loaded on trial and the history under it is on disk. */
 public final class Checkpoints {
     private final MatcherParts parts;
     private final Worker worker;
@@ -83,6 +83,15 @@ public final class Checkpoints {
         if (!writer.isWritten()) {
             return writer.work(nowNs);
         }
+        if (writer.loadFailure() != null) {
+            // Peers have the same state, so their checkpoints may be no better. Only the journal can then rebuild it.
+            parts.loop()
+                    .log("keeps its last checkpoint and the journal since, because its new checkpoint can't be loaded: "
+                            + writer.loadFailure());
+            scheduleAfter(writer.journalOffset, writer.length());
+            writer = null;
+            return nowNs;
+        }
         install(
                 CheckpointWriter.UNFINISHED,
                 writer.journalOffset,
@@ -108,13 +117,17 @@ public final class Checkpoints {
                 }));
     }
 
-    /** A large checkpoint waits for as much journal, and a random part keeps the replicas from writing together. */
     private void onInstalled(long atJournalOffset, long atHistoryOffset, long length) {
         installing = false;
         installs++;
         journalOffset = atJournalOffset;
         historyOffset = atHistoryOffset;
+        scheduleAfter(atJournalOffset, length);
+    }
+
+    /** A large checkpoint waits for as much journal, and a random part keeps the replicas from writing together. */
+    private void scheduleAfter(long offset, long length) {
         long interval = Math.max(parts.settings().checkpointBytes(), length);
-        dueAtOffset = journalOffset + interval + parts.loop().random().nextLong(interval / 2);
+        dueAtOffset = offset + interval + parts.loop().random().nextLong(interval / 2);
     }
 }
