@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -48,8 +50,17 @@ final class FolderLock implements AutoCloseable {
             HELD.put(file, lock);
             return lock;
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot lock " + folder + ": " + e.getMessage(), e);
+            throw new UncheckedIOException("cannot lock " + folder + ": " + explain(e), e);
         }
+    }
+
+    /** The message of most failures on a file is only its path. */
+    static String explain(IOException failure) {
+        if (failure instanceof AccessDeniedException) {
+            return "this user has no permission to write " + failure.getMessage()
+                    + ". A newly mounted disk belongs to root, so give it to the node's user with chown";
+        }
+        return failure instanceof FileSystemException ? failure.toString() : String.valueOf(failure.getMessage());
     }
 
     @Override
