@@ -1,5 +1,6 @@
 package halyard.history;
 
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Converter {
     private static final long REST_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final int MAX_UNTHINNED = 2;
 
     private final Storage storage;
     private final EventLog log;
@@ -37,10 +40,24 @@ final class Converter {
             batches = null;
             return null;
         }
+        if (isAheadOfMerges()) {
+            return null;
+        }
         if (batches == null) {
             batches = new BatchIndexer(storage, log.segments, runs, null, null);
         }
         return batches.fill(hole);
+    }
+
+    /** A new run is about three times its final size, so those that wait for a merge must stay few. */
+    private boolean isAheadOfMerges() {
+        int unthinned = 0;
+        List<Run> young = runs.young();
+        for (int i = 0; i < young.size(); i++) {
+            Run run = young.get(i);
+            unthinned += run.thin == null && log.segments.stubs.at(run.end - 1) != null ? 1 : 0;
+        }
+        return unthinned >= MAX_UNTHINNED || runs.generationEnds().size() > 2;
     }
 
     private void afterBatch(@Nullable DamageException damage) {

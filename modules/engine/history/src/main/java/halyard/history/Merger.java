@@ -17,6 +17,9 @@ final class Merger {
     /** Merges go on at this pace when the log stands still. */
     private static final long IDLE_STEP_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** The {@link Converter} waits for them. */
+    private static final long CONVERSION_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final Storage storage;
     private final Runs runs;
     private final Stubs stubs;
@@ -52,7 +55,7 @@ final class Merger {
         if (nowNs < dueNs && logEnd < dueLogEnd) {
             return dueNs;
         }
-        dueNs = nowNs + IDLE_STEP_NS;
+        dueNs = nowNs + (runs.hasFormer() ? CONVERSION_STEP_NS : IDLE_STEP_NS);
         dueLogEnd = logEnd + storage.settings.chunkBytes() / (1 + merges.size());
         lane.start();
         return Long.MAX_VALUE;

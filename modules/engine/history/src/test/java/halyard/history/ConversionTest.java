@@ -87,6 +87,21 @@ class ConversionTest {
     }
 
     @Test
+    void theConversionWaitsForTheMergesThatShrinkItsRuns() throws IOException {
+        upgrade("secret-seed");
+        replica.loop.setWorkerLatency("merge", 20 * SECOND, 20 * SECOND);
+        replica.loop.setWorkerLatency("levels", 20 * SECOND, 20 * SECOND);
+
+        replica.world.runFor(10 * SECOND);
+        assertThat(replica.files(Run.PREFIX))
+                .filteredOn(name -> !formerRuns.contains(name))
+                .hasSizeLessThan(8);
+
+        replica.loop.setWorkerLatency(SECOND / 1000, SECOND / 1000);
+        assertThatItIsConverted();
+    }
+
+    @Test
     void aPowerCutAtAnyWriteChangesNoAnswer() throws IOException {
         upgrade("both-seeds");
 
