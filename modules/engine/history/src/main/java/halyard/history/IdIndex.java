@@ -25,6 +25,7 @@ final class IdIndex {
     private final Merger merger;
     private final LevelMerger levelMerger;
     private final Converter converter;
+    private final IndexScrub scrub;
     boolean mergesHeld;
     private final Probes probes;
     private final IdKey key = new IdKey();
@@ -52,6 +53,7 @@ final class IdIndex {
         merger = new Merger(storage, runs, segments.stubs);
         levelMerger = new LevelMerger(storage, runs);
         converter = new Converter(storage, log, runs);
+        scrub = new IndexScrub(storage, runs, segments.stubs);
         probes = new Probes(storage, log, runs);
         exchange = new IndexExchange(storage, this, indexer.rangesFile, log.writer);
         screen = indexer.screen(hasher);
@@ -256,6 +258,7 @@ final class IdIndex {
             deadlineNs = Math.min(deadlineNs, merger.work(nowNs, logBytes));
             deadlineNs = Math.min(deadlineNs, Math.min(levelMerger.work(nowNs), converter.work(nowNs)));
         }
+        deadlineNs = Math.min(deadlineNs, scrub.work(nowNs));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

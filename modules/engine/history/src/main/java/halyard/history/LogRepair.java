@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * damage that the scrub goes to first, at full speed.
  */
 final class LogRepair {
-    private static final long SCRUB_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
+    static final long SCRUB_STEP_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final Storage storage;
     private final Segments segments;

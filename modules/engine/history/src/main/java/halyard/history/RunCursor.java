@@ -72,10 +72,18 @@ final class RunCursor {
     }
 
     void checkEveryPage(Run run) {
-        lastHomePage = run.pages;
-        for (long number = 0; number < run.allPages(); number += buffered) {
-            fill(run, number);
+        for (long number = 0; number < run.allPages(); ) {
+            number = checkPagesFrom(run, number);
         }
+    }
+
+    /** Checks as many as one read gives, and returns the number of the next. The cursor then needs a new seek. */
+    long checkPagesFrom(Run source, long number) {
+        if (number >= source.allPages()) {
+            return number;
+        }
+        fill(source, number, source.allPages() - number);
+        return number + buffered;
     }
 
     /** The offset of the first block with an entry in a thin run's stretch, or -1. The cursor then needs a new seek. */
@@ -164,7 +172,10 @@ final class RunCursor {
     }
 
     private void fill(Run source, long number) {
-        long wanted = Math.max(1, Math.min(lastHomePage + 1, source.pages) - number);
+        fill(source, number, Math.max(1, Math.min(lastHomePage + 1, source.pages) - number));
+    }
+
+    private void fill(Run source, long number, long wanted) {
         firstBuffered = number;
         buffered = (int) Math.min(wanted, buffer.capacity() / source.pageBytes);
         int length = buffered * source.pageBytes;

@@ -2,6 +2,7 @@ package halyard.history;
 
 import halyard.runtime.DiskFile;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -174,8 +175,18 @@ final class Runs {
         }
     }
 
+    List<Run> inUse() {
+        return Stream.of(levels.files, former, young)
+                .flatMap(Collection::stream)
+                .toList();
+    }
+
+    boolean isInUse(Run run) {
+        return young.contains(run) || former.contains(run) || levels.files.contains(run);
+    }
+
     void dropDamaged(Run run) {
-        if (!young.contains(run) && !former.contains(run) && !levels.files.contains(run)) {
+        if (!isInUse(run)) {
             return;
         }
         storage.loop.log("history: " + run.name + " is damaged, and will be rebuilt from the log");

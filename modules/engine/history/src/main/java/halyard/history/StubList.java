@@ -49,17 +49,18 @@ record StubList(int number, List<Stub> stubs) {
 
     /** The names of those with any damage. */
     static List<String> damagedIn(Disk disk) {
-        List<String> damaged = new ArrayList<>();
-        for (int number : numbersIn(disk)) {
-            try (DiskFile file = disk.open(PREFIX + number)) {
-                long intactBytes =
-                        FileHeader.LENGTH + (long) read(disk, number).stubs.size() * RECORD_BYTES;
-                if (FileHeader.read(file, PREFIX + number) == null || intactBytes != file.size()) {
-                    damaged.add(PREFIX + number);
-                }
-            }
+        return numbersIn(disk).stream()
+                .filter(number -> isDamaged(disk, number))
+                .map(number -> PREFIX + number)
+                .toList();
+    }
+
+    static boolean isDamaged(Disk disk, int number) {
+        try (DiskFile file = disk.open(PREFIX + number)) {
+            long intactBytes =
+                    FileHeader.LENGTH + (long) read(disk, number).stubs.size() * RECORD_BYTES;
+            return FileHeader.read(file, PREFIX + number) == null || intactBytes != file.size();
         }
-        return damaged;
     }
 
     /** Blocks until it is durable. */

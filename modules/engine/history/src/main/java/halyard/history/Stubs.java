@@ -113,14 +113,23 @@ final class Stubs {
                 archivedBytes -= stub.end() - stub.start();
             }
         }
-        for (StubList list : lists.values()) {
+        for (StubList list : List.copyOf(lists.values())) {
             List<Stub> kept = list.stubs().stream()
                     .filter(stub -> byStart.containsKey(stub.start()))
                     .toList();
             if (kept.size() < list.stubs().size()) {
-                new StubList(list.number(), kept).save(folder);
+                var shorter = new StubList(list.number(), kept);
+                shorter.save(folder);
+                lists.put(list.number(), shorter);
             }
         }
+    }
+
+    /** Writes damaged lists again. A stub that was lost before the start is a gap in the log, which is repaired as such. */
+    synchronized void mendLists() {
+        lists.values().stream()
+                .filter(list -> StubList.isDamaged(folder.disk, list.number()))
+                .forEach(list -> list.save(folder));
     }
 
     boolean isListDue() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -132,6 +133,23 @@ class AgedIndexTest {
             replica.trade(400);
             replica.checkSome(300);
         }
+        replica.await(replica.history::hasWholeIndex);
+        replica.checkAll();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"slice, 10", "slice, 300", "table, 10", "table, 300"})
+    void theScrubFindsDamageThatNoLookupMeets(String kind, int position) {
+        replica.trade(6000);
+        settle();
+        String name = replica.disk.list().stream()
+                .filter(each -> each.contains(kind))
+                .findFirst()
+                .orElseThrow();
+
+        replica.disk.flipBit(name, position, 0);
+
+        replica.await(() -> !replica.disk.list().contains(name));
         replica.await(replica.history::hasWholeIndex);
         replica.checkAll();
     }

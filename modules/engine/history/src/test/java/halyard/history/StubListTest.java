@@ -43,6 +43,20 @@ final class StubListTest {
     }
 
     @Test
+    void aDamagedListIsWrittenAgainWithOrWithoutARestart() {
+        replica.disk.flipBit("archived-1", FileHeader.LENGTH + 100, 0);
+        replica.await(() -> StubList.damagedIn(replica.disk).isEmpty());
+
+        replica.disk.flipBit("archived-2", FileHeader.LENGTH + 100, 0);
+        replica.repairs = true;
+        replica.restart();
+        replica.await(() -> StubList.damagedIn(replica.disk).isEmpty());
+
+        replica.restart();
+        replica.checkAll();
+    }
+
+    @Test
     void whatAStartCutsOffStaysOutOfTheLists() {
         replica.loop.kill();
         replica.disk.delete("archived-2");
