@@ -33,6 +33,8 @@ Slices are rewritten at about 18 MB/s after a year, or 1.5 TB a day.
 | Save none. | A restore indexes the whole history. |
 | **Save all of it whenever the history has grown by an eighth.** | Chosen. That averages nine times the index's growth, and a restore indexes a ninth of the history at most. |
 
+Only files that end by the backup's checkpoint are kept, since [later events may be lost and replaced](bugs/restored-index-of-lost-history.md).
+
 ## Left out
 
 `eras/` is not in a backup, although the design had it. `resume` trusts that folder. A copy from before a later override would make it use an era twice, and lost cursors would pass. With none, it asks for `--era`.

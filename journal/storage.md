@@ -57,7 +57,7 @@ At first only the state named its owner, and a folder's contents were believed. 
 - **The journal** is written with `O_DSYNC`, and `O_DIRECT` where possible, as soon as the last write returns. A write repeats part of a synced block, so a power cut must leave each 512-byte sector either old or new.
 - **The state** is synced before the journal write that follows a change, and before a peer hears a promise. A note of how far the journal has come [holds up no write](disk-writes.md).
 - **A segment** gets its space, and is renamed and synced before its first use.
-- **A checkpoint** is renamed into place once it and the history under it are synced.
+- **A checkpoint** is renamed into place once it and the history under it are synced, and it has been [loaded on trial](bugs/journal-trimmed-on-unloaded-checkpoint.md).
 - **The history** is synced in the background, since the journal can make it again.
 
 The offset in a batch's checksum keeps a reused file's old bytes from being read. The chain of checksums does the same for a tail that was cut.

@@ -75,6 +75,7 @@ class AgedIndexTest {
             assertThat(replica.history.unorderedIds()).isBetween(count - 1000L, count + 1000L);
             replica.counted.bytesRead.set(0);
             replica.restart();
+            replica.loop.setWorkerLatency("scrub-ids", 3600 * SECOND, 3600 * SECOND); // Its reads would be counted too.
             replica.await(replica.history::hasWholeIndex);
             assertThat(replica.counted.bytesRead).hasValueLessThan(80_000);
             settle();

@@ -57,6 +57,7 @@ final class OfflineShard {
             sinceCheckpoint.add(batch);
             writer.work(sinceCheckpoint.size() * 1000L * TestShard.MS);
             if (writer.isWritten()) {
+                assertThat(writer.loadFailure()).isNull();
                 restart();
             }
         }
