@@ -14,7 +14,7 @@ public final class Failures {
     private Failures() {}
 
     /** One line for a log, with where it was thrown. Its message may quote a client. */
-    static String withOrigin(Throwable failure) {
+    public static String withOrigin(Throwable failure) {
         return failure.toString().replaceAll("[^ -~]", "?") + " at "
                 + Arrays.stream(failure.getStackTrace()).limit(ORIGIN_FRAMES).toList();
     }

@@ -63,9 +63,11 @@ final class Probes {
     Reach within(Reach limit, BooleanSupplier question) {
         allowed = limit;
         awaited = Reach.DISK;
-        boolean answered = question.getAsBoolean();
-        allowed = Reach.ARCHIVE;
-        return answered ? null : awaited;
+        try {
+            return question.getAsBoolean() ? null : awaited;
+        } finally {
+            allowed = Reach.ARCHIVE;
+        }
     }
 
     /** The key's probe, if it has searched the runs. Otherwise this starts the search, if there is room. */

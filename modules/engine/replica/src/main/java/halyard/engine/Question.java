@@ -66,6 +66,7 @@ public abstract class Question extends DiskWait {
         action.read(in);
         boolean isNew = ticket != NO_TICKET && (flags & RESUBMISSION) == 0;
         shedding = action.kind.isUrgent() ? Shedding.NEVER : isNew ? Shedding.AS_A_REJECT : Shedding.AS_UNKNOWN;
+        own = IdState.PENDING;
         names.clear();
         if (in.readByte() != 0) {
             names.read(in);

@@ -130,10 +130,20 @@ public final class ShardReplica implements Duty {
                     identity.shardMark(),
                     venue.id(),
                     state.historyOffset);
-            var books = new ShardMatcher(state, crossing, history, sequencerView, settings);
+            var books = new ShardMatcher(second, state, crossing, history, sequencerView, settings);
             started.complete(new MatchingStage(
                     new MatcherParts(
-                            venue, site, shard, second, disk, settings, bookMemory, history, books, sequencerView),
+                            venue,
+                            site,
+                            shard,
+                            second,
+                            disk,
+                            settings,
+                            bookMemory,
+                            history,
+                            books,
+                            sequencerView,
+                            replication.clock()),
                     crossing));
             return started.join();
         }));

@@ -28,15 +28,15 @@ class PastStampsTest {
         ShardLink gateway = shard.connect(Site.WEST);
         Moment moment = gateway.tellClock();
 
-        loopOf(shard.primary()).jumpWallClock(jumpMicros);
+        shard.loops.forEach(loop -> loop.jumpWallClock(jumpMicros));
         Stamp after = trade("after");
 
         assertThat(shard.connect(Site.WEST).stampAt(moment)).isStrictlyBetween(before, after);
     }
 
     @Test
-    void aPrimaryWhoseClockIsSetFarBackEndsItsEpoch() {
-        loopOf(shard.primary()).jumpWallClock(-5_000_000);
+    void aPrimaryEndsItsEpochWhenTheSitesClocksAreSetFarBack() {
+        shard.loops.forEach(loop -> loop.jumpWallClock(-5_000_000));
         Stamp ahead = trade("ahead");
         world.runFor(2000 * MS);
 

@@ -10,6 +10,11 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Disk;
+import halyard.runtime.Duty;
+import halyard.runtime.ForwardingLoop;
+import halyard.runtime.Link;
+import halyard.runtime.LinkHandler;
+import halyard.runtime.Loop;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.Tuning;
@@ -19,6 +24,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
 
 /** The three replicas of a shard on the fake runtime, and one link to the primary in a gateway's place. */
 public final class TestShard {
@@ -41,6 +49,17 @@ public final class TestShard {
     public final List<FakeLoop> loops = new ArrayList<>();
     /** Whether a restart is only of the process. */
     boolean keepsClocks;
+
+    /** Hears the internal errors that a replica outlives. */
+    Consumer<RuntimeException> onFailure = failure -> {
+        throw failure;
+    };
+
+    /** Added to the replicas' clocks, for a stall in the middle of a turn. */
+    long stalledNs;
+
+    /** Runs whenever a replica reads the clock, or asks for random numbers. */
+    Runnable onLoopCall = () -> {};
 
     private final Venue venue;
 
@@ -84,7 +103,7 @@ public final class TestShard {
     private void start(Site site, Disk disk, ReplicaSettings settings, FakeLoop loop) {
         loops.add(site.ordinal(), loop);
         loop.start(self -> {
-            replicas.add(site.ordinal(), new ShardReplica(venue, site, 0, self, disk, settings));
+            replicas.add(site.ordinal(), new ShardReplica(venue, site, 0, new Watched(self), disk, settings));
             return replicas.get(site.ordinal());
         });
     }
@@ -103,6 +122,13 @@ public final class TestShard {
         action.quantity = quantity;
         action.price = price;
         return action;
+    }
+
+    /** Whether the caller was called from a method of a class whose name has that part. */
+    static boolean isInside(String classPart, String method) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().contains(classPart)
+                        && frame.getMethodName().equals(method)));
     }
 
     public Site primary() {
@@ -141,6 +167,52 @@ public final class TestShard {
         assertThat(world.runUntil(condition, 30_000 * MS))
                 .as(() -> world.logs().toString())
                 .isTrue();
+    }
+
+    private final class Watched implements ForwardingLoop {
+        private final Loop loop;
+
+        Watched(Loop loop) {
+            this.loop = loop;
+        }
+
+        @Override
+        public Loop loop() {
+            return loop;
+        }
+
+        @Override
+        public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
+            return loop.connect(address, maxFrameLength, handler);
+        }
+
+        @Override
+        public Loop spawn(String name, Function<Loop, Duty> factory) {
+            return loop.spawn(name, second -> factory.apply(new Watched(second)));
+        }
+
+        @Override
+        public long nanoTime() {
+            long nowNs = loop.nanoTime() + stalledNs;
+            onLoopCall.run();
+            return nowNs;
+        }
+
+        @Override
+        public RandomGenerator random() {
+            onLoopCall.run();
+            return loop.random();
+        }
+
+        @Override
+        public long wallMicros() {
+            return loop.wallMicros() + stalledNs / 1000;
+        }
+
+        @Override
+        public void survive(String remedy, RuntimeException failure) {
+            onFailure.accept(failure);
+        }
     }
 
     private long count(Phase phase) {

@@ -292,7 +292,7 @@ final class Campaign {
         int level = journal.end() == 0 ? Levels.knownToAll(peers) : FeatureLevel.OLDEST_PEER;
         MutableDirectBuffer record =
                 Batch.newStartRecord(level, positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
-        journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch));
+        journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch, loop.nanoTime()));
         self.startRecordEnd = journal.end();
     }
 

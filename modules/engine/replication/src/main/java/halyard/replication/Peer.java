@@ -41,6 +41,7 @@ final class Peer {
     long electedCampaign;
 
     private final UnsafeBuffer saidBytes = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
+    private long saidNs;
 
     Peer(Site site) {
         this.site = site;
@@ -54,6 +55,7 @@ final class Peer {
         level = header.version();
         heard = true;
         heardNs = nowNs;
+        saidNs = nowNs;
         lastKnownFinal = said.knownFinal();
     }
 
@@ -67,6 +69,15 @@ final class Peer {
 
     boolean heardWithin(long nowNs, long periodNs) {
         return heard && nowNs - heardNs < periodNs;
+    }
+
+    boolean tellsTime() {
+        return said.wallMicros() != 0;
+    }
+
+    /** Its time of day less this machine's monotonic clock. That is short by the status's trip. */
+    long clockOffsetMicros() {
+        return said.wallMicros() - saidNs / 1000;
     }
 
     boolean isSound() {

@@ -57,8 +57,8 @@ public final class Replication {
         this.loop = loop;
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts, new StampClock(loop));
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
+        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts, new AgreedClock(loop, peers));
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts, loop);
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
@@ -186,8 +186,12 @@ public final class Replication {
     }
 
     /** The time for the next batch of the epoch that it leads. */
-    public long nextStampMicros() {
-        return self.stamps.next(self.epoch);
+    public long nextStampMicros(long atNs) {
+        return self.stamps.next(self.epoch, atNs);
+    }
+
+    public AgreedClock clock() {
+        return self.clock;
     }
 
     public ReadBarrier readBarrier() {
@@ -321,6 +325,11 @@ public final class Replication {
         divergence.stopForGood(why);
     }
 
+    /** Stops taking part until its next start, and raises an alarm. */
+    public void stop(String why) {
+        divergence.stop(why);
+    }
+
     /** For operators: what this replica is waiting for, or an empty text. */
     public String note(long nowNs) {
         if (self.diverged) {
@@ -344,6 +353,8 @@ public final class Replication {
             diverge("it raised a divergence alarm before this start");
         }
         excuseOwnPause(nowNs);
+        self.clock.compare(nowNs);
+        self.stamps.watch(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
             journal.deferNotes(false);

@@ -22,6 +22,7 @@ final class Standing {
     final Parcels parcels;
     final Capacities capacities;
     final DiskPace disk;
+    final AgreedClock clock;
     final StampClock stamps;
 
     Role role = Role.BACKUP;
@@ -65,8 +66,9 @@ final class Standing {
     /** What it had promised when the operator's word came. */
     int promisedBeforeWaiver;
 
-    Standing(Site site, long nonce, Journal journal, Timeouts timeouts, StampClock stamps) {
-        this.stamps = stamps;
+    Standing(Site site, long nonce, Journal journal, Timeouts timeouts, AgreedClock clock) {
+        this.clock = clock;
+        stamps = new StampClock(clock);
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;

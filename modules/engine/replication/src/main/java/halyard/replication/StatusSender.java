@@ -93,6 +93,7 @@ final class StatusSender {
                 .matched(matched)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
+                .wallMicros(self.clock.ownMicros())
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest());

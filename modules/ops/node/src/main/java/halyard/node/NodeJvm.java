@@ -96,6 +96,8 @@ public final class NodeJvm {
                 // A branch that is first taken in a takeover must not throw compiled code away.
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
+                // With those limits, compiled code would throw its first exception with no stack trace.
+                "-XX:-OmitStackTraceInFastThrow",
                 // Less inlining of large methods, which shortens the warm-up.
                 "-XX:InlineSmallCode=1000",
                 // Or the warm-up's compiler directives would print a line for each method that they cover. The JVM's

@@ -21,6 +21,22 @@ class NodeJvmTest {
         }
     }
 
+    /** Fails for the first time in a method that has been compiled. */
+    static final class HotFailure {
+        private HotFailure() {}
+
+        public static void main(String[] arguments) {
+            int[] values = new int[200_000];
+            for (int i = 0; ; i++) {
+                store(values, i);
+            }
+        }
+
+        private static void store(int[] values, int index) {
+            values[index] = index;
+        }
+    }
+
     @Test
     void enginesThatShareASmallHostGetWhatTheirShardsNeedIfOneAloneWould() {
         var small = new Machine(2, 4096);
@@ -43,13 +59,23 @@ class NodeJvmTest {
     @Test
     @Timeout(120)
     void aNodeThatRunsOutOfMemorySaysSo() throws IOException {
+        assertThat(outputOf(Glutton.class)).contains("OutOfMemoryError");
+    }
+
+    @Test
+    @Timeout(120)
+    void aFailureInCompiledCodeHasItsStackTrace() throws IOException {
+        assertThat(outputOf(HotFailure.class)).contains("HotFailure.store(");
+    }
+
+    private static String outputOf(Class<?> main) throws IOException {
         var command = new ArrayList<>(
                 List.of(Path.of(System.getProperty("java.home"), "bin", "java").toString()));
         command.addAll(NodeJvm.flags(NodeKind.GATEWAY, Machine.here(), 1, 0));
-        command.addAll(List.of("-Xms32m", "-cp", System.getProperty("java.class.path"), Glutton.class.getName()));
+        command.addAll(List.of("-Xms32m", "-Xbatch", "-cp", System.getProperty("java.class.path"), main.getName()));
 
         Process node = new ProcessBuilder(command).redirectErrorStream(true).start();
 
-        assertThat(new String(node.getInputStream().readAllBytes(), UTF_8)).contains("OutOfMemoryError");
+        return new String(node.getInputStream().readAllBytes(), UTF_8);
     }
 }

@@ -2,10 +2,12 @@ package halyard.engine.matcher;
 
 import halyard.history.History;
 import halyard.history.Reach;
+import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides whose lookups go to the disk, and whose to the archive, and sees that each ends before its gateway stops
@@ -23,6 +25,7 @@ final class DiskWaits {
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
 
+    private final Loop loop;
     private final History history;
     private final Stage disk;
     private final Stage archive;
@@ -30,7 +33,8 @@ final class DiskWaits {
     private long nextReviewNs;
 
     /** It leaves over a quarter of {@code maxQuestions} to those that need no disk. */
-    DiskWaits(History history, int maxQuestions) {
+    DiskWaits(Loop loop, History history, int maxQuestions) {
+        this.loop = loop;
         this.history = history;
         disk = new Stage(Reach.DISK, Math.min(256, maxQuestions / 8), maxQuestions / 2);
         archive = new Stage(Reach.ARCHIVE, Math.min(32, maxQuestions / 16), maxQuestions / 8);
@@ -38,7 +42,18 @@ final class DiskWaits {
 
     /** Returns whether memory was enough to end it. */
     boolean tryInMemory(DiskWait wait) {
-        return history.within(Reach.MEMORY, wait) == null;
+        return tryWithin(Reach.MEMORY, wait) == null;
+    }
+
+    /** A lookup only reads, so one that fails is given up alone. Returns null if it has ended, or the reach that it needs. */
+    private @Nullable Reach tryWithin(Reach reach, DiskWait wait) {
+        try {
+            return history.within(reach, wait);
+        } catch (RuntimeException e) {
+            loop.survive("gives a lookup up", e);
+            wait.giveUp();
+            return null;
+        }
     }
 
     /** Takes one that memory couldn't end, and that is of no use after {@code expiresNs}. It may be given up at once. */
@@ -251,7 +266,7 @@ final class DiskWaits {
 
         /** Returns whether it has left this stage. */
         private boolean read(DiskWait wait, Line line, long nowNs) {
-            Reach needed = history.within(reach, wait);
+            Reach needed = tryWithin(reach, wait);
             if (needed == Reach.ARCHIVE && reach == Reach.DISK) {
                 archive.add(wait, nowNs);
             } else if (needed != null) {

@@ -4,6 +4,7 @@ import halyard.book.BookMemory;
 import halyard.engine.ReplicaSettings;
 import halyard.history.History;
 import halyard.orders.Site;
+import halyard.replication.AgreedClock;
 import halyard.replication.Timeouts;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
@@ -20,7 +21,8 @@ public record MatcherParts(
         BookMemory bookMemory,
         History history,
         ShardMatcher matcher,
-        SequencerView sequencer) {
+        SequencerView sequencer,
+        AgreedClock clock) {
 
     public Timeouts timeouts() {
         return new Timeouts(venue.tuning().takeoverTimeoutNs());

@@ -12,6 +12,7 @@ import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.Result;
+import halyard.runtime.Loop;
 import halyard.runtime.Mailbox;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.TopicNotes;
@@ -40,12 +41,17 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     private long venueWork;
 
     public ShardMatcher(
-            MatchedState state, Crossing crossing, History history, SequencerView sequencer, ReplicaSettings settings) {
+            Loop loop,
+            MatchedState state,
+            Crossing crossing,
+            History history,
+            SequencerView sequencer,
+            ReplicaSettings settings) {
         this.state = state;
         this.history = history;
         this.sequencer = sequencer;
         markEvery = settings.markEvery();
-        diskWaits = new DiskWaits(history, settings.maxWaiting());
+        diskWaits = new DiskWaits(loop, history, settings.maxWaiting());
         feed = crossing.batches.receiver;
         historyCheck = new HistoryCheck(history, sequencer);
         census = new Census(state);

@@ -1,6 +1,7 @@
 package halyard.engine.matcher;
 
 import halyard.orders.Control;
+import halyard.replication.AgreedClock;
 import halyard.runtime.Loop;
 import java.util.List;
 
@@ -10,6 +11,7 @@ final class Ticker {
 
     private final Loop loop;
     private final ShardMatcher matcher;
+    private final AgreedClock clock;
     private final Sweeper sweeper;
     private boolean leads;
 
@@ -18,6 +20,7 @@ final class Ticker {
     Ticker(MatcherParts parts, Sweeper sweeper) {
         loop = parts.loop();
         matcher = parts.matcher();
+        clock = parts.clock();
         this.sweeper = sweeper;
     }
 
@@ -39,7 +42,7 @@ final class Ticker {
         if (nowNs < nextLookNs) {
             return nextLookNs;
         }
-        List<Control> due = state.books.dueEntries(loop.wallMicros(), loop.random());
+        List<Control> due = state.books.dueEntries(clock.microsAt(nowNs), loop.random());
         if (due.isEmpty()) {
             nextLookNs = nowNs + LOOK_EVERY_NS;
             return nextLookNs;

@@ -66,6 +66,7 @@ public final class Admission implements MatcherView.Answers {
 
     /** An attempt is copied if it has to wait. */
     void offer(Attempt[] group, int count, long nowNs) {
+        sequencer.readClock();
         if (sequencer.isReady()) {
             ids.prepare(group, count);
         }
@@ -243,7 +244,7 @@ public final class Admission implements MatcherView.Answers {
             refuse(attempt, ended ? RejectCause.EPOCH_ENDED : RejectCause.NO_PRIMARY);
             return true;
         }
-        if (nowNs >= attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
+        if (sequencer.clockNs() >= attempt.expiresNs || (attempt.convoy != null && attempt.convoy.isRefused)) {
             refuse(attempt, RejectCause.OVERLOAD);
             return true;
         }

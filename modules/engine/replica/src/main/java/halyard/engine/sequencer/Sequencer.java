@@ -23,6 +23,9 @@ public final class Sequencer {
     /** For the generation and the guard that may go ahead of an action. */
     private static final int PREAMBLE_ROOM = 32;
 
+    /** No batch is stamped longer than this after its first entry was judged, however long the process stalls. */
+    private static final long MAX_BATCH_AGE_NS = 20_000_000;
+
     private final Loop loop;
     private final Journal journal;
     private final JournalReader tail;
@@ -50,6 +53,9 @@ public final class Sequencer {
     private State state = State.NOT_LEADING;
     private long idsKnownUpTo;
     private int attemptsInBatch;
+    private long writesBegun;
+    private long clockNs;
+    private long batchBeganNs;
 
     // The journal's tip as last seen while it wasn't ready, and when that last changed by more than its own start
     // record.
@@ -210,7 +216,9 @@ public final class Sequencer {
     void append(Attempt attempt) {
         Action action = attempt.action;
         if (attempt.generation != Generation.NONE && attempt.generation > generations.of(action.session)) {
-            append(new Control.SetSessionValues(List.of(SessionValue.generation(action.session, attempt.generation))));
+            write(
+                    new Control.SetSessionValues(List.of(SessionValue.generation(action.session, attempt.generation))),
+                    Action.MAX_ENCODED_LENGTH);
         }
         if (MassCancel.isStandIn(action)) {
             append(new Control.StartMassCancel(action.session, MassCancel.fromStandIn(action)));
@@ -218,7 +226,7 @@ public final class Sequencer {
         }
         // The guard goes first, so that no order is ever final without it.
         if (decidesGuard(attempt) && guards.graceOf(action.session) != attempt.graceMs) {
-            append(new Setting.Guard(action.session, attempt.graceMs));
+            write(new Setting.Guard(action.session, attempt.graceMs), Action.MAX_ENCODED_LENGTH);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
         action.tellsOwner = action.kind == ActionKind.REPLACE;
@@ -234,6 +242,11 @@ public final class Sequencer {
     }
 
     long append(Control control, int maxLength) {
+        readClock();
+        return write(control, maxLength);
+    }
+
+    private long write(Control control, int maxLength) {
         makeRoomInBatch(maxLength);
         control.write(out);
         note(control, journal.end());
@@ -242,8 +255,32 @@ public final class Sequencer {
 
     /** Appends what has been sequenced as one batch. */
     public void seal() {
+        readClock();
+        sealAsOfClock();
+    }
+
+    long writesBegun() {
+        return writesBegun;
+    }
+
+    /** Its last reading, which both judges deadlines and stamps the batch. */
+    long clockNs() {
+        return clockNs;
+    }
+
+    /** Call it after an attempt has arrived, and before judging it. */
+    void readClock() {
+        long nowNs = loop.nanoTime();
+        if (nowNs - batchBeganNs > MAX_BATCH_AGE_NS && attemptsInBatch > 0) {
+            sealAsOfClock();
+        }
+        clockNs = nowNs;
+        batchBeganNs = attemptsInBatch == 0 ? nowNs : batchBeganNs;
+    }
+
+    private void sealAsOfClock() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
-            journal.stampAndAppend(batch, out.offset(), epoch, replication.nextStampMicros());
+            journal.stampAndAppend(batch, out.offset(), epoch, replication.nextStampMicros(clockNs));
             long nowNs = loop.nanoTime();
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), nowNs);
             timeline.note(position, nowNs);
@@ -264,8 +301,9 @@ public final class Sequencer {
     }
 
     private void makeRoomInBatch(int entryLength) {
+        writesBegun++;
         if (out.offset() + entryLength > batch.capacity()) {
-            seal();
+            sealAsOfClock();
         }
     }
 

@@ -1,0 +1,148 @@
+package halyard.engine;
+
+import static halyard.engine.TestShard.MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.FakeWorld;
+import halyard.orders.Action;
+import halyard.orders.OrderTerms;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import halyard.runtime.Loop;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What wrong clocks and stalls do to a shard's time. */
+class ShardTimeTest {
+    private static final long SECOND_MICROS = 1_000_000;
+    private static final long HOUR_MICROS = 3600 * SECOND_MICROS;
+
+    private final FakeWorld world = new FakeWorld(1);
+    private final List<FakeDisk> disks = TestShard.emptyDisks(world);
+    private final TestShard shard = new TestShard(world, disks, ReplicaSettings.tiny());
+    private final Loop rightClock = world.newLoop("right", 0);
+
+    @ParameterizedTest
+    @EnumSource(Site.class)
+    void oneFastClockExpiresNoOrder(Site wrong) {
+        rest("dated", 600);
+
+        jump(HOUR_MICROS, wrong);
+        runSeconds(5);
+        rest("later", 600);
+
+        assertThat(openOrders()).hasSize(2);
+    }
+
+    @Test
+    void norDoesItWhileASiteIsDown() {
+        rest("dated", 600);
+        shard.loops.get(Site.SOUTH.ordinal()).kill();
+        runSeconds(2);
+
+        jump(HOUR_MICROS, Site.NORTH);
+        runSeconds(5);
+
+        assertThat(openOrders()).hasSize(1);
+    }
+
+    @Test
+    void norDoesAReplicaThatStartsWithItAndThenLeads() {
+        rest("dated", 600);
+        shard.restart(Site.SOUTH, disks.get(Site.SOUTH.ordinal()), ReplicaSettings.tiny());
+        jump(HOUR_MICROS, Site.SOUTH);
+        shard.awaitAllServing();
+
+        shard.loops.get(Site.NORTH.ordinal()).kill();
+        runSeconds(5);
+
+        assertThat(shard.connect(Site.SOUTH).openOrders()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
+    void anOrderExpiresOnTimeUnderAWrongClock(long errorMicros) {
+        jump(errorMicros, Site.NORTH);
+        rest("dated", 30);
+
+        runSeconds(29);
+        assertThat(openOrders()).hasSize(1);
+        runSeconds(2);
+        assertThat(openOrders()).isEmpty();
+    }
+
+    @Test
+    void aStepThatTwoSitesTakeIsBelieved() {
+        rest("dated", 600);
+
+        jump(HOUR_MICROS, Site.SOUTH, Site.WEST);
+        runSeconds(1);
+
+        assertThat(openOrders()).isEmpty();
+    }
+
+    @Test
+    void aQuietShardLetsGoOfAnErrorThatTwoSitesShared() {
+        jump(HOUR_MICROS, Site.NORTH, Site.SOUTH);
+        runSeconds(1);
+        rest("stamped-ahead", 7200);
+        jump(-HOUR_MICROS, Site.NORTH, Site.SOUTH);
+        runSeconds(20);
+
+        rest("dated", 600);
+
+        assertThat(openOrders()).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"onFrame", "offer", "seal"})
+    void noOrderIsStampedPastItsDeadlineAfterAStallIn(String method) {
+        ShardLink link = shard.connect(shard.primary());
+        link.follow();
+        link.lifeNs = 100 * MS;
+        link.resubmits = false;
+        world.runFor(10 * MS);
+        long deadlineMicros = rightClock.wallMicros() + link.lifeNs / 1000;
+        boolean[] hasArrived = {false};
+        shard.onLoopCall = () -> {
+            hasArrived[0] |= TestShard.isInside("InboundLink", "onFrame")
+                    && !TestShard.isInside("Inbox", "onFrame")
+                    && !TestShard.isInside("PeerLinks", "onFrame");
+            if (hasArrived[0] && TestShard.isInside("", method)) {
+                shard.stalledNs = 700 * MS;
+            }
+        };
+
+        long attempt = link.submit(TestShard.order(1, "timed", Side.BUY, 1, 100));
+        shard.await(() -> link.rejected.contains(attempt) || link.stamps.containsKey("timed"));
+
+        assertThat(shard.stalledNs).isPositive();
+        assertThat(link.stamps.values()).allMatch(stamp -> stamp.micros() <= deadlineMicros);
+    }
+
+    private void rest(String id, int lifeSeconds) {
+        Action order = TestShard.order(1, id, Side.BUY, 1, 100);
+        var terms = new OrderTerms();
+        terms.expiresMicros = rightClock.wallMicros() + lifeSeconds * SECOND_MICROS;
+        order.setTerms(terms);
+        shard.trade(List.of(order));
+    }
+
+    private void jump(long micros, Site... sites) {
+        for (Site site : sites) {
+            shard.loops.get(site.ordinal()).jumpWallClock(micros);
+        }
+    }
+
+    private void runSeconds(int seconds) {
+        world.runFor(seconds * 1000L * MS);
+    }
+
+    private List<String> openOrders() {
+        return shard.connect(shard.primary()).openOrders();
+    }
+}

@@ -1,0 +1,79 @@
+package halyard.replication;
+
+import halyard.runtime.Loop;
+
+/**
+ * The time of day as two sites have it, so that one machine's wrong clock changes nothing. While no two agree, it runs
+ * on from when they last did. It waits for nobody.
+ */
+public final class AgreedClock {
+    /** Above a status's trip from West. */
+    private static final long AGREE_MICROS = 100_000;
+
+    /** Statuses that were held up look like clocks that are behind, but not for long. */
+    private static final long SETBACK_PATIENCE_NS = 2_000_000_000;
+
+    private final Loop loop;
+    private final Peer[] peers;
+
+    /** The time of day less the monotonic clock, as is every offset here. */
+    private volatile long offsetMicros;
+
+    private boolean wasAgreed;
+    private long peersBehindSinceNs = Long.MAX_VALUE;
+
+    AgreedClock(Loop loop, Peer[] peers) {
+        this.loop = loop;
+        this.peers = peers;
+        offsetMicros = ownOffset();
+    }
+
+    /** For any thread of the process. */
+    public long microsAt(long nowNs) {
+        return offsetMicros + nowNs / 1000;
+    }
+
+    /** What peers are told, so that each machine has one vote. */
+    long ownMicros() {
+        return loop.wallMicros();
+    }
+
+    void compare(long nowNs) {
+        long own = ownOffset();
+        Peer first = peers[0];
+        Peer second = peers[1];
+        long behindSinceNs = Math.min(peersBehindSinceNs, nowNs);
+        peersBehindSinceNs = Long.MAX_VALUE;
+        if (agrees(first, own) || agrees(second, own)) {
+            agreeOn(own);
+        } else if (first.tellsTime() && agrees(second, first.clockOffsetMicros())) {
+            long theirs = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
+            boolean isSetback = wasAgreed && theirs < offsetMicros - AGREE_MICROS;
+            if (isSetback && nowNs - behindSinceNs < SETBACK_PATIENCE_NS) {
+                peersBehindSinceNs = behindSinceNs;
+            } else {
+                agreeOn(theirs);
+            }
+        } else if (!wasAgreed) {
+            // The earliest, since an order that expires too soon can't be brought back.
+            offsetMicros = earlier(first, earlier(second, own));
+        }
+    }
+
+    private void agreeOn(long offset) {
+        wasAgreed = true;
+        offsetMicros = offset;
+    }
+
+    private long ownOffset() {
+        return loop.wallMicros() - loop.nanoTime() / 1000;
+    }
+
+    private static boolean agrees(Peer peer, long offset) {
+        return peer.tellsTime() && Math.abs(peer.clockOffsetMicros() - offset) <= AGREE_MICROS;
+    }
+
+    private static long earlier(Peer peer, long offset) {
+        return peer.tellsTime() ? Math.min(peer.clockOffsetMicros(), offset) : offset;
+    }
+}
