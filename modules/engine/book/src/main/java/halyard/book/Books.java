@@ -8,6 +8,7 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MalformedDataException;
@@ -166,6 +167,11 @@ public final class Books {
 
     /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
     public void setClock(long stampMicros) {
+        long errorMicros =
+                rules().featureLevel() >= FeatureLevel.SHIFTED_TIMERS ? markets.correctClock(stampMicros) : 0;
+        if (errorMicros > 0) {
+            parts.protections().onClockCorrected(errorMicros);
+        }
         long earlierMicros = markets.nowMicros();
         markets.setClock(stampMicros);
         parts.protections().onClockMovedFrom(earlierMicros);
@@ -203,7 +209,8 @@ public final class Books {
         return parts.refusals().isAccountBlocked(account);
     }
 
-    public AccountRisk riskOf(int firm, int account, int instrument, long position) {
+    /** The books' own clock stands still in a quiet shard, so a freeze is judged by the time of day too. */
+    public AccountRisk riskOf(int firm, int account, int instrument, long position, long nowMicros) {
         int session = SessionKey.of(firm, 0);
         var risk = new AccountRisk(
                 position,
@@ -212,7 +219,7 @@ public final class Books {
                 parts.refusals().setBy(MarketControl.Authority.FIRM).restrictionOf(firm, account, instrument),
                 parts.refusals().setBy(MarketControl.Authority.OPERATOR).restrictionOf(firm, account, instrument),
                 parts.protections().settingOf(instrument, account),
-                parts.protections().isFrozen(instrument, account));
+                parts.protections().isFrozenAt(instrument, account, Math.max(markets.nowMicros(), nowMicros)));
         Reference.reachabilityFence(resting);
         return risk;
     }

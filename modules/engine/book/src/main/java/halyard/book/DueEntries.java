@@ -29,6 +29,10 @@ final class DueEntries {
         phases = parts.phases();
     }
 
+    static long maxExtraMicros(Market market) {
+        return Math.min(MAX_EXTRA_MICROS, market.minimumMicros / 4);
+    }
+
     List<Control> next(long stampMicros, RandomGenerator random) {
         long nowMicros = resting.markets().timeAt(stampMicros);
         var entries = new ArrayList<Control>();
@@ -50,7 +54,7 @@ final class DueEntries {
                 entries.add(new MarketControl.AnnounceState(market.instrument));
             }
             if (market.isInCall() && !market.isDrawn) {
-                long extraMicros = random.nextLong(Math.min(MAX_EXTRA_MICROS, market.minimumMicros / 4) + 1);
+                long extraMicros = random.nextLong(maxExtraMicros(market) + 1);
                 entries.add(new MarketControl.DrawEnd(market.instrument, market.draw, extraMicros));
             }
             if (changesOrders || Auctions.isIndicativeDue(market, book, nowMicros)) {

@@ -11,7 +11,9 @@ import org.agrona.BitUtil;
 /** Each instrument's {@link Market}, and the shard's clock. */
 final class Markets {
     /** A stamp further behind than this shows that the clock was wrong. Holding on to it would stop every call until then. */
-    private static final long MAX_SETBACK_MICROS = TimeUnit.MINUTES.toMicros(1);
+    private static final long MAX_SETBACK_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private static final long MAX_SETBACK_BEFORE_SHIFTS_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     private final Market plain = new Market(0);
     private final TreeMap<Integer, Market> inOrder = new TreeMap<>();
@@ -57,13 +59,30 @@ final class Markets {
 
     /** What the clock would say after an entry with this stamp. */
     long timeAt(long stampMicros) {
-        return stampMicros < nowMicros - MAX_SETBACK_MICROS
+        return stampMicros < nowMicros - MAX_SETBACK_BEFORE_SHIFTS_MICROS
                 ? Math.max(0, stampMicros)
                 : Math.max(nowMicros, stampMicros);
     }
 
     void setClock(long stampMicros) {
         nowMicros = timeAt(stampMicros);
+    }
+
+    /** If a stamp shows that the clock was wrong, takes it back with the markets' timers. Returns by how much. */
+    long correctClock(long stampMicros) {
+        long errorMicros = nowMicros - Math.max(0, stampMicros);
+        if (errorMicros <= MAX_SETBACK_MICROS) {
+            return 0;
+        }
+        nowMicros -= errorMicros;
+        for (Market market : all()) {
+            market.nextIndicativeMicros = Math.max(0, market.nextIndicativeMicros - errorMicros);
+            // A call from before the error has its right end.
+            if (market.endMicros > nowMicros + market.minimumMicros + DueEntries.maxExtraMicros(market)) {
+                market.endMicros = Math.max(0, market.endMicros - errorMicros);
+            }
+        }
+        return errorMicros;
     }
 
     static void write(Market market, ByteWriter out) {

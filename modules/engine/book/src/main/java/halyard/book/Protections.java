@@ -93,6 +93,17 @@ final class Protections {
         }
     }
 
+    /** Keeps each fill's age, and what is left of each freeze. */
+    void onClockCorrected(long errorMicros) {
+        for (Window old : List.copyOf(windows.values())) {
+            long untilMicros = old.frozenUntilMicros;
+            retime(
+                    old,
+                    untilMicros == Long.MAX_VALUE ? untilMicros : Math.max(0, untilMicros - errorMicros),
+                    errorMicros);
+        }
+    }
+
     @Nullable
     Protect settingOf(int instrument, int account) {
         Window window = windows.get(key(instrument, account));
@@ -102,17 +113,25 @@ final class Protections {
     void unfreeze(int instrument, int account) {
         Window old = windows.get(key(instrument, account));
         if (old != null) {
-            Window window = restart(old.setting, old.firm, 0);
-            while (!old.fills.isEmpty()) {
-                add(window, old.fills.pollLong(), old.fills.pollLong());
-            }
-            removeIfIdle(window);
+            retime(old, 0, 0);
         }
     }
 
+    private void retime(Window old, long frozenUntilMicros, long fillsEarlierMicros) {
+        Window window = restart(old.setting, old.firm, frozenUntilMicros);
+        while (!old.fills.isEmpty()) {
+            add(window, old.fills.pollLong() - fillsEarlierMicros, old.fills.pollLong());
+        }
+        removeIfIdle(window);
+    }
+
     boolean isFrozen(int instrument, int account) {
+        return isFrozenAt(instrument, account, markets.nowMicros());
+    }
+
+    boolean isFrozenAt(int instrument, int account, long micros) {
         Window window = windows.get(key(instrument, account));
-        return window != null && markets.nowMicros() < window.frozenUntilMicros;
+        return window != null && micros < window.frozenUntilMicros;
     }
 
     void onQuoteFill(int instrument, int account, Side side, long quantity) {

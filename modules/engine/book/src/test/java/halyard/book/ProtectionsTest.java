@@ -63,10 +63,10 @@ class ProtectionsTest {
         fillAQuote(6);
 
         protect(1, 1, UNLIMITED);
-        assertThat(books.riskOf(1, 1, 1, 1).isFrozen()).isTrue();
+        assertThat(books.riskOf(1, 1, 1, 1, 0).isFrozen()).isTrue();
 
         books.apply(new MarketControl.Unfreeze(1, 1), 1, IGNORE);
-        assertThat(books.riskOf(1, 1, 1, 1).protection()).isNull();
+        assertThat(books.riskOf(1, 1, 1, 1, 0).protection()).isNull();
     }
 
     @Test

@@ -32,6 +32,13 @@ final class CallTimer {
         }
     }
 
+    /** Only a call that began under the wrong clock can have more left than a call lasts. */
+    void onClockCorrected(long nowMicros, long errorMicros) {
+        if (endMicros - nowMicros > minimumMicros + Math.min(minimumMicros / 4, 30_000_000)) {
+            endMicros -= errorMicros;
+        }
+    }
+
     boolean isUp(long nowMicros) {
         return drawn && nowMicros >= endMicros;
     }

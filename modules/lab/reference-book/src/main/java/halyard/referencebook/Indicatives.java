@@ -21,6 +21,10 @@ final class Indicatives {
         atSequence = UNPUBLISHED;
     }
 
+    void onClockCorrected(long errorMicros) {
+        notBeforeMicros -= errorMicros;
+    }
+
     boolean isDue() {
         boolean stale = atSequence != market.sequence() || atLastPrice != market.prices.last;
         return market.isInCall() && stale && market.nowMicros() >= notBeforeMicros;

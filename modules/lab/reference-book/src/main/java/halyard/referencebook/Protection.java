@@ -64,6 +64,16 @@ final class Protection {
         frozenUntilMicros.remove(account);
     }
 
+    void onClockCorrected(long errorMicros) {
+        frozenUntilMicros.replaceAll((account, until) -> until == Long.MAX_VALUE ? until : until - errorMicros);
+        for (Window window : windows.values()) {
+            for (int left = window.fills.size(); left > 0; left--) {
+                QuoteFill fill = window.fills.remove();
+                window.fills.add(new QuoteFill(fill.timeMicros - errorMicros, fill.quantity));
+            }
+        }
+    }
+
     boolean isFrozen(int account, long nowMicros) {
         return nowMicros < frozenUntilMicros.getOrDefault(account, Long.MIN_VALUE);
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -23,7 +24,7 @@ public final class ReferenceBooks {
 
     /** Takes the journal's next entry with its stamp, and gives all that it makes happen, in order. */
     public List<Step> apply(long timeMicros, Input input) {
-        shard.setClock(timeMicros);
+        setClock(timeMicros);
         shard.steps = new ArrayList<>(1);
         if (input instanceof Input.OfInstrument named) {
             market(named.instrument()).apply(named);
@@ -44,6 +45,21 @@ public final class ReferenceBooks {
             pullQuotes(shard.accountsToPull.remove(), 0);
         }
         return shard.steps;
+    }
+
+    /** A stamp over a second behind shows that the clock was wrong. */
+    public void setClock(long stampMicros) {
+        long errorMicros = shard.nowMicros - stampMicros;
+        if (errorMicros <= TimeUnit.SECONDS.toMicros(1)) {
+            shard.nowMicros = Math.max(shard.nowMicros, stampMicros);
+            return;
+        }
+        shard.nowMicros = stampMicros;
+        for (Market market : markets.values()) {
+            market.calls.timer.onClockCorrected(stampMicros, errorMicros);
+            market.indicatives.onClockCorrected(errorMicros);
+            market.protection.onClockCorrected(errorMicros);
+        }
     }
 
     public void set(Setting setting) {

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 
 /** What the instruments of a shard have in common. */
 final class ShardState {
@@ -28,12 +27,6 @@ final class ShardState {
     long nowMicros;
 
     private final Map<Integer, Set<Authority>> accountBlocks = new HashMap<>();
-
-    /** A stamp over a minute behind shows that the clock was wrong. */
-    void setClock(long stampMicros) {
-        nowMicros =
-                nowMicros - stampMicros > TimeUnit.MINUTES.toMicros(1) ? stampMicros : Math.max(nowMicros, stampMicros);
-    }
 
     void set(Input.BlockAccount block) {
         Set<Authority> blockers =

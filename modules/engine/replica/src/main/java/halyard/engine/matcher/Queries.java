@@ -155,7 +155,12 @@ final class Queries {
         if (parts.isServing()) {
             replies.risk(
                     query.request(),
-                    state.books.riskOf(query.firm(), query.account(), query.instrument(), state.position));
+                    state.books.riskOf(
+                            query.firm(),
+                            query.account(),
+                            query.instrument(),
+                            state.position,
+                            parts.clock().microsAt(parts.loop().nanoTime())));
         } else {
             replies.queryFailed(query.request());
         }
