@@ -7,6 +7,7 @@
 **Cause.** The converter wrote full runs faster than the merges made them thin, while all the former runs were kept.
 
 **Fix.** It waits while two runs of archived events are still full, or more than two generations wait for the levels. Merges go faster meanwhile.
+That alone left 2.2 times, since a large merge is a third copy. So until the former runs are gone, a merge covers at most an eighth of them. Larger merges come afterwards, and wait if the disk lacks room.
 
 **Cost.** The conversion goes at the pace of the merges.
 

@@ -20,6 +20,9 @@ final class Merger {
     /** The {@link Converter} waits for them. */
     private static final long CONVERSION_STEP_NS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** A conversion has two indexes on disk already, so a merge may then copy only one part in so many. */
+    private static final int CONVERSION_PARTS = 8;
+
     private final Storage storage;
     private final Runs runs;
     private final Stubs stubs;
@@ -91,13 +94,16 @@ final class Merger {
     /** A merge must make even its largest run several times larger, which bounds how often an entry is rewritten. */
     private int mergeableFrom(List<Run> all, int first) {
         int width = storage.settings.mergeWidth();
+        long maxSpan = all.get(first).start < runs.formerEnd()
+                ? Math.min(Run.MAX_SPAN, runs.formerEnd() / CONVERSION_PARTS)
+                : Run.MAX_SPAN;
         long total = 0;
         long largest = 0;
         for (int count = 1; count <= 2 * width && first + count <= all.size(); count++) {
             Run run = all.get(first + count - 1);
             boolean adjoins = count == 1 || all.get(first + count - 2).end == run.start;
             boolean startsGeneration = count > 1 && runs.generationEnds().contains(run.start);
-            if (run.merging || !adjoins || startsGeneration || run.end - all.get(first).start > Run.MAX_SPAN) {
+            if (run.merging || !adjoins || startsGeneration || run.end - all.get(first).start > maxSpan) {
                 return 0;
             }
             long size = Math.max(run.end - run.start, storage.settings.batchBytes());

@@ -136,6 +136,11 @@ final class Runs {
         return former.size();
     }
 
+    /** Where the last former run ends, or 0. */
+    long formerEnd() {
+        return former.isEmpty() ? 0 : former.get(former.size() - 1).end;
+    }
+
     boolean hasFormer() {
         return !former.isEmpty();
     }
@@ -266,7 +271,7 @@ final class Runs {
     private void review() {
         young = retire(young, run -> run.end <= levels.end());
         long converted = coveredBy(young, levels.end());
-        if (hasFormer() && converted >= former.get(former.size() - 1).end) {
+        if (hasFormer() && converted >= formerEnd()) {
             former = retire(former, run -> true);
             storage.loop.log("history: the index is converted");
         }
