@@ -1,8 +1,10 @@
 package halyard.orders;
 
+import java.util.Arrays;
+
 /**
  * A long for every int, 0 until it is set. Keys that are near each other, as a firm's sessions are, share cache lines. So 10,000 sessions
- * take about 100 KB of the cache, where a hash table takes a line or more for each. Memory is never given back.
+ * take about 100 KB of the cache, where a hash table takes a line or more for each. Keys that are 0 again give their room to others.
  */
 public final class SparseLongs {
     private static final int PAGE_KEYS = 16;
@@ -65,18 +67,27 @@ public final class SparseLongs {
     private int findOrAdd(int key) {
         int page = search(key);
         if (table[page] == 0 && ++pages * PLACES_A_PAGE > (1 << placeBits)) {
-            grow();
+            makeRoom();
             page = search(key);
         }
         table[page] = nameOf(key);
         return page;
     }
 
-    private void grow() {
+    private static boolean isInUse(long[] words, int page) {
+        return words[page] != 0 && Arrays.stream(words, page + 1, page + PAGE).anyMatch(value -> value != 0);
+    }
+
+    private void makeRoom() {
         long[] old = table;
-        table = new long[PAGE << ++placeBits];
+        pages = 1; // The one that is being added.
         for (int page = 0; page < old.length; page += PAGE) {
-            if (old[page] != 0) {
+            pages += isInUse(old, page) ? 1 : 0;
+        }
+        placeBits += 2 * pages * PLACES_A_PAGE > (1 << placeBits) ? 1 : 0;
+        table = new long[PAGE << placeBits];
+        for (int page = 0; page < old.length; page += PAGE) {
+            if (isInUse(old, page)) {
                 System.arraycopy(old, page, table, search((int) ((old[page] - 1) * PAGE_KEYS)), PAGE);
             }
         }

@@ -331,8 +331,21 @@ public final class Books {
         return resting.count();
     }
 
+    public BookWeights weights() {
+        return resting.weights();
+    }
+
+    /** Says where {@link halyard.orders.FeatureLevel#COUNTED_POSITIONS} begins, so that the bust of an earlier trade is not counted. */
+    public void countEveryFirmFrom(long position) {
+        resting.exposures().countEveryFirmFrom(position);
+    }
+
     public FirmOrderCounts firmOrderCounts() {
         return resting.owners().byFirm();
+    }
+
+    public SessionRows sessionRows() {
+        return resting.sessions().rows();
     }
 
     public int openOrdersOfSession(int session) {

@@ -26,6 +26,10 @@ public final class BooksLoader {
         books = new Books(resting);
     }
 
+    public SessionRows sessionRows() {
+        return books.sessionRows();
+    }
+
     public void sequence(int instrument, long sequence) {
         long book = book(instrument);
         resting.advanceSequence(instrument, book, sequence - Book.sequence(book));
@@ -39,8 +43,8 @@ public final class BooksLoader {
     }
 
     public void position(AccountPosition position) {
-        if (position.account() < 1 || !resting.exposures().isCounted(SessionKey.of(position.firm(), 0))) {
-            throw new MalformedDataException("a firm without risk limits has a position");
+        if (position.account() < 1 || position.firm() < 0 || position.firm() > SessionKey.MAX_FIRM) {
+            throw new MalformedDataException("a position has no firm or account");
         }
         resting.exposures().restore(position);
         Reference.reachabilityFence(resting);

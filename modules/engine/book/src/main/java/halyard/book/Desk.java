@@ -48,7 +48,7 @@ final class Desk {
         } else {
             parts.refusals().set(control);
             if (control instanceof MarketControl.LimitRisk row && row.limit() != null) {
-                resting.exposures().startCounting(row.firm(), position);
+                resting.exposures().onLimit(row.firm(), position);
             }
         }
     }

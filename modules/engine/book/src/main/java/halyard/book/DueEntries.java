@@ -15,7 +15,7 @@ final class DueEntries {
 
     private static final int MAX_ENTRIES = 512;
 
-    /** Of books that may uncross or expire. When thousands open at once, other actions are matched in between. */
+    /** With their hidden peaks and stops, of books that may uncross or expire. When thousands open at once, other actions are matched in between. */
     private static final int MAX_ORDERS = 1 << 15;
 
     private final RestingOrders resting;
@@ -45,7 +45,7 @@ final class DueEntries {
                     market.isInCall() || market.owesStateChange || market.expiries.firstMicros() != OrderTerms.NEVER);
             long book = resting.existingBook(market.instrument);
             boolean changesOrders = phases.isEndDue(market, nowMicros) || market.expiries.firstMicros() <= nowMicros;
-            orders += changesOrders ? Book.orderCount(book) : 0;
+            orders += changesOrders ? resting.weights().of(next).workOfAll() : 0;
             if (entries.size() >= MAX_ENTRIES || (orders > MAX_ORDERS && !entries.isEmpty())) {
                 return entries;
             }

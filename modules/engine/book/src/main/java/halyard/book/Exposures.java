@@ -5,27 +5,28 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /**
- * What each account has open in each instrument, and has bought less sold there today. Only firms with risk limits are counted, so the
- * others cost neither time nor memory. A row exists while any of its sums is not 0.
+ * What each account has open in each instrument, and has bought less sold there today. Open orders are summed only for firms with
+ * risk limits, and trades for the {@link CountedFirms}. A row exists while any of its sums is not 0.
  */
 final class Exposures {
-    static final int MAX_ROWS = 1 << 22;
+    /** Half of what a slab can hold. */
+    private static final int MAX_ROWS = 1 << 27;
 
-    private static final int BUCKETS = MAX_ROWS / 2;
+    private static final int MAX_ROWS_BEFORE_LEVEL_7 = 1 << 22;
 
     /** The account and the instrument. In a free row it is 0. */
-    private static final int KEY = 1;
+    private static final int KEY = RowChains.KEY;
 
-    private static final int CHAIN_HALF = 0;
     private static final int FIRM_HALF = 1;
 
     // Three sums of 96 bits: each side's open quantity, and then the position.
@@ -41,23 +42,17 @@ final class Exposures {
 
     private final OrderTable orders;
     private final FirmOrderCounts orderCounts;
-    private final long seed;
+    private final CountedFirms firms;
     private final Slab rows;
+    private final RowChains chains;
     private final Quota quota = new Quota(MAX_ROWS);
     private final WideSum sum = new WideSum();
 
-    /** By firm: trades from this position on count. */
-    private final TreeMap<Integer, Long> countedFrom = new TreeMap<>();
-
-    private final BitSet counted = new BitSet();
-
-    /** Those of them whose open orders are in the rows. Many firms' first limits thus share one look through the orders. */
+    /** The firms whose open orders are in the rows. Many firms' first limits thus share one look through the orders. */
     private final BitSet summed = new BitSet();
 
     private final List<View> views = new ArrayList<>();
     private final int[] firstRows = new int[Books.PREFETCH_GROUP];
-    private int[] buckets = {};
-    private boolean isUsed;
     private boolean areAllSummed = true;
     private int generation;
     private long hash;
@@ -65,35 +60,47 @@ final class Exposures {
     @SuppressWarnings("UnusedVariable") // It keeps the compiler from dropping the loads.
     private long loaded;
 
-    Exposures(OrderTable orders, FirmOrderCounts orderCounts, long seed, Pages pages) {
+    Exposures(OrderTable orders, FirmOrderCounts orderCounts, CountedFirms firms, long seed, Pages pages) {
         this.orders = orders;
         this.orderCounts = orderCounts;
-        this.seed = seed;
+        this.firms = firms;
         rows = new Slab(pages);
+        chains = new RowChains(rows, seed, pages);
     }
 
-    void startCounting(int firm, long position) {
-        if (!counted.get(firm)) {
-            buckets = isUsed ? buckets : new int[BUCKETS];
-            isUsed = true;
+    void countEveryFirmFrom(long position) {
+        firms.countEveryFirmFrom(position);
+    }
+
+    /** A limit can't hold if its firm's day is unknown. One that limits nothing may begin the count anew. */
+    boolean canEnforce(MarketControl.LimitRisk row) {
+        MarketControl.RiskLimit limit = row.limit();
+        return limit == null
+                || !firms.hasLapsed(row.firm())
+                || Math.min(limit.maxLong(), limit.maxShort()) == MarketControl.UNLIMITED;
+    }
+
+    void onLimit(int firm, long position) {
+        if (firms.hasLapsed(firm)) {
+            clearPositions(owner -> owner == firm);
+        }
+        if (!firms.isLimited(firm)) {
+            firms.onFirstLimit(firm, position);
             areAllSummed = false;
-            counted.set(firm);
-            countedFrom.put(firm, position);
-            hash += Hashing.hash(firm);
         }
     }
 
-    boolean isCounted(int session) {
-        return isUsed && counted.get(SessionKey.firm(session));
+    boolean isLimited(int session) {
+        return firms.isLimited(SessionKey.firm(session));
     }
 
     /** Whether a firm's trade at this position is in its accounts' positions. */
     boolean counts(int session, long position) {
-        return position >= countedFrom.getOrDefault(SessionKey.firm(session), Long.MAX_VALUE);
+        return firms.countedTradeAt(SessionKey.firm(session), position);
     }
 
     void addOpen(long order, long change) {
-        if (isUsed && summed.get(SessionKey.firm(Order.session(order)))) {
+        if (summed.get(SessionKey.firm(Order.session(order)))) {
             add(
                     Order.session(order),
                     key(Order.account(order), Order.instrument(order)),
@@ -104,7 +111,8 @@ final class Exposures {
     }
 
     void addTrade(int session, int account, int instrument, Side side, long quantity) {
-        if (isCounted(session)) {
+        int firm = SessionKey.firm(session);
+        if (firms.countsNow(firm) && (find(session, key(account, instrument)) != NONE || firms.admitsRowOf(firm))) {
             long bought = side == Side.BUY ? quantity : -quantity;
             add(session, key(account, instrument), POSITION, bought >> (Long.SIZE - 1), bought);
         }
@@ -113,7 +121,7 @@ final class Exposures {
     /** The long use for a buy, and the short use for a sell. Valid until the next call. */
     WideSum use(int session, int account, int instrument, Side side) {
         sumOpenOrders();
-        long at = rows.at(find(session, key(account, instrument)));
+        long at = rows.at(isLimited(session) ? find(session, key(account, instrument)) : NONE);
         read(at, POSITION);
         if (side == Side.SELL) {
             sum.set(~sum.high, ~sum.low).add(1);
@@ -125,15 +133,17 @@ final class Exposures {
     boolean lacksRoomFor(Action action) {
 
         sumOpenOrders();
-        return quota.isUsedUpBy(action.session) && find(action.session, key(action.account, action.instrument)) == NONE;
+        int withheld = firms.countsEveryFirm() ? 0 : MAX_ROWS - MAX_ROWS_BEFORE_LEVEL_7;
+        return quota.isUsedUpBy(action.session, withheld)
+                && find(action.session, key(action.account, action.instrument)) == NONE;
     }
 
     void prefetch(Action[] actions, int count) {
-        if (!isUsed) {
+        if (summed.isEmpty()) {
             return;
         }
         for (int i = 0; i < count; i++) {
-            firstRows[i] = buckets[bucketOf(key(actions[i].account, actions[i].instrument))];
+            firstRows[i] = chains.first(key(actions[i].account, actions[i].instrument));
         }
         long keys = 0;
         for (int i = 0; i < count; i++) {
@@ -143,10 +153,14 @@ final class Exposures {
     }
 
     void endDay(long position) {
-        countedFrom.replaceAll((firm, earlier) -> position);
+        firms.endDay(position);
+        clearPositions(firm -> true);
+    }
+
+    private void clearPositions(IntPredicate ofFirm) {
         for (int row = rows.after(NONE, WORDS); row != NONE; row = rows.after(row, WORDS)) {
             long at = rows.at(row);
-            if (hasPosition(at)) {
+            if (hasPosition(at) && ofFirm.test(Memory.getHalf(at, FIRM_HALF))) {
                 read(at, POSITION).set(~sum.high, ~sum.low).add(1);
                 add(sessionOf(at), Memory.get(at, KEY), POSITION, sum.high, sum.low);
             }
@@ -155,21 +169,16 @@ final class Exposures {
 
     /** Covers the firms and the positions. */
     long hash() {
-        return hash;
+        return hash + firms.hash();
     }
 
     void writeFirms(ByteWriter out) {
-        out.writeVarLong(countedFrom.size());
-        countedFrom.forEach((firm, position) -> {
-            out.writeVarLong(firm);
-            out.writeVarLong(position);
-        });
+        firms.write(out);
     }
 
     void readFirms(ByteReader in) {
-        for (int left = in.readVarInt(); left > 0; left--) {
-            startCounting(in.readVarInt() & SessionKey.MAX_FIRM, in.readVarLong());
-        }
+        firms.read(in);
+        areAllSummed = false;
     }
 
     void restore(AccountPosition position) {
@@ -191,7 +200,7 @@ final class Exposures {
         if (areAllSummed) {
             return;
         }
-        var lacking = (BitSet) counted.clone();
+        BitSet lacking = firms.limited();
         lacking.andNot(summed);
         summed.or(lacking);
         areAllSummed = true;
@@ -225,10 +234,10 @@ final class Exposures {
     }
 
     private int find(int session, long key) {
-        int row = isUsed ? buckets[bucketOf(key)] : NONE;
+        int row = chains.first(key);
         while (row != NONE
                 && (rows.get(row, KEY) != key || Memory.getHalf(rows.at(row), FIRM_HALF) != SessionKey.firm(session))) {
-            row = Memory.getHalf(rows.at(row), CHAIN_HALF);
+            row = chains.next(row);
         }
         return row;
     }
@@ -237,26 +246,17 @@ final class Exposures {
     private int create(int session, long key) {
         int row = rows.allocate(WORDS);
         long at = rows.at(row);
-        Memory.setHalf(at, CHAIN_HALF, buckets[bucketOf(key)]);
         Memory.setHalf(at, FIRM_HALF, SessionKey.firm(session));
         Memory.set(at, KEY, key);
-        buckets[bucketOf(key)] = row;
+        chains.add(row);
+        firms.countRows(SessionKey.firm(session), 1);
         quota.count(session, 1);
         return row;
     }
 
     private void remove(int row, long at) {
-        int bucket = bucketOf(Memory.get(at, KEY));
-        int next = Memory.getHalf(at, CHAIN_HALF);
-        if (buckets[bucket] == row) {
-            buckets[bucket] = next;
-        } else {
-            long before = rows.at(buckets[bucket]);
-            while (Memory.getHalf(before, CHAIN_HALF) != row) {
-                before = rows.at(Memory.getHalf(before, CHAIN_HALF));
-            }
-            Memory.setHalf(before, CHAIN_HALF, next);
-        }
+        chains.remove(row);
+        firms.countRows(Memory.getHalf(at, FIRM_HALF), -1);
         quota.count(sessionOf(at), -1);
         Memory.set(at, KEY, 0);
         rows.free(row, WORDS);
@@ -264,10 +264,6 @@ final class Exposures {
 
     private WideSum read(long at, int which) {
         return sum.set(Memory.getHalf(at, HIGH_HALVES + which), Memory.get(at, LOW_WORDS + which));
-    }
-
-    private int bucketOf(long key) {
-        return (int) Hashing.hash(Hashing.hash(key ^ seed)) & (BUCKETS - 1);
     }
 
     private static boolean hasPosition(long at) {

@@ -24,18 +24,13 @@ final class FillOrKill {
 
     boolean canFill(Market market, long book, long makers, long limit, Action action) {
         if (market.isPlain()) {
-            return hasEnough(book, makers, limit, action) && hasEnoughAheadOfOwn(makers, limit, action);
+            return hasEnough(book, makers, limit, action) && fillsInDryRun(makers, 0, limit, action);
         }
         long lowest = Math.max(1, market.lowestInCorridors(book));
         long highest = Math.min(Action.MAX_PRICE, market.highestInCorridors(book));
         long nearest = Ladder.rankOf(makers, action.side == Side.BUY ? lowest : highest);
         long furthest = Math.min(limit, Ladder.rankOf(makers, action.side == Side.BUY ? highest : lowest));
-        boolean passesOwn = action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING;
-        return hasEnough(book, makers, furthest, action)
-                && (passesOwn
-                        || (!Ladder.hasLevelThrough(makers, nearest - 1)
-                                && hasEnoughAheadOfOwn(makers, furthest, action)))
-                && fillsInDryRun(makers, nearest, furthest, action, passesOwn);
+        return hasEnough(book, makers, furthest, action) && fillsInDryRun(makers, nearest, furthest, action);
     }
 
     private boolean hasEnough(long book, long makers, long limit, Action action) {
@@ -44,15 +39,20 @@ final class FillOrKill {
     }
 
     /** A level's reserves trade after all its orders, so not at all if one of those stops the match. */
-    private boolean fillsInDryRun(long makers, long nearest, long furthest, Action action, boolean passesOwn) {
+    private boolean fillsInDryRun(long makers, long nearest, long furthest, Action action) {
         long needed = action.quantity;
         long reserves = 0;
+        int walked = 0;
         for (int maker = resting.first(makers); needed > 0 && maker != NONE; ) {
             long at = resting.table().at(maker);
             long rank = Node.rank(resting.levelOf(at));
             boolean isOwn = Order.account(at) == action.account;
-            if (rank > furthest || (isOwn ? !passesOwn : rank < nearest)) {
-                return false;
+            if (rank > furthest || (isOwn ? !passesOwn(action) : rank < nearest)) {
+                break;
+            }
+            Survey survey = ++walked == SHORT_WALK ? resting.surveys().of(at) : null;
+            if (survey != null) {
+                return fillsBySurvey(survey, makers, nearest, furthest, action);
             }
             if (!isOwn) {
                 long reserve = resting.terms().reserve(at);
@@ -65,31 +65,27 @@ final class FillOrKill {
             }
             maker = resting.behind(at);
         }
+        if (needed > 0 && walked >= SHORT_WALK) {
+            resting.surveys().begin(resting, resting.first(makers), walked);
+        }
         return needed <= 0;
     }
 
-    private boolean hasEnoughAheadOfOwn(long makers, long limit, Action action) {
-        OrderTable orders = resting.table();
-        long needed = action.quantity;
-        int walked = 0;
-        for (int maker = resting.first(makers); maker != NONE; ) {
-            long at = orders.at(maker);
-            if (Order.account(at) == action.account || Node.rank(resting.levelOf(at)) > limit) {
-                break;
-            }
-            needed -= Order.openQuantity(at);
-            if (needed <= 0) {
-                return true;
-            }
-            Survey survey = ++walked == SHORT_WALK ? resting.surveys().of(at) : null;
-            if (survey != null) {
-                return survey.canFill(action.account, limit, action.quantity);
-            }
-            maker = resting.behind(at);
+    /** The walk has shown that the first order is no obstacle. */
+    private boolean fillsBySurvey(Survey survey, long makers, long nearest, long furthest, Action action) {
+        if (!passesOwn(action)) {
+            return survey.canFill(action.account, furthest, action.quantity);
         }
-        if (walked >= SHORT_WALK) {
-            resting.surveys().begin(resting, resting.first(makers), walked);
-        }
-        return false;
+        return quantityOfOthers(survey, makers, nearest - 1, action) == 0
+                && Long.compareUnsigned(quantityOfOthers(survey, makers, furthest, action), action.quantity) >= 0;
+    }
+
+    /** Unsigned, and so exact for more orders than a shard holds. */
+    private long quantityOfOthers(Survey survey, long makers, long limit, Action action) {
+        return resting.ladders().quantityThrough(makers, limit) - survey.quantityOf(action.account, limit);
+    }
+
+    private static boolean passesOwn(Action action) {
+        return action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING;
     }
 }

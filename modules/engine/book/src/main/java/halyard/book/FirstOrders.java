@@ -6,6 +6,7 @@ import static halyard.book.HeapLinks.SIBLING;
 import static halyard.book.Slab.NONE;
 
 import org.agrona.collections.Int2IntHashMap;
+import org.agrona.collections.IntArrayList;
 
 /** Which of each account's orders in a {@link Survey} trades first. An account's orders are a pairing heap. */
 final class FirstOrders {
@@ -22,6 +23,20 @@ final class FirstOrders {
 
     int of(int account) {
         return roots.get(account);
+    }
+
+    /** In no set order. */
+    IntArrayList allOf(int account) {
+        var all = new IntArrayList();
+        if (of(account) != NONE) {
+            all.addInt(of(account));
+        }
+        for (int i = 0; i < all.size(); i++) {
+            for (int child = links.get(all.getInt(i), CHILD); child != NONE; child = links.get(child, SIBLING)) {
+                all.addInt(child);
+            }
+        }
+        return all;
     }
 
     void add(int order) {

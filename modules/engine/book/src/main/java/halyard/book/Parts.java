@@ -14,7 +14,7 @@ record Parts(
         Matcher matcher,
         Phases phases) {
     static Parts of(RestingOrders resting) {
-        var rules = new Rules();
+        Rules rules = resting.rules();
         var steps = new Steps(resting);
         var protections = new Protections(resting.markets());
         var refusals = new Refusals(resting, rules, protections);

@@ -15,7 +15,16 @@ final class Quota {
     }
 
     boolean isUsedUpBy(int session) {
-        return byFirm.get(SessionKey.firm(session)) >= HELD_FOR_EACH_FREE * free;
+        return isUsedUpBy(session, 0);
+    }
+
+    /** As if the capacity were smaller by {@code withheld}. */
+    boolean isUsedUpBy(int session, int withheld) {
+        return byFirm.get(SessionKey.firm(session)) >= HELD_FOR_EACH_FREE * (free - withheld);
+    }
+
+    void freeAllOf(int firm) {
+        free += byFirm.remove(firm);
     }
 
     void count(int session, int change) {

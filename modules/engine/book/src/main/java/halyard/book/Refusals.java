@@ -49,7 +49,7 @@ final class Refusals {
 
     boolean hasRoomFor(MarketControl control) {
         return control instanceof MarketControl.LimitRisk row
-                ? setBy(row.by()).hasRoomFor(row)
+                ? setBy(row.by()).hasRoomFor(row) && exposures.canEnforce(row)
                 : !(control instanceof MarketControl.BlockAccount block)
                         || setBy(block.by()).hasRoomFor(block);
     }
@@ -149,7 +149,7 @@ final class Refusals {
     }
 
     private @Nullable Outcome byRisk(Action action, Side side, long added) {
-        if (!exposures.isCounted(action.session) || added <= 0) {
+        if (!exposures.isLimited(action.session) || added <= 0) {
             return null;
         }
         int firm = SessionKey.firm(action.session);

@@ -5,15 +5,17 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderDetails;
 import halyard.orders.OrderTerms;
+import halyard.orders.Rules;
 import halyard.orders.Side;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 
 /**
  * The state of a shard's books. Every change goes through here, which keeps the queues, the level totals, the index, the
- * open views, the surveys, the exposures and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
+ * open views, the surveys, the exposures, the weights and the state hash in step. Where a method takes an order and {@code at}, that is the order's place.
  */
 final class RestingOrders {
+    private final Rules rules = new Rules();
     private final OrderTable orders;
     private final Ladders ladders;
     private final OpenViews views;
@@ -21,6 +23,7 @@ final class RestingOrders {
     private final Markets markets = new Markets();
     private final TermsTable terms;
     private final Exposures exposures;
+    private final BookWeights weights;
     /** The budget counts only what grows with the orders. */
     private final Slab bookRecords = new Slab(new Pages(BookMemory.UNBOUNDED));
 
@@ -43,12 +46,17 @@ final class RestingOrders {
         orders = new OrderTable(pages, annexes);
         ladders = new Ladders(pages);
         views = new OpenViews(orders);
-        sessions = new SessionLists(orders);
+        sessions = new SessionLists(orders, new SessionRows(pages));
         trails = new Trails(annexes);
         terms = new TermsTable(extras, annexes, markets);
         surveys = new Surveys(terms);
-        exposures = new Exposures(orders, owners.byFirm(), hashSeed, pages);
+        weights = new BookWeights(terms);
+        exposures = new Exposures(orders, owners.byFirm(), new CountedFirms(rules), hashSeed, pages);
         index = new OrderIndex(orders, hashSeed, pages);
+    }
+
+    Rules rules() {
+        return rules;
     }
 
     OrderTable table() {
@@ -97,6 +105,10 @@ final class RestingOrders {
 
     Exposures exposures() {
         return exposures;
+    }
+
+    BookWeights weights() {
+        return weights;
     }
 
     long stateHash() {
@@ -229,6 +241,7 @@ final class RestingOrders {
             Order.markAsQuote(at);
         } else {
             terms.create(order, at, given, limit);
+            weights.countExpiry(markets.of(Order.instrument(at)), given.expiresMicros, 1);
         }
     }
 
@@ -250,6 +263,8 @@ final class RestingOrders {
         terms.setReserve(at, reserve);
         ladders.addQuantity(ladder, levelAt, open);
         exposures.addOpen(at, open);
+        weights.count(at, 1);
+        weights.noteFront(ladder, at);
         stateHash += digest(at, price);
         return levelAt;
     }
@@ -271,7 +286,8 @@ final class RestingOrders {
     /** Changes a queued order's quantities, keeping its place. Something must stay open. */
     void resize(long ladder, int order, long at, long open, long filled, long reserve) {
         views.beforeChange(order);
-        surveys.beforeResize(order, at, open);
+        surveys.beforeResize(order, at, open, reserve);
+        weights.count(at, -1);
         long level = levelOf(at);
         long price = Ladder.price(ladder, level);
         stateHash -= digest(at, price);
@@ -279,6 +295,7 @@ final class RestingOrders {
         ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
+        weights.count(at, 1);
         stateHash += digest(at, price);
     }
 
@@ -286,6 +303,7 @@ final class RestingOrders {
     void withdraw(long ladder, int order, long at) {
         views.beforeChange(order);
         surveys.beforeWithdrawal(order, at);
+        weights.count(at, -1);
         long level = levelOf(at);
         stateHash -= digest(at, Ladder.price(ladder, level));
         exposures.addOpen(at, -Order.openQuantity(at));
@@ -294,6 +312,7 @@ final class RestingOrders {
         int next = Order.next(at);
         if ((previous | next) == NONE) {
             ladders.remove(ladder, Order.level(at));
+            weights.noteFront(ladder, at);
             return;
         }
         if (previous == NONE) {
@@ -315,6 +334,7 @@ final class RestingOrders {
         sessions.remove(order, at);
         if (Order.hasTerms(at)) {
             terms.forget(order, at);
+            weights.countExpiry(markets.of(Order.instrument(at)), terms.expiresMicros(at), -1);
         }
         index.remove(order, at);
         orders.free(order, at);

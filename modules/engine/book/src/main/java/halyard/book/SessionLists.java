@@ -2,43 +2,46 @@ package halyard.book;
 
 import static halyard.book.Slab.NONE;
 
-import halyard.orders.SparseLongs;
+import halyard.book.SessionRows.Column;
 
 /** Links each session's resting orders, newest first, so that a disconnect finds them however large the books are. */
 final class SessionLists {
     private static final long ONE_MORE = 1L << Integer.SIZE;
 
     private final OrderTable orders;
-    /** The count in the high half, and the newest order in the low. */
-    private final SparseLongs bySession = new SparseLongs();
+    /** Its column has the count in the high half, and the newest order in the low. */
+    private final SessionRows rows;
 
-    SessionLists(OrderTable orders) {
+    SessionLists(OrderTable orders, SessionRows rows) {
         this.orders = orders;
+        this.rows = rows;
+    }
+
+    SessionRows rows() {
+        return rows;
     }
 
     int count(int session) {
-        return (int) (bySession.get(session) >>> Integer.SIZE);
+        return (int) (rows.get(session, Column.ORDERS) >>> Integer.SIZE);
     }
 
     int newest(int session) {
-        return (int) bySession.get(session);
+        return (int) rows.get(session, Column.ORDERS);
     }
 
     void add(int order, long at) {
-        int slot = bySession.slotOf(Order.session(at));
-        long list = bySession.getAt(slot);
+        long list = rows.get(Order.session(at), Column.ORDERS);
         int newest = (int) list;
         Order.setNewer(at, NONE);
         Order.setOlder(at, newest);
         if (newest != NONE) {
             Order.setNewer(orders.at(newest), order);
         }
-        bySession.setAt(slot, list + ONE_MORE - newest + order);
+        rows.set(Order.session(at), Column.ORDERS, list + ONE_MORE - newest + order);
     }
 
     void remove(int order, long at) {
-        int slot = bySession.slotOf(Order.session(at));
-        long list = bySession.getAt(slot) - ONE_MORE;
+        long list = rows.get(Order.session(at), Column.ORDERS) - ONE_MORE;
         int newer = Order.newer(at);
         int older = Order.older(at);
         if (newer == NONE) {
@@ -49,6 +52,6 @@ final class SessionLists {
         if (older != NONE) {
             Order.setNewer(orders.at(older), newer);
         }
-        bySession.setAt(slot, list);
+        rows.set(Order.session(at), Column.ORDERS, list);
     }
 }

@@ -4,9 +4,10 @@ import static halyard.book.Slab.NONE;
 
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** The orders of a {@link Survey}, cut into short stretches of neighbours, in a treap that sums their open quantity. */
+/** The orders of a {@link Survey}, cut into short stretches of neighbours, in a treap that sums a quantity of each. */
 final class Stretches {
     static final int USUAL_ORDERS = 32;
 
@@ -44,9 +45,12 @@ final class Stretches {
 
     private final RestingOrders resting;
     private final OrderTable orders;
+    private final LongUnaryOperator measure;
     private @Nullable Stretch root;
 
-    Stretches(RestingOrders resting) {
+    /** @param measure gives the quantity of the order at a place */
+    Stretches(RestingOrders resting, LongUnaryOperator measure) {
+        this.measure = measure;
         this.resting = resting;
         orders = resting.table();
     }
@@ -73,7 +77,7 @@ final class Stretches {
             if (!RestingOrders.isAhead(resting.rankOf(order), Order.priority(at), rank, priority)) {
                 break;
             }
-            sum += Order.openQuantity(at);
+            sum += measure.applyAsLong(at);
             order = resting.behind(at);
         }
         return sum;
@@ -86,7 +90,7 @@ final class Stretches {
 
     /** The order must be in its queue. */
     void add(int order) {
-        long quantity = Order.openQuantity(orders.at(order));
+        long quantity = measure.applyAsLong(orders.at(order));
         if (root == null) {
             append(order, 1, quantity);
             return;
@@ -125,7 +129,7 @@ final class Stretches {
         if (order == stretch.first) {
             startAt(stretch, resting.behind(at));
         }
-        change(stretch, -1, -Order.openQuantity(at));
+        change(stretch, -1, -measure.applyAsLong(at));
     }
 
     /** An order ahead of every stretch belongs to the first. */
@@ -155,7 +159,7 @@ final class Stretches {
         long kept = 0;
         for (int i = 0; i < USUAL_ORDERS; i++) {
             long at = orders.at(order);
-            kept += Order.openQuantity(at);
+            kept += measure.applyAsLong(at);
             order = resting.behind(at);
         }
         Stretch rest = stretch(order, stretch.count - USUAL_ORDERS, stretch.quantity - kept);

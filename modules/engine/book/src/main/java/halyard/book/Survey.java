@@ -2,6 +2,9 @@ package halyard.book;
 
 import static halyard.book.Slab.NONE;
 
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.IntArrayList;
+
 /**
  * Knows, for the front of one side of a book, where each account's first order is and how much is ahead of it. It reaches
  * only as far back as a fill-or-kill has asked. It affects no result, so replicas need not agree on it.
@@ -13,7 +16,10 @@ final class Survey {
     private final RestingOrders resting;
     private final OrderTable orders;
     private final Stretches stretches;
+    private final Stretches shown;
     private final FirstOrders firstOrders;
+    /** Only of accounts that were asked about, and had too many orders to add up each time. */
+    private final Int2ObjectHashMap<RankTotals> totalsByAccount = new Int2ObjectHashMap<>();
     /** The first order that it doesn't cover, if any. */
     private int frontier;
 
@@ -23,22 +29,49 @@ final class Survey {
     Survey(RestingOrders resting, HeapLinks links, int first, int walked) {
         this.resting = resting;
         orders = resting.table();
-        stretches = new Stretches(resting);
+        stretches = new Stretches(resting, Order::openQuantity);
+        shown = new Stretches(resting, this::shownOf);
         firstOrders = new FirstOrders(resting, links);
         frontier = first;
         changesLeft = (long) IDLE_CHANGES_AN_ORDER * walked;
     }
 
     boolean canFill(int account, long limit, long quantity) {
-        if (firstOrders.of(account) == NONE) {
-            extend(account, limit, quantity);
+        while (frontier != NONE
+                && resting.rankOf(frontier) <= limit
+                && shown.quantity() < quantity
+                && firstOrders.of(account) == NONE) {
+            extend();
         }
         changesLeft = Math.max(changesLeft, (long) IDLE_CHANGES_AN_ORDER * covered);
         int own = firstOrders.of(account);
-        long available = own != NONE && resting.rankOf(own) <= limit
-                ? stretches.quantityAhead(resting.rankOf(own), Order.priority(orders.at(own)))
-                : stretches.quantityAhead(limit, Long.MAX_VALUE);
-        return available >= quantity;
+        if (own == NONE || resting.rankOf(own) > limit) {
+            return stretches.quantityAhead(limit, Long.MAX_VALUE) >= quantity;
+        }
+        // In the level of its own order, the reserves lie behind that.
+        long rank = resting.rankOf(own);
+        long inLevel = shown.quantityAhead(rank, Order.priority(orders.at(own))) - shown.quantityAhead(rank, 0);
+        return stretches.quantityAhead(rank, 0) + inLevel >= quantity;
+    }
+
+    /** What an account has open up to a rank, unsigned. */
+    long quantityOf(int account, long limit) {
+        while (frontier != NONE && resting.rankOf(frontier) <= limit) {
+            extend();
+        }
+        changesLeft = Math.max(changesLeft, (long) IDLE_CHANGES_AN_ORDER * covered);
+        RankTotals totals = totalsByAccount.get(account);
+        if (totals == null) {
+            totals = new RankTotals();
+            IntArrayList own = firstOrders.allOf(account);
+            for (int i = 0; i < own.size(); i++) {
+                totals.add(resting.rankOf(own.getInt(i)), Order.openQuantity(orders.at(own.getInt(i))));
+            }
+            if (own.size() >= FillOrKill.SHORT_WALK) {
+                totalsByAccount.put(account, totals);
+            }
+        }
+        return totals.through(limit);
     }
 
     boolean isWorthAnotherChange() {
@@ -49,13 +82,18 @@ final class Survey {
         if (covers(order)) {
             covered++;
             stretches.add(order);
+            shown.add(order);
+            changeTotals(order, Order.openQuantity(orders.at(order)));
             firstOrders.add(order);
         }
     }
 
-    void beforeResize(int order, long change) {
+    void beforeResize(int order, long open, long reserve) {
         if (covers(order)) {
-            stretches.resize(order, change);
+            long at = orders.at(order);
+            stretches.resize(order, open - Order.openQuantity(at));
+            shown.resize(order, open - reserve - shownOf(at));
+            changeTotals(order, open - Order.openQuantity(at));
         }
     }
 
@@ -65,6 +103,8 @@ final class Survey {
         } else if (covers(order)) {
             covered--;
             stretches.remove(order);
+            shown.remove(order);
+            changeTotals(order, -Order.openQuantity(orders.at(order)));
             firstOrders.remove(order);
         }
     }
@@ -73,23 +113,37 @@ final class Survey {
         return frontier == NONE || resting.isAhead(order, frontier);
     }
 
-    /** Moves the frontier past the account's first order, the limit or the quantity, whichever comes first. */
-    private void extend(int account, long limit, long quantity) {
-        while (frontier != NONE
-                && resting.rankOf(frontier) <= limit
-                && stretches.quantity() < quantity
-                && firstOrders.of(account) == NONE) {
-            int first = frontier;
-            int count = 0;
-            long sum = 0;
-            for (; count < Stretches.USUAL_ORDERS && frontier != NONE; count++) {
-                long at = orders.at(frontier);
-                sum += Order.openQuantity(at);
-                firstOrders.add(frontier);
-                frontier = resting.behind(at);
+    private long shownOf(long at) {
+        return Order.openQuantity(at) - resting.terms().reserve(at);
+    }
+
+    private void changeTotals(int order, long change) {
+        int account = Order.account(orders.at(order));
+        RankTotals totals = totalsByAccount.get(account);
+        if (totals != null) {
+            totals.add(resting.rankOf(order), change);
+            if (totals.isEmpty()) {
+                totalsByAccount.remove(account);
             }
-            covered += count;
-            stretches.append(first, count, sum);
         }
+    }
+
+    /** Moves the frontier by one stretch. */
+    private void extend() {
+        int first = frontier;
+        int count = 0;
+        long sum = 0;
+        long shownSum = 0;
+        for (; count < Stretches.USUAL_ORDERS && frontier != NONE; count++) {
+            long at = orders.at(frontier);
+            sum += Order.openQuantity(at);
+            shownSum += shownOf(at);
+            firstOrders.add(frontier);
+            changeTotals(frontier, Order.openQuantity(at));
+            frontier = resting.behind(at);
+        }
+        covered += count;
+        stretches.append(first, count, sum);
+        shown.append(first, count, shownSum);
     }
 }

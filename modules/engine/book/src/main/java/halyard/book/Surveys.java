@@ -32,10 +32,10 @@ final class Surveys {
         }
     }
 
-    void beforeResize(int order, long at, long open) {
+    void beforeResize(int order, long at, long open, long reserve) {
         Survey survey = bySide.isEmpty() ? null : upkeep(at);
         if (survey != null) {
-            survey.beforeResize(order, open - Order.openQuantity(at));
+            survey.beforeResize(order, open, reserve);
         }
     }
 

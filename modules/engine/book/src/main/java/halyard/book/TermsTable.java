@@ -52,6 +52,10 @@ final class TermsTable {
         return get(at, RESERVE);
     }
 
+    long expiresMicros(long at) {
+        return !Order.hasTerms(at) ? OrderTerms.NEVER : get(at, EXPIRES);
+    }
+
     SelfTradeMode selfTrade(long at) {
         return MODES[flags(at) & (AUCTION_ONLY - 1)];
     }
@@ -59,7 +63,7 @@ final class TermsTable {
     void read(long at, OrderTerms out) {
         out.stopPrice = stopPrice(at);
         out.peak = peak(at);
-        out.expiresMicros = !Order.hasTerms(at) ? OrderTerms.NEVER : get(at, EXPIRES);
+        out.expiresMicros = expiresMicros(at);
         out.selfTrade = selfTrade(at);
         out.auctionOnly = (flags(at) & AUCTION_ONLY) != 0;
         out.quote = Order.has(at, Order.QUOTE);

@@ -33,6 +33,7 @@ class BooksLoaderTest {
         books.forEachSequence(loader::sequence);
         var saved = new ArrayList<OpenOrder>();
         OrderView view = books.view(OrderFilter.ALL, order -> saved.add(copy(order)));
+        books.viewPositions(loader::position).advance(Integer.MAX_VALUE);
         long savedHash = books.stateHash();
         var later = new LinkedHashMap<Action, List<String>>();
         while (!view.advance(1) || later.size() < 500) {

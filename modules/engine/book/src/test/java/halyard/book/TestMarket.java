@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.OrderTerms;
 import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
@@ -15,6 +16,8 @@ final class TestMarket {
 
     int instrument = 1;
     int session;
+    /** Of new orders. */
+    final OrderTerms terms = new OrderTerms();
 
     private final Action action = new Action();
     private final Result result = new Result();
@@ -52,6 +55,7 @@ final class TestMarket {
         action.clientId.setText(id);
         action.price = price;
         action.quantity = quantity;
+        action.setTerms(kind == ActionKind.NEW ? terms : OrderTerms.PLAIN);
         makerOrderIds.clear();
         books.apply(action, result, fill -> makerOrderIds.addLong(fill.makerOrderId));
         return result;

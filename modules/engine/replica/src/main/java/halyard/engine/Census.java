@@ -1,6 +1,8 @@
 package halyard.engine;
 
+import halyard.book.BookWeights;
 import halyard.book.FirmOrderCounts;
+import halyard.book.SessionRows;
 import halyard.engine.matcher.MatchedState;
 import halyard.orders.Era;
 
@@ -10,6 +12,8 @@ import halyard.orders.Era;
  */
 public final class Census {
     private volatile FirmOrderCounts byFirm;
+    private volatile BookWeights weights;
+    private volatile SessionRows sessions;
     private volatile long openOrders;
     private volatile long offset;
     private volatile int era;
@@ -18,11 +22,15 @@ public final class Census {
 
     public Census(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
+        weights = state.books.weights();
+        sessions = state.books.sessionRows();
         publish(state);
     }
 
     public void publish(MatchedState state) {
         byFirm = state.books.firmOrderCounts();
+        weights = state.books.weights();
+        sessions = state.books.sessionRows();
         openOrders = state.books.openOrderCount();
         barsOrders = state.books.rules().definitions().cuts().barring() != null;
         era = Era.of(state.journalEpoch);
@@ -45,6 +53,14 @@ public final class Census {
 
     public int featureLevel() {
         return featureLevel;
+    }
+
+    public BookWeights weights() {
+        return weights;
+    }
+
+    public SessionRows sessions() {
+        return sessions;
     }
 
     public long openOrders() {

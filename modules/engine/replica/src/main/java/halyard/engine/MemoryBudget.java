@@ -23,6 +23,8 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final int COPIES_OF_THE_BOOKS = 2;
     /** Its queues, and the IDs in flight. */
     private static final long HEAP_OF_A_SHARD = 16 * MB;
+    /** With all the protections, limits and blocks that it may have. Sessions and positions lie in the books' pages. */
+    static final long HEAP_OF_RISK_CONTROLS = 64 * MB;
     /** For the sort that loads a checkpoint, and the index that fill-or-kills may leave. */
     private static final long HEAP_OF_AN_ORDER = 72;
     /** The fills of one action wait on the heap for its ack. This is counted for one shard only. */
@@ -61,7 +63,10 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
         long ofAShard = (directBytes - buffersOf(shards)) / shards;
         long idBytes = Math.min(tuning.idMemoryMb() * MB, ofAShard / PARTS_FOR_ONE_OF_IDS);
         long byDirect = (ofAShard - idBytes) / COPIES_OF_THE_BOOKS / Books.MOST_BYTES_AN_ORDER;
-        long byHeap = (heapBytes - shards * HEAP_OF_A_SHARD) / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);
+        long freeHeap = heapBytes - shards * HEAP_OF_A_SHARD;
+        // A heap that is too small for full tables must still leave room for orders.
+        long heapOfOrders = Math.max(freeHeap / 3, freeHeap - shards * HEAP_OF_RISK_CONTROLS);
+        long byHeap = heapOfOrders / (HEAP_TO_SWEEP_AN_ORDER + shards * HEAP_OF_AN_ORDER);
         return new MemoryBudget(directBytes, idBytes, Math.min(MOST_ORDERS, Math.min(byDirect, byHeap)));
     }
 

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.book.BookMemory;
 import halyard.book.Books;
+import halyard.engine.matcher.MatchedState;
 import halyard.engine.sequencer.BookRoom;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.MarketControl;
 import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Side;
 import halyard.runtime.FileDisk;
 import halyard.venue.Tuning;
@@ -76,6 +81,51 @@ class MemoryBudgetTest {
         assertThat(folder).isEmptyDirectory();
     }
 
+    @Test
+    void fullRiskControlsFitBesideFullBooksInTheSmallestDefaultHeap() {
+        long before = heapBytes();
+        var books = new Books(1);
+        for (int account = 1; account <= 110_000; account++) {
+            int firm = 1 + account % 500;
+            for (var by : MarketControl.Authority.values()) {
+                books.apply(
+                        new MarketControl.LimitRisk(by, firm, account, 1, new MarketControl.RiskLimit(1, 1)),
+                        1,
+                        fill -> {});
+                books.apply(new MarketControl.BlockAccount(by, firm, account, true), 1, fill -> {});
+            }
+            books.apply(new MarketControl.Protect(1, account, 1000, 1000, 5, 5), 1, fill -> {});
+        }
+        KEPT.add(books);
+        long tables = heapBytes() - before;
+
+        assertThat(tables).isBetween(40 * MB, MemoryBudget.HEAP_OF_RISK_CONTROLS);
+        long orders =
+                MemoryBudget.divide(4096 * MB, 512 * MB, 4, Tuning.DEFAULT).orders();
+        assertThat(4 * (tables + 16 * MB + 72 * orders) + 160 * orders).isLessThan(512 * MB);
+    }
+
+    @Test
+    void sessionsThatHaveEndedTakeNextToNoHeap() {
+        long before = heapBytes();
+        MatchedState state = MatchedState.empty(1, BookMemory.UNBOUNDED);
+        for (int i = 0; i < 4 * 64_000; i++) {
+            int session = SessionKey.of(1 + i % 4, 1 + i / 4);
+            state.sessions.nextReportNumber(session, i);
+            state.sessions.set(new SessionRecord.Stored(SessionValue.generation(session, 7), i, 1, i));
+        }
+        KEPT.add(state.books);
+
+        assertThat(heapBytes() - before).isLessThan(8 * MB);
+        assertThat(state.sessions.of(SessionKey.of(4, 64_000), 0).versionOf(SessionValue.Slot.GENERATION))
+                .isEqualTo(7);
+    }
+
+    private static long heapBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+
     /** Each order has the longest ID, a trail and an account of its own, and its price needs a fork as well as a level. */
     private static Books costliestBooks(BookMemory memory) {
         int orders = 1 << 12;
@@ -87,6 +137,7 @@ class MemoryBudgetTest {
             long price = 1L << 49 | Long.parseLong(Integer.toBinaryString(i % orders), 16);
             Action order = TestShard.order(1 + i, "%035dx".formatted(i), Side.SELL, 2, price);
             order.instrument = 1 + i / orders;
+            order.session = 1 + i % 1000;
             books.apply(order, result, fill -> {});
             order.kind = ActionKind.REDUCE;
             order.refId.set(order.clientId);

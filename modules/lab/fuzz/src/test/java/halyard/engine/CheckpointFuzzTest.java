@@ -45,6 +45,7 @@ class CheckpointFuzzTest {
         state.sweeps.add(Sweep.start(
                 3, CancelCause.MASS_CANCEL, 1, MassCancel.ofAccount(1, 0, ClientId.of("all")), state.books));
         CheckpointFile.writeStart(state, out);
+        state.sessions.forEach(state.position, (session, record) -> CheckpointFile.writeSession(session, record, out));
         state.books
                 .view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out))
                 .advance(Integer.MAX_VALUE);

@@ -31,7 +31,7 @@ public final class ReferenceBooks {
         } else if (input instanceof Input.Configure configure) {
             configure(configure.setting());
         } else if (input instanceof Input.LimitRisk limit) {
-            limit(limit);
+            shard.riskLimits.set(limit);
         } else if (input instanceof Input.BlockAccount block) {
             block(block);
         } else if (input instanceof Input.PullQuotes pull) {
@@ -102,13 +102,6 @@ public final class ReferenceBooks {
         }
         if (setting instanceof Setting.Block block && block.blocked()) {
             sweep(Cause.BLOCK, order -> SessionKey.firm(order.owner().session()) == block.firm());
-        }
-    }
-
-    private void limit(Input.LimitRisk row) {
-        shard.riskLimits.set(row);
-        if (row.limit() != null && shard.limitedFirms.add(row.firm())) {
-            markets.values().forEach(market -> market.trades.startCounting(row.firm(), market.sequence()));
         }
     }
 

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -17,7 +16,6 @@ final class ShardState {
     final ReferenceRules settings = new ReferenceRules();
     final RiskLimits riskLimits = new RiskLimits();
     /** Those that have had a risk limit. Their earlier trades don't count towards use (R2). */
-    final Set<Integer> limitedFirms = new HashSet<>();
 
     /** Those whose protection the present input has tripped. */
     final Queue<Integer> accountsToPull = new ArrayDeque<>();

@@ -1,6 +1,5 @@
 package halyard.referencebook;
 
-import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -13,8 +12,6 @@ import org.jspecify.annotations.Nullable;
 final class Trades {
     private final Map<Long, List<Execution>> bySequence = new HashMap<>();
     private final Map<Integer, BigInteger> positions = new HashMap<>();
-    private final Map<Integer, Integer> firmsByAccount = new HashMap<>();
-    private final Map<Integer, Long> lastSequenceBeforeLimits = new HashMap<>();
     private long lastSequenceOfYesterday;
 
     List<Execution> add(long sequence, Ruling ruling) {
@@ -52,27 +49,13 @@ final class Trades {
         }
     }
 
-    /** A firm has its first risk limit. */
-    void startCounting(int firm, long lastSequence) {
-        positions.keySet().removeIf(account -> firmsByAccount.getOrDefault(account, 0) == firm);
-        lastSequenceBeforeLimits.put(firm, lastSequence);
-    }
-
     void endDay(long lastSequence) {
         positions.clear();
         lastSequenceOfYesterday = lastSequence;
     }
 
     private void transfer(Execution trade, long quantity) {
-        count(trade, trade.buyer().owner(), quantity);
-        count(trade, trade.seller().owner(), -quantity);
-    }
-
-    private void count(Execution trade, RestingOrder.Owner owner, long bought) {
-        int firm = SessionKey.firm(owner.session());
-        firmsByAccount.put(owner.account(), firm);
-        if (trade.sequence() > lastSequenceBeforeLimits.getOrDefault(firm, 0L)) {
-            positions.merge(owner.account(), BigInteger.valueOf(bought), BigInteger::add);
-        }
+        positions.merge(trade.buyer().owner().account(), BigInteger.valueOf(quantity), BigInteger::add);
+        positions.merge(trade.seller().owner().account(), BigInteger.valueOf(-quantity), BigInteger::add);
     }
 }

@@ -19,7 +19,6 @@ final class Follower {
     /** The public orders' IDs, in the order in which they joined their levels. */
     private final List<Long> arrivals = new ArrayList<>();
 
-    private boolean hasLimits;
     private long sequence;
 
     /** Returns the step's trades. */
@@ -37,14 +36,6 @@ final class Follower {
                 .filter(order -> order.side() == side)
                 .sorted(Comparator.comparingLong(order -> side == Side.BUY ? -order.price() : order.price()))
                 .toList();
-    }
-
-    /** The firm whose use is asked for has got a limit. */
-    void onLimit() {
-        if (!hasLimits) {
-            hasLimits = true;
-            tradesOfToday.clear();
-        }
     }
 
     long use(int account, Side side) {

@@ -19,7 +19,6 @@ import java.util.stream.LongStream;
 
 /** What must hold of one instrument after every input, worked out from the inputs and the steps. */
 final class Invariants {
-    private static final int FIRM_OF_ACCOUNT_1 = 2;
 
     private final ReferenceBooks books;
     private final int instrument;
@@ -74,8 +73,6 @@ final class Invariants {
             last = reference.price();
         } else if (input instanceof Input.SetStaticReference reference) {
             staticReference = reference.price();
-        } else if (input instanceof Input.LimitRisk row && row.limit() != null && row.firm() == FIRM_OF_ACCOUNT_1) {
-            follower.onLimit();
         } else if (input instanceof Input.EndOfDay && last != 0) {
             staticReference = last;
             follower.tradesOfToday.clear();

@@ -54,11 +54,9 @@ public final class CheckpointFile {
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
 
-    private static final int SESSIONS_IN_A_TRIAL = 1024;
-
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
-    private SessionRecords sessions = new SessionRecords();
+    private final SessionRecords sessions;
     private final List<Setting> settings = new ArrayList<>();
     private final List<Sweep> sweeps = new ArrayList<>();
     private final OpenOrder order = new OpenOrder();
@@ -68,17 +66,17 @@ public final class CheckpointFile {
     private boolean hasAllTrails;
     private int featureLevel = FeatureLevel.FIRST;
 
-    /** Whether it forgets each order, position and session once that is loaded, all but for its part of the hash. */
+    /** Whether it forgets each order and position once that is loaded, all but for its part of the hash. */
     private boolean isTrial;
 
     private long forgottenHash;
-    private int sessionsRead;
 
     private CheckpointFile(long hashSeed, BookMemory memory) {
         books = new BooksLoader(hashSeed, memory);
+        sessions = new SessionRecords(books.sessionRows());
     }
 
-    /** Writes all but the orders, the positions and the end. */
+    /** Writes all but the sessions, the orders, the positions and the end. */
     public static void writeStart(MatchedState state, ByteWriter out) {
         out.writeByte(HEADER);
         for (long field : new long[] {
@@ -101,11 +99,6 @@ public final class CheckpointFile {
             out.writeByte(HAS_ALL_TRAILS);
         }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
-        state.sessions.forEach(state.position, (session, record) -> {
-            out.writeByte(SESSION);
-            out.writeVarLong(session);
-            record.write(out);
-        });
         if (state.featureLevel() >= FeatureLevel.MARKETS) {
             out.writeByte(MARKETS);
             state.books.writeMarkets(out);
@@ -119,6 +112,12 @@ public final class CheckpointFile {
             out.writeByte(SWEEP);
             sweep.write(out);
         }
+    }
+
+    public static void writeSession(int session, SessionRecord record, ByteWriter out) {
+        out.writeByte(SESSION);
+        out.writeVarLong(session);
+        record.write(out);
     }
 
     public static void writeOrder(OpenOrder order, ByteWriter out) {
@@ -204,7 +203,7 @@ public final class CheckpointFile {
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
-                case SESSION -> load(in.readVarInt(), SessionRecord.read(in));
+                case SESSION -> sessions.restore(in.readVarInt(), SessionRecord.read(in));
                 case ORDER -> {
                     order.read(in);
                     load(order);
@@ -236,14 +235,6 @@ public final class CheckpointFile {
         } else {
             books.position(position);
         }
-    }
-
-    private void load(int session, SessionRecord record) {
-        if (isTrial && ++sessionsRead % SESSIONS_IN_A_TRIAL == 0) {
-            forgottenHash += sessions.hash();
-            sessions = new SessionRecords();
-        }
-        sessions.restore(session, record);
     }
 
     private void setReportNumber(int session, long number) {

@@ -4,6 +4,7 @@ import halyard.book.OrderFilter;
 import halyard.book.OrderView;
 import halyard.book.PositionView;
 import halyard.engine.matcher.MatchedState;
+import halyard.engine.matcher.SessionRecords;
 import halyard.orders.ByteWriter;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
@@ -27,6 +28,7 @@ public final class CheckpointWriter {
     private final Worker worker;
     private final int chunkBytes;
     private final long booksHash;
+    private final SessionRecords.View sessions;
     private final OrderView view;
     private final PositionView positions;
     private final ByteWriter out = new ByteWriter();
@@ -48,6 +50,8 @@ public final class CheckpointWriter {
         historyOffset = state.historyOffset;
         booksHash = state.books.stateHash() + state.controlsHash();
         CheckpointFile.writeStart(state, out.wrap(filling, CheckpointFile.CHUNK_HEADER_LENGTH));
+        sessions = state.sessions.view(
+                state.position, (session, record) -> CheckpointFile.writeSession(session, record, out));
         view = state.books.view(OrderFilter.ALL, order -> CheckpointFile.writeOrder(order, out));
         positions = state.books.viewPositions(position -> CheckpointFile.writePosition(position, out));
     }
@@ -69,7 +73,7 @@ public final class CheckpointWriter {
     /** Returns the next deadline. */
     public long work(long nowNs) {
         if (!scanned && out.offset() < chunkBytes) {
-            scanned = view.advance(SCAN_A_TURN) && positions.advance(SCAN_A_TURN);
+            scanned = sessions.advance(SCAN_A_TURN) && view.advance(SCAN_A_TURN) && positions.advance(SCAN_A_TURN);
             if (scanned) {
                 view.close();
                 CheckpointFile.writeEnd(booksHash, out);

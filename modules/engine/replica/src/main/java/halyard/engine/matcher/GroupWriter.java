@@ -13,6 +13,8 @@ import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.StepKind;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the group of events of one journal entry, as the books tell of it, and numbers each session's reports. */
 final class GroupWriter implements StepListener {
@@ -23,7 +25,7 @@ final class GroupWriter implements StepListener {
     private final ByteReader entries;
 
     private final HeldParts held = new HeldParts();
-    private SessionRecords sessions = new SessionRecords();
+    private @Nullable SessionRecords sessions;
     private long position;
     private boolean hasEvent;
     private boolean awaitsOffer;
@@ -80,8 +82,7 @@ final class GroupWriter implements StepListener {
         joinGroup();
         awaitsOffer = kind == StepKind.BID;
         // An uncross has no ack, since its fills say all. Every client already takes fills without one.
-        long report =
-                kind == StepKind.UNCROSS ? EventReader.NO_REPORT : sessions.nextReportNumber(action.session, position);
+        long report = kind == StepKind.UNCROSS ? EventReader.NO_REPORT : nextReportNumber(action.session);
         boolean isEntry = kind == StepKind.ACTION || kind == StepKind.BID;
         int start = isEntry
                 ? events.action(entries, from, to, result, report)
@@ -100,8 +101,8 @@ final class GroupWriter implements StepListener {
     @Override
     public void onBust(MarketControl.Bust trade, long sequence) {
         joinGroup();
-        long buyerReport = sessions.nextReportNumber(trade.buyer().session(), position);
-        long sellerReport = sessions.nextReportNumber(trade.seller().session(), position);
+        long buyerReport = nextReportNumber(trade.buyer().session());
+        long sellerReport = nextReportNumber(trade.seller().session());
         sink.note(trade, events.bust(trade, sequence, buyerReport, sellerReport));
     }
 
@@ -124,13 +125,17 @@ final class GroupWriter implements StepListener {
             Fill fill = held.takeFill();
             if (fill == null) {
                 Cut cut = held.cut;
-                sink.note(cut, events.cut(cut, sessions.nextReportNumber(cut.order.session, position)));
+                sink.note(cut, events.cut(cut, nextReportNumber(cut.order.session)));
                 continue;
             }
-            long takerReport = sessions.nextReportNumber(action.session, position);
-            long ownerReport = owner == EventReader.NO_OWNER ? 0 : sessions.nextReportNumber(owner, position);
-            long makerReport = sessions.nextReportNumber(fill.makerSession, position);
+            long takerReport = nextReportNumber(action.session);
+            long ownerReport = owner == EventReader.NO_OWNER ? 0 : nextReportNumber(owner);
+            long makerReport = nextReportNumber(fill.makerSession);
             sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
+    }
+
+    private long nextReportNumber(int session) {
+        return Objects.requireNonNull(sessions).nextReportNumber(session, position);
     }
 }

@@ -51,7 +51,8 @@ public final class MatchedState {
     }
 
     public static MatchedState empty(long hashSeed, BookMemory memory) {
-        return new MatchedState(new Books(hashSeed, memory), new SessionRecords());
+        var books = new Books(hashSeed, memory);
+        return new MatchedState(books, new SessionRecords(books.sessionRows()));
     }
 
     public int featureLevel() {
@@ -61,6 +62,9 @@ public final class MatchedState {
     /** It never falls. */
     public void raiseFeatureLevel(int level) {
         FeatureLevel.requireKnown(level);
+        if (featureLevel < FeatureLevel.COUNTED_POSITIONS && level >= FeatureLevel.COUNTED_POSITIONS) {
+            books.countEveryFirmFrom(position);
+        }
         featureLevel = Math.max(featureLevel, level);
         books.rules().setFeatureLevel(featureLevel);
         if (level >= FeatureLevel.TRAILS) {

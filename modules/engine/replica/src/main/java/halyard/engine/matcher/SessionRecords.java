@@ -1,73 +1,71 @@
 package halyard.engine.matcher;
 
+import halyard.book.SessionBytes;
+import halyard.book.SessionRows;
+import halyard.book.SessionRows.Column;
+import halyard.orders.ByteReader;
 import halyard.orders.EncodedLists;
+import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
-import halyard.orders.SparseLongs;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntHashSet;
 import org.agrona.collections.IntObjConsumer;
+import org.agrona.concurrent.UnsafeBuffer;
 
-/** Each session's {@link SessionRecord}. A firm's session 0 also stands for the firm, as in a drop copy. */
+/**
+ * Each session's {@link SessionRecord}, packed into the books' pages. A firm's session 0 also stands for the firm, as in a drop copy.
+ * Reports' positions are only bounds, since a checkpoint before format 6 lacks them. So replicas may differ, and no hash covers them.
+ */
 public final class SessionRecords {
-
-    private final IntHashSet known = new IntHashSet();
-
-    /**
-     * For each session, its last report's number and then that report's position. Positions are only bounds, since a checkpoint before
-     * format 6 lacks them. So replicas may differ, and no hash covers them.
-     */
-    private final SparseLongs lastReports = new SparseLongs();
-
-    private final Int2ObjectHashMap<Map<SessionValue.Slot, SessionRecord.Stored>> values = new Int2ObjectHashMap<>();
+    private final SessionRows rows;
+    private final SessionBytes encodedValues;
+    private final List<View> views = new ArrayList<>();
+    private long stamp = 1;
     private long hash;
+
+    public SessionRecords(SessionRows rows) {
+        this.rows = rows;
+        encodedValues = new SessionBytes(rows);
+    }
 
     public SessionRecord of(int session, long position) {
         // Those notes were the only actions that a session 0 ever had.
-        boolean hasNotes = lastReports.get(numberKey(firmOf(session))) > 0;
-        List<SessionRecord.Stored> stored =
-                List.copyOf(values.getOrDefault(session, Map.of()).values());
+        boolean hasNotes = rows.get(firmOf(session), Column.REPORT_NUMBER) > 0;
         return new SessionRecord(
-                position, lastReports.get(numberKey(session)), lastReports.get(positionKey(session)), hasNotes, stored);
+                position,
+                rows.get(session, Column.REPORT_NUMBER),
+                rows.get(session, Column.REPORT_POSITION),
+                hasNotes,
+                List.copyOf(valuesOf(session).values()));
     }
 
     public long nextReportNumber(int session, long position) {
-        int slot = lastReports.slotOf(numberKey(session));
-        long number = lastReports.getAt(slot) + 1;
-        lastReports.setAt(slot, number);
-        lastReports.setAt(slot + 1, position);
-        lastReports.set(positionKey(firmOf(session)), position);
-        if (number == 1) {
-            know(session);
-        }
+        beforeChange(session);
+        long number = rows.get(session, Column.REPORT_NUMBER) + 1;
+        rows.set(session, Column.REPORT_NUMBER, number);
+        rows.set(session, Column.REPORT_POSITION, position);
+        rows.set(firmOf(session), Column.REPORT_POSITION, position);
         return number;
     }
 
     /** Does nothing unless the value is its slot's next. */
     public void set(SessionRecord.Stored stored) {
         SessionValue value = stored.value();
-        SessionRecord.Stored last =
-                values.getOrDefault(value.session(), Map.of()).get(value.slot());
+        SessionRecord.Stored last = valuesOf(value.session()).get(value.slot());
         SessionValue next = value.after(last == null ? 0 : last.value().version());
         if (next != null) {
             restore(new SessionRecord.Stored(next, stored.position(), stored.epoch(), stored.timeMicros()));
         }
     }
 
-    /** With the ranks. */
+    /** A takeover copies none, since the sequencer reads them in place. */
     public List<SessionValue> generations() {
-        return values.values().stream()
-                .flatMap(slots -> Stream.of(slots.get(SessionValue.Slot.GENERATION), slots.get(SessionValue.Slot.RANK)))
-                .filter(Objects::nonNull)
-                .map(SessionRecord.Stored::value)
-                .toList();
+        return List.of();
     }
 
     /** Covers the values. It is 0 when there are none, as before format 6. */
@@ -76,42 +74,70 @@ public final class SessionRecords {
     }
 
     public void forEach(long position, IntObjConsumer<SessionRecord> reader) {
-        known.forEachInt(session -> reader.accept(session, of(session, position)));
+        view(position, reader).advance(Integer.MAX_VALUE);
+    }
+
+    public View view(long position, IntObjConsumer<SessionRecord> reader) {
+        var view = new View(position, reader, ++stamp);
+        views.add(view);
+        return view;
     }
 
     /** Takes a record from a checkpoint. */
     public void restore(int session, SessionRecord record) {
-        know(session);
-        lastReports.set(numberKey(session), record.reportNumber());
+        if (session < 0) {
+            throw new MalformedDataException("there is no session " + session);
+        }
+        beforeChange(session);
+        rows.set(session, Column.REPORT_NUMBER, record.reportNumber());
         raiseLastReport(session, record.lastReportPosition());
         raiseLastReport(firmOf(session), record.lastReportPosition());
         record.values().forEach(this::restore);
     }
 
     private void restore(SessionRecord.Stored stored) {
-        int session = stored.value().session();
-        know(session);
-        SessionRecord.Stored last = values.computeIfAbsent(
-                        session, (int unused) -> new EnumMap<>(SessionValue.Slot.class))
-                .put(stored.value().slot(), stored);
+        SessionValue value = stored.value();
+        int session = value.session();
+        beforeChange(session);
+        Map<SessionValue.Slot, SessionRecord.Stored> values = valuesOf(session);
+        SessionRecord.Stored last = values.put(value.slot(), stored);
+        encodedValues.set(session, EncodedLists.encode(values.values(), SessionRecord.Stored::write));
         hash += hashOf(stored) - (last == null ? 0 : hashOf(last));
+        // The sequencer reads these two.
+        if (value.slot() == SessionValue.Slot.GENERATION) {
+            rows.set(session, Column.GENERATION, value.version());
+        } else if (value.slot() == SessionValue.Slot.RANK) {
+            rows.set(session, Column.RANK, value.version());
+        }
     }
 
-    private void know(int session) {
-        known.add(session);
-        known.add(firmOf(session));
+    private Map<SessionValue.Slot, SessionRecord.Stored> valuesOf(int session) {
+        var values = new EnumMap<SessionValue.Slot, SessionRecord.Stored>(SessionValue.Slot.class);
+        byte[] bytes = encodedValues.get(session);
+        ByteReader in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+        while (in.hasMore()) {
+            SessionRecord.Stored stored = SessionRecord.Stored.read(in);
+            values.put(stored.value().slot(), stored);
+        }
+        return values;
+    }
+
+    private void beforeChange(int session) {
+        restamp(session);
+        restamp(firmOf(session));
+    }
+
+    private void restamp(int session) {
+        if (rows.get(session, Column.STAMP) != stamp) {
+            for (int i = 0; i < views.size(); i++) {
+                views.get(i).deliver(session);
+            }
+            rows.set(session, Column.STAMP, stamp);
+        }
     }
 
     private void raiseLastReport(int session, long position) {
-        lastReports.set(positionKey(session), Math.max(lastReports.get(positionKey(session)), position));
-    }
-
-    private static int numberKey(int session) {
-        return 2 * session;
-    }
-
-    private static int positionKey(int session) {
-        return 2 * session + 1;
+        rows.set(session, Column.REPORT_POSITION, Math.max(rows.get(session, Column.REPORT_POSITION), position));
     }
 
     private static int firmOf(int session) {
@@ -122,5 +148,37 @@ public final class SessionRecords {
         var checksum = new CRC32C();
         checksum.update(EncodedLists.encode(List.of(stored), SessionRecord.Stored::write));
         return checksum.getValue();
+    }
+
+    /** Delivers each record once, as it was when the view was opened: in its turn, or else just before it changes. */
+    public final class View {
+        private final long position;
+        private final IntObjConsumer<SessionRecord> reader;
+        private final long ownStamp;
+        private int next = rows.after(SessionRows.END);
+
+        private View(long position, IntObjConsumer<SessionRecord> reader, long ownStamp) {
+            this.position = position;
+            this.reader = reader;
+            this.ownStamp = ownStamp;
+        }
+
+        /** Looks at up to {@code budget} more. Returns true, and ends the view, once nothing more will be delivered. */
+        public boolean advance(int budget) {
+            for (int i = 0; i < budget && next != SessionRows.END; i++, next = rows.after(next)) {
+                deliver(next);
+            }
+            if (next == SessionRows.END) {
+                views.remove(this);
+            }
+            return next == SessionRows.END;
+        }
+
+        private void deliver(int session) {
+            long changed = rows.get(session, Column.STAMP);
+            if (session >= next && changed != 0 && changed < ownStamp) {
+                reader.accept(session, of(session, position));
+            }
+        }
     }
 }

@@ -68,7 +68,6 @@ public final class Controls {
     private final FirmRequests firmRequests;
 
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
-    private final UncrossPace uncrosses = new UncrossPace();
     /** The epoch that the commands belong to, or 0. */
     private int epoch;
 
@@ -220,9 +219,6 @@ public final class Controls {
     /** In order, but none waits for the one before to be final: through West, a full queue would outlast its callers. */
     private long serveCommands(long nowNs) {
         int budget = SETTINGS_A_TURN;
-        if (matcher.offset() >= rulesEnd) {
-            uncrosses.onAllMatched(matcher.progress.venueWork);
-        }
         for (Command command : commands) {
             if (command.rulesHash.isPresent()) {
                 check(command);
@@ -233,9 +229,6 @@ public final class Controls {
                 command.line = "";
             }
             while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
-                if (command.left.getFirst() instanceof MarketControl.Uncross) {
-                    uncrosses.onJournaled();
-                }
                 command.lastBatch = sequencer.append(command.left.removeFirst(), MarketControl.MAX_ENCODED_LENGTH);
                 rulesEnd = sequencer.end();
             }
@@ -269,7 +262,7 @@ public final class Controls {
     private boolean hasRoomFor(Control entry) {
         return sequencer.hasRoom(true, MarketControl.MAX_ENCODED_LENGTH)
                 && sequencer.sweepRoom().admits(entry)
-                && uncrosses.hasRoom();
+                && sequencer.hasRoomForUncross();
     }
 
     private void requireValid(Control control) {

@@ -1,14 +1,12 @@
 package halyard.engine.sequencer;
 
+import halyard.book.SessionRows;
 import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.Generation;
 import halyard.orders.SessionValue;
 import halyard.shardprotocol.RivalProgram;
-import java.util.List;
-import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Generations {
     private final Members members;
-    private final Long2LongHashMap bySession = new Long2LongHashMap(Generation.NONE);
-    private final Long2LongHashMap ranks = new Long2LongHashMap(0);
+    private final RisingNumbers bySession = new RisingNumbers();
+    /** A rank may prove higher once it is matched. */
+    private final RisingNumbers ranks = new RisingNumbers();
     /** The program that has acted last, if a gateway has named it to this primary. */
     private final Int2ObjectHashMap<Program> holders = new Int2ObjectHashMap<>();
 
@@ -27,7 +26,7 @@ final class Generations {
     }
 
     long of(int session) {
-        return bySession.get(session);
+        return bySession.of(session);
     }
 
     /** Its gateway is told why. */
@@ -51,14 +50,13 @@ final class Generations {
 
     /** Whether the next program to start would be ranked above it. */
     boolean knowsRankOf(int session, long generation) {
-        return Generation.rankOf(generation) <= ranks.get(session);
+        return Generation.rankOf(generation) <= ranks.of(session);
     }
 
-    void reset(List<SessionValue> matched) {
-        bySession.clear();
-        ranks.clear();
+    void reset(SessionRows matched) {
+        bySession.reset(session -> matched.get(session, SessionRows.Column.GENERATION));
+        ranks.reset(session -> matched.get(session, SessionRows.Column.RANK));
         holders.clear();
-        matched.forEach(this::raise);
     }
 
     /** Hears each control that follows the matched ones. */
@@ -115,12 +113,8 @@ final class Generations {
 
     private void raise(SessionValue value) {
         if (value.slot() == SessionValue.Slot.RANK) {
-            ranks.put(
-                    value.session(),
-                    Objects.requireNonNull(value.after(ranks.get(value.session())))
-                            .version());
-        } else if (value.slot() == SessionValue.Slot.GENERATION && value.after(of(value.session())) != null) {
-            bySession.put(value.session(), value.version());
+            ranks.raise(value);
+        } else if (value.slot() == SessionValue.Slot.GENERATION && bySession.raise(value)) {
             holders.remove(value.session());
             for (Lease.Member member = members.firstOf(value.session()); member != null; member = member.next) {
                 onArrival(member);

@@ -21,6 +21,7 @@ public final class Room {
     private final Census census;
     private final BookRoom books;
     private final CancelRoom cancels;
+    private final WorkRoom work;
     private final long bytesBeyondCancels;
     private boolean disksAreLow;
     private long cancelRoomBytes;
@@ -32,15 +33,26 @@ public final class Room {
         this.census = census;
         books = new BookRoom(census);
         cancels = new CancelRoom(census);
+        work = new WorkRoom(census);
         bytesBeyondCancels = DiskSpace.bytesBeyondCancels(reservedDiskBytes);
     }
 
     /** Starts an epoch. Each action that the matcher lacks must then be {@linkplain #inherit inherited}. */
     void restart() {
         books.restart(journal.end());
+        work.restart(journal.end());
+    }
+
+    Census census() {
+        return census;
+    }
+
+    WorkRoom work() {
+        return work;
     }
 
     void inherit(Action action) {
+        work.count(action);
         if (mayRest(action)) {
             books.count(SessionKey.firm(action.session));
         }
@@ -53,6 +65,7 @@ public final class Room {
         barToOrders = !knowsEra ? RejectCause.NO_PRIMARY : census.barsOrders() ? RejectCause.RECOVERING : null;
         replication.capacities().setOpenOrders(census.openOrders());
         books.refresh(journal.end(), replication.capacities().ordersOfShard());
+        work.refresh(journal.end());
         disksAreLow = replication.lacksTwoDisksWithRoom();
         if (disksAreLow) {
             cancelRoomBytes = replication.capacities().cancelRoomOfTwoDisks();

@@ -180,7 +180,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
-            generations.reset(start.generations());
+            generations.reset(room.census().sessions());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
             room.restart();
@@ -209,7 +209,12 @@ public final class Sequencer {
     }
 
     boolean hasRoomFor(Action action) {
-        return hasRoom(action.kind.isUrgent(), PREAMBLE_ROOM + Action.MAX_ENCODED_LENGTH);
+        return hasRoom(action.kind.isUrgent(), PREAMBLE_ROOM + Action.MAX_ENCODED_LENGTH)
+                && room.work().hasRoomFor(action);
+    }
+
+    boolean hasRoomForUncross() {
+        return room.work().hasRoomForUncross();
     }
 
     /** Needs {@link #hasRoomFor}, and an ID that is known to be new. */
@@ -232,6 +237,7 @@ public final class Sequencer {
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);
+        room.work().count(action);
         attemptsInBatch++;
         position++;
     }
@@ -313,6 +319,7 @@ public final class Sequencer {
         guards.note(control);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);
+        room.work().count(control);
         if (control instanceof Control.StartMassCancel start) {
             var standIn = new Action();
             start.request().toStandIn(start.session(), standIn);
@@ -336,6 +343,7 @@ public final class Sequencer {
     }
 
     private void followMatcher() {
+        room.work().setClock(loop.wallMicros());
         unmatched.advance(journal.knownFinal(), matcher.offset());
         ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
     }

@@ -46,7 +46,8 @@ final class RiskChangeCall {
         }
         if (verdicts.contains(FirmRequest.Verdict.NO_ROOM)) {
             session.client.onInvalid(
-                    request, "a shard has all the limits, blocks or protections that it takes; any others have obeyed");
+                    request,
+                    "a shard has all the limits, blocks, protections or positions that it takes; any others have obeyed");
         } else if (failed == null) {
             listener.onChanged(!verdicts.contains(FirmRequest.Verdict.DONE));
         } else if (wasSent) {

@@ -1,0 +1,161 @@
+package halyard.book;
+
+import halyard.orders.Action;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Side;
+
+/**
+ * A few sums over one book's orders, which bound the work that incoming orders could set off. The unit of work is a fill. A piece is
+ * what one fill can take: an order's shown quantity, or a hidden peak.
+ */
+public final class BookWeight {
+    /** Its own step, and the fill of what it may leave resting. */
+    private static final int WORK_OF_A_STOP = 2;
+
+    private static final int FRACTION_BITS = 36;
+    private static final long ABOVE_ALL_PRICES = Long.MAX_VALUE;
+
+    private long pieces;
+    /** At least the sum of one over each piece's quantity, as a binary fraction. */
+    private long fineness;
+
+    private long bid;
+    private long offer = ABOVE_ALL_PRICES;
+    private int icebergs;
+    /** Orders that cancel their account's own instead of trading with them. That uses none of their quantity. */
+    private int cutters;
+
+    private int stops;
+    private int cuttingStops;
+    private long stopQuantity;
+    private long sellStop;
+    private long buyStop = ABOVE_ALL_PRICES;
+
+    // Only for BookWeights, and no part of a sum.
+    int expiring;
+    long firstExpiryMicros;
+
+    public void clear() {
+        pieces = 0;
+        fineness = 0;
+        bid = 0;
+        offer = ABOVE_ALL_PRICES;
+        icebergs = 0;
+        cutters = 0;
+        stops = 0;
+        cuttingStops = 0;
+        stopQuantity = 0;
+        sellStop = 0;
+        buyStop = ABOVE_ALL_PRICES;
+    }
+
+    public void add(BookWeight other) {
+        pieces += other.pieces;
+        fineness += other.fineness;
+        bid = Math.max(bid, other.bid);
+        offer = Math.min(offer, other.offer);
+        icebergs += other.icebergs;
+        cutters += other.cutters;
+        stops += other.stops;
+        cuttingStops += other.cuttingStops;
+        stopQuantity += other.stopQuantity;
+        sellStop = Math.max(sellStop, other.sellStop);
+        buyStop = Math.min(buyStop, other.buyStop);
+    }
+
+    /** Adds an order that is on its way to the book. */
+    public void add(Side side, long limit, long quantity, OrderTerms terms) {
+        boolean cuts = terms.selfTrade == SelfTradeMode.CANCEL_RESTING;
+        if (terms.hasStop()) {
+            countStop(quantity, cuts, 1);
+            setNearestStop(
+                    side, side == Side.BUY ? Math.min(buyStop, terms.stopPrice) : Math.max(sellStop, terms.stopPrice));
+        } else {
+            countOrder(quantity, Peaks.firstReserve(quantity, terms.peak), terms.peak, cuts, 1);
+            setBest(
+                    side,
+                    side == Side.BUY ? Math.max(bid, furthest(side, limit)) : Math.min(offer, furthest(side, limit)));
+        }
+    }
+
+    public boolean hasIcebergs() {
+        return icebergs > 0;
+    }
+
+    public boolean hasCutters() {
+        return cutters > 0;
+    }
+
+    public boolean isMetBy(Side side, long limit) {
+        return side == Side.BUY ? furthest(side, limit) >= offer : furthest(side, limit) <= bid;
+    }
+
+    /** Of an order that meets the book. */
+    public boolean hasStopWithinReachOf(Side side, long limit) {
+        long lowest = side == Side.BUY ? offer : furthest(side, limit);
+        long highest = side == Side.BUY ? furthest(side, limit) : bid;
+        return lowest <= sellStop || highest >= buyStop;
+    }
+
+    /** The most that incoming orders can set off if they have this quantity in all, and cancel so many of their own. */
+    public long workOf(double quantity, long cuts, boolean reachesStops) {
+        if (!reachesStops) {
+            return Math.min(pieces, piecesWithin(quantity) + cuts);
+        }
+        long taken = cuttingStops > 0 ? pieces : piecesWithin(quantity + (double) stopQuantity) + cuts;
+        return Math.min(pieces, taken) + (long) WORK_OF_A_STOP * stops;
+    }
+
+    public long workOfAll() {
+        return pieces + (long) WORK_OF_A_STOP * stops;
+    }
+
+    void countOrder(long open, long reserve, long peak, boolean cuts, int sign) {
+        pieces += sign;
+        fineness += sign * finenessOf(open - reserve);
+        cutters += cuts ? sign : 0;
+        if (peak != OrderTerms.NO_PEAK) {
+            icebergs += sign;
+            pieces += (long) sign * Peaks.countIn(reserve, peak);
+            fineness += sign * (reserve / peak * finenessOf(peak) + finenessOf(reserve % peak));
+        }
+    }
+
+    void countStop(long open, boolean cuts, int sign) {
+        stops += sign;
+        cuttingStops += cuts ? sign : 0;
+        stopQuantity += sign * open;
+    }
+
+    void setBest(Side side, long price) {
+        if (side == Side.BUY) {
+            bid = price;
+        } else {
+            offer = price;
+        }
+    }
+
+    void setNearestStop(Side side, long price) {
+        if (side == Side.BUY) {
+            buyStop = price;
+        } else {
+            sellStop = price;
+        }
+    }
+
+    /** Any n quantities have a sum that, times the sum of their reciprocals, is at least n squared. */
+    private long piecesWithin(double quantity) {
+        return (long) Math.min(quantity, Math.sqrt(quantity * (double) fineness / (1L << FRACTION_BITS)));
+    }
+
+    /** Rounded up to a power of two, which spares a division. */
+    private static long finenessOf(long quantity) {
+        int log = Long.SIZE - 1 - Long.numberOfLeadingZeros(quantity);
+        return quantity == 0 ? 0 : 1L << Math.max(0, FRACTION_BITS - log);
+    }
+
+    private static long furthest(Side side, long limit) {
+        return limit != Action.MARKET_PRICE ? limit : side == Side.BUY ? Action.MAX_PRICE : 1;
+    }
+}

@@ -1,0 +1,128 @@
+package halyard.book;
+
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.FeatureLevel;
+import halyard.orders.Rules;
+import halyard.orders.SessionKey;
+import java.util.BitSet;
+import java.util.TreeMap;
+
+/**
+ * Whose trades {@link Exposures} counts, and from when. A firm without limits is counted too, so that its first limit knows its day. Such
+ * firms share a fixed room, since a venue need never end a day. One that passes its share has lapsed until the day ends.
+ */
+final class CountedFirms {
+    static final int ROWS_WITHOUT_LIMITS = 1 << 20;
+
+    // In a checkpoint, these lie among the firms with limits.
+    private static final int LAPSED_KEYS = SessionKey.MAX_FIRM + 1;
+    private static final int EVERY_FIRM_KEY = 2 * LAPSED_KEYS;
+
+    private final Rules rules;
+    /** For each firm that has had a limit: trades from this position on count. */
+    private final TreeMap<Integer, Long> limitedFrom = new TreeMap<>();
+
+    private final BitSet limited = new BitSet();
+    private final BitSet lapsed = new BitSet();
+    private final Quota rowsWithoutLimits = new Quota(ROWS_WITHOUT_LIMITS);
+    private long everyFirmFrom;
+
+    CountedFirms(Rules rules) {
+        this.rules = rules;
+    }
+
+    boolean countsEveryFirm() {
+        return rules.featureLevel() >= FeatureLevel.COUNTED_POSITIONS;
+    }
+
+    void countEveryFirmFrom(long position) {
+        everyFirmFrom = Math.max(everyFirmFrom, position);
+    }
+
+    boolean isLimited(int firm) {
+        return limited.get(firm);
+    }
+
+    /** A copy. */
+    BitSet limited() {
+        return (BitSet) limited.clone();
+    }
+
+    boolean hasLapsed(int firm) {
+        return lapsed.get(firm);
+    }
+
+    boolean countsNow(int firm) {
+        return isLimited(firm) || (countsEveryFirm() && !hasLapsed(firm));
+    }
+
+    boolean countedTradeAt(int firm, long position) {
+        return countsNow(firm) && position >= limitedFrom.getOrDefault(firm, everyFirmFrom);
+    }
+
+    void onFirstLimit(int firm, long position) {
+        limitedFrom.put(firm, countsNow(firm) ? everyFirmFrom : position);
+        limited.set(firm);
+        lapsed.clear(firm);
+        rowsWithoutLimits.freeAllOf(firm);
+    }
+
+    /** Returns false, and has it lapse, if a firm without limits can't have another row. */
+    boolean admitsRowOf(int firm) {
+        if (!isLimited(firm) && rowsWithoutLimits.isUsedUpBy(SessionKey.of(firm, 0))) {
+            lapsed.set(firm);
+        }
+        return !hasLapsed(firm);
+    }
+
+    void countRows(int firm, int change) {
+        if (!isLimited(firm)) {
+            rowsWithoutLimits.count(SessionKey.of(firm, 0), change);
+        }
+    }
+
+    void endDay(long position) {
+        limitedFrom.replaceAll((firm, earlier) -> position);
+        lapsed.clear();
+        if (countsEveryFirm()) {
+            everyFirmFrom = position;
+        }
+    }
+
+    long hash() {
+        return limited.stream().mapToLong(Hashing::hash).sum()
+                + lapsed.stream()
+                        .mapToLong(firm -> Hashing.hash((long) LAPSED_KEYS + firm))
+                        .sum();
+    }
+
+    void write(ByteWriter out) {
+        var entries = new TreeMap<>(limitedFrom);
+        lapsed.stream().forEach(firm -> entries.put(LAPSED_KEYS + firm, 0L));
+        if (everyFirmFrom != 0) {
+            entries.put(EVERY_FIRM_KEY, everyFirmFrom);
+        }
+        out.writeVarLong(entries.size());
+        entries.forEach((key, position) -> {
+            out.writeVarLong(key);
+            out.writeVarLong(position);
+        });
+    }
+
+    void read(ByteReader in) {
+        for (int left = in.readVarInt(); left > 0; left--) {
+            int key = in.readVarInt();
+            long position = in.readVarLong();
+            int firm = key & SessionKey.MAX_FIRM;
+            if (key == EVERY_FIRM_KEY) {
+                everyFirmFrom = position;
+            } else if (key != firm) {
+                lapsed.set(firm);
+            } else {
+                limited.set(firm);
+                limitedFrom.put(firm, position);
+            }
+        }
+    }
+}

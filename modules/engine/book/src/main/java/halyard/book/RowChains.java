@@ -1,0 +1,88 @@
+package halyard.book;
+
+import static halyard.book.Slab.NONE;
+
+import org.agrona.collections.IntArrayList;
+
+/** Finds a slab's rows by their key. It splits one bucket for each row that it gains, so it grows without a pause, and off the heap. */
+final class RowChains {
+    // What it needs of a row.
+    static final int NEXT_HALF = 0;
+    static final int KEY = 1;
+
+    private static final int BUCKETS_A_BLOCK = 64;
+
+    private final Slab rows;
+    private final long seed;
+    private final Slab buckets;
+    private final IntArrayList blocks = new IntArrayList();
+    private int bucketCount = BUCKETS_A_BLOCK;
+    private int rowCount;
+
+    RowChains(Slab rows, long seed, Pages pages) {
+        this.rows = rows;
+        this.seed = seed;
+        buckets = new Slab(pages);
+        addBlock();
+    }
+
+    /** The first row of the chain that has all rows with a key, among others. */
+    int first(long key) {
+        return Memory.getHalf(bucketOf(key), NEXT_HALF);
+    }
+
+    int next(int row) {
+        return Memory.getHalf(rows.at(row), NEXT_HALF);
+    }
+
+    void add(int row) {
+        link(row);
+        if (++rowCount > bucketCount) {
+            split();
+        }
+    }
+
+    void remove(int row) {
+        long before = bucketOf(rows.get(row, KEY));
+        while (Memory.getHalf(before, NEXT_HALF) != row) {
+            before = rows.at(Memory.getHalf(before, NEXT_HALF));
+        }
+        Memory.setHalf(before, NEXT_HALF, next(row));
+        rowCount--;
+    }
+
+    private void link(int row) {
+        long bucket = bucketOf(rows.get(row, KEY));
+        Memory.setHalf(rows.at(row), NEXT_HALF, Memory.getHalf(bucket, NEXT_HALF));
+        Memory.setHalf(bucket, NEXT_HALF, row);
+    }
+
+    private void split() {
+        if (bucketCount % BUCKETS_A_BLOCK == 0) {
+            addBlock();
+        }
+        long bucket = placeOf(bucketCount - Integer.highestOneBit(bucketCount));
+        int row = Memory.getHalf(bucket, NEXT_HALF);
+        Memory.setHalf(bucket, NEXT_HALF, NONE);
+        bucketCount++;
+        while (row != NONE) {
+            int next = next(row);
+            link(row);
+            row = next;
+        }
+    }
+
+    private long bucketOf(long key) {
+        int half = Integer.highestOneBit(bucketCount);
+        int index = (int) Hashing.hash(Hashing.hash(key ^ seed)) & (2 * half - 1);
+        return placeOf(index < bucketCount ? index : index - half);
+    }
+
+    private long placeOf(int index) {
+        return buckets.at(blocks.getInt(index / BUCKETS_A_BLOCK)) + (long) (index % BUCKETS_A_BLOCK) * Integer.BYTES;
+    }
+
+    private void addBlock() {
+        blocks.addInt(buckets.allocate(BUCKETS_A_BLOCK * Integer.BYTES / Long.BYTES));
+    }
+}

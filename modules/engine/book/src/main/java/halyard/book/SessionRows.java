@@ -1,0 +1,103 @@
+package halyard.book;
+
+import static halyard.book.PageReserve.PAGE_BYTES;
+
+import halyard.orders.SessionKey;
+import java.lang.ref.Reference;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.agrona.BufferUtil;
+import org.agrona.UnsafeApi;
+
+/**
+ * A few numbers for every session, 0 until they are set. They are kept for ever, so they lie in the books' pages and not on the heap.
+ * The books' thread writes them. A row never moves, so any thread may {@link #get}.
+ */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after a throw.
+public final class SessionRows {
+    public enum Column {
+        /** See {@link SessionLists}. */
+        ORDERS,
+        REPORT_NUMBER,
+        REPORT_POSITION,
+        /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
+        STAMP,
+        /** See {@link SessionBytes}. */
+        BYTES,
+        GENERATION,
+        RANK
+    }
+
+    public static final int END = -1;
+
+    private static final int ROW_BYTES = Column.values().length * Long.BYTES;
+    private static final int BLOCK_ROWS = 256;
+    private static final int BLOCK_BYTES = BLOCK_ROWS * ROW_BYTES;
+    private static final long[] NO_BLOCKS = new long[(SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS];
+
+    final Pages source;
+    private final List<ByteBuffer> pages = new ArrayList<>();
+    /** By firm, the place of each block of rows, or 0. The arrays are replaced, and never changed. */
+    private volatile long[][] blocks = {};
+
+    private int freeBytes;
+
+    SessionRows(Pages source) {
+        this.source = source;
+    }
+
+    public long get(int session, Column column) {
+        long block = blockOf(session);
+        long value = block == 0 ? 0 : UnsafeApi.getLongVolatile(null, placeIn(block, session, column));
+        Reference.reachabilityFence(this);
+        return value;
+    }
+
+    public void set(int session, Column column, long value) {
+        long block = blockOf(session);
+        UnsafeApi.putLongRelease(null, placeIn(block != 0 ? block : addBlock(session), session, column), value);
+        Reference.reachabilityFence(this);
+    }
+
+    /** Steps through the sessions that may have anything set, from {@link #END} to it again. */
+    public int after(int session) {
+        for (int next = session + 1; next >= 0 && SessionKey.firm(next) < blocks.length; ) {
+            if (blockOf(next) != 0) {
+                return next;
+            }
+            next += BLOCK_ROWS - next % BLOCK_ROWS;
+        }
+        return END;
+    }
+
+    private long blockOf(int session) {
+        long[][] byFirm = blocks;
+        int firm = SessionKey.firm(session);
+        return firm < byFirm.length ? byFirm[firm][SessionKey.number(session) / BLOCK_ROWS] : 0;
+    }
+
+    private static long placeIn(long block, int session, Column column) {
+        return block
+                + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES
+                + (long) column.ordinal() * Long.BYTES;
+    }
+
+    private long addBlock(int session) {
+        if (freeBytes < BLOCK_BYTES) {
+            pages.add(pages.isEmpty() ? PageReserve.take(PAGE_BYTES) : source.take());
+            freeBytes = PAGE_BYTES;
+        }
+        freeBytes -= BLOCK_BYTES;
+        long block = BufferUtil.address(pages.get(pages.size() - 1)) + freeBytes;
+
+        int firm = SessionKey.firm(session);
+        long[][] byFirm = Arrays.copyOf(blocks, Math.max(blocks.length, firm + 1));
+        Arrays.fill(byFirm, blocks.length, byFirm.length, NO_BLOCKS);
+        byFirm[firm] = byFirm[firm].clone();
+        byFirm[firm][SessionKey.number(session) / BLOCK_ROWS] = block;
+        blocks = byFirm;
+        return block;
+    }
+}

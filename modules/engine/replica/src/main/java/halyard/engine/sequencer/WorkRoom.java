@@ -1,0 +1,223 @@
+package halyard.engine.sequencer;
+
+import halyard.book.BookWeight;
+import halyard.engine.Census;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.Control;
+import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import org.agrona.collections.Int2IntCounterMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * On the primary: bounds the work that is journaled but not yet matched, since a cancel waits for all of it. Each order is charged the
+ * most that it could set off in its book. Charges are kept in two rounds, and the older is dropped once the matcher has passed it.
+ */
+final class WorkRoom {
+    /** In fills, which take a matcher about a microsecond each. Below this, an order of any weight may go. */
+    static final int BUDGET = 1 << 17;
+
+    /** Beyond the budget each firm still has a share, so that one firm's sweeps don't hold up the others' orders. */
+    private static final int LARGEST_SHARE = BUDGET / 4;
+
+    private static final int BUDGET_OF_UNCROSSES = 1 << 15;
+    private static final int LEAST_WORK_OF_AN_UNCROSS = 256;
+
+    /** What one round has sent to one book. */
+    private static final class Sent {
+        final BookWeight mayRest = new BookWeight();
+        long round;
+        double quantity;
+        long cuts;
+        boolean reachesStops;
+        long charged;
+    }
+
+    private static final class Round {
+        final Int2ObjectHashMap<Sent> byInstrument = new Int2ObjectHashMap<>();
+        final Int2IntCounterMap sharesUsed = new Int2IntCounterMap(0);
+        long number;
+        long work;
+        long workOfUncrosses;
+
+        Sent sentTo(int instrument) {
+            Sent sent = byInstrument.computeIfAbsent(instrument, (int unused) -> new Sent());
+            if (sent.round != number) {
+                sent.round = number;
+                sent.mayRest.clear();
+                sent.quantity = 0;
+                sent.cuts = 0;
+                sent.reachesStops = false;
+                sent.charged = 0;
+            }
+            return sent;
+        }
+
+        void clear() {
+            number++;
+            work = 0;
+            workOfUncrosses = 0;
+            if (!sharesUsed.isEmpty()) {
+                sharesUsed.clear();
+            }
+        }
+    }
+
+    private final Census census;
+    private final OrderTerms supposed = new OrderTerms();
+    private Round beforeMark = new Round();
+    private Round sinceMark = new Round();
+    private long mark;
+    private long nowMicros;
+
+    // The book that was weighed last, and what this round would have sent to it with that action.
+    private final BookWeight book = new BookWeight();
+    private double quantity;
+    private long cuts;
+    private boolean reachesStops;
+
+    WorkRoom(Census census) {
+        this.census = census;
+    }
+
+    void restart(long journalEnd) {
+        beforeMark.clear();
+        sinceMark.clear();
+        mark = journalEnd;
+    }
+
+    /** All that was counted must lie before {@code journalEnd}. */
+    void refresh(long journalEnd) {
+        long matched = census.offset();
+        for (int marks = 0; marks < 2 && matched >= mark; marks++) {
+            Round emptied = beforeMark;
+            emptied.clear();
+            beforeMark = sinceMark;
+            sinceMark = emptied;
+            mark = journalEnd;
+        }
+    }
+
+    void setClock(long wallMicros) {
+        nowMicros = wallMicros;
+    }
+
+    boolean hasRoomFor(Action action) {
+        if (isWithinBudget() || setsOffNothing(action)) {
+            return true;
+        }
+        int firm = SessionKey.firm(action.session);
+        int firms = Math.max(beforeMark.sharesUsed.size(), sinceMark.sharesUsed.size());
+        long used = (long) beforeMark.sharesUsed.get(firm) + sinceMark.sharesUsed.get(firm);
+        long left = Math.min(LARGEST_SHARE, 2 * BUDGET / (firms + 1)) - used;
+        return chargeFor(action, weigh(action.instrument)) <= Math.max(0, left);
+    }
+
+    void count(Action action) {
+        if (setsOffNothing(action)) {
+            return;
+        }
+        Sent sent = weigh(action.instrument);
+        long charge = chargeFor(action, sent);
+        if (charge > 0 && !isWithinBudget()) {
+            sinceMark.sharesUsed.addAndGet(SessionKey.firm(action.session), (int) Math.min(charge, LARGEST_SHARE));
+        }
+        sinceMark.work += charge;
+        sent.charged += charge;
+        sent.quantity = quantity;
+        sent.cuts = cuts;
+        sent.reachesStops = reachesStops;
+        addWhatMayRest(action, sent.mayRest);
+    }
+
+    /** It doesn't depend on the firms' work, so that they can't put off an operator's command. */
+    boolean hasRoomForUncross() {
+        return beforeMark.workOfUncrosses + sinceMark.workOfUncrosses < BUDGET_OF_UNCROSSES;
+    }
+
+    void count(Control control) {
+        if (control instanceof MarketControl.Uncross uncross) {
+            weigh(uncross.instrument());
+            long charge = Math.max(LEAST_WORK_OF_AN_UNCROSS, book.workOfAll());
+            sinceMark.work += charge;
+            sinceMark.workOfUncrosses += charge;
+        }
+    }
+
+    private boolean setsOffNothing(Action action) {
+        return !action.hasPrice() && census.weights().mostExpiredAt(action.instrument, nowMicros) == 0;
+    }
+
+    private boolean isWithinBudget() {
+        return beforeMark.work + sinceMark.work < BUDGET;
+    }
+
+    /** Sums a book as it is with all that may yet come to rest there. */
+    private Sent weigh(int instrument) {
+        Sent sent = sinceMark.sentTo(instrument);
+        book.clear();
+        census.weights().addTo(book, instrument);
+        book.add(beforeMark.sentTo(instrument).mayRest);
+        book.add(sent.mayRest);
+        return sent;
+    }
+
+    /** A round pays for a book only once, however many of its orders could take it all. */
+    private long chargeFor(Action action, Sent sent) {
+        quantity = sent.quantity;
+        cuts = sent.cuts;
+        reachesStops = sent.reachesStops;
+        long work = census.weights().mostExpiredAt(action.instrument, nowMicros);
+        if (action.hasPrice() && !action.terms().hasStop()) {
+            work += workOfTrades(action);
+        }
+        return Math.max(0, work - sent.charged);
+    }
+
+    private long workOfTrades(Action action) {
+        // A replace says neither its order's side nor its terms.
+        boolean isReplace = action.kind == ActionKind.REPLACE;
+        boolean meets = meet(action.side, action.price, action.quantity);
+        if (isReplace) {
+            meets |= meet(action.side.opposite(), action.price, action.quantity);
+        } else if (action.isQuote()) {
+            meets |= meet(Side.SELL, action.terms().offerPrice, action.terms().offerQuantity);
+        }
+        if (!meets) {
+            return 0;
+        }
+        if (isReplace ? book.hasCutters() : action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING) {
+            cuts += census.weights().mostOrdersOf(action.account, action.instrument);
+        }
+        return book.workOf(quantity, cuts, reachesStops);
+    }
+
+    private boolean meet(Side side, long limit, long lots) {
+        if (lots == 0 || !book.isMetBy(side, limit)) {
+            return false;
+        }
+        quantity += (double) lots;
+        reachesStops |= book.hasStopWithinReachOf(side, limit);
+        return true;
+    }
+
+    private void addWhatMayRest(Action action, BookWeight weight) {
+        if (action.kind == ActionKind.REPLACE) {
+            supposed.stopPrice = action.terms().stopPrice;
+            supposed.peak = book.hasIcebergs() ? (action.quantity - 1) / OrderTerms.MAX_PEAKS + 1 : OrderTerms.NO_PEAK;
+            weight.add(Side.BUY, action.price, action.quantity, supposed);
+            weight.add(Side.SELL, action.price, action.quantity, supposed);
+        } else if (action.kind == ActionKind.NEW && action.mayStayOpen()) {
+            if (action.quantity > 0) {
+                weight.add(action.side, action.price, action.quantity, action.terms());
+            }
+            if (action.terms().offerQuantity > 0) {
+                weight.add(Side.SELL, action.terms().offerPrice, action.terms().offerQuantity, action.terms());
+            }
+        }
+    }
+}
