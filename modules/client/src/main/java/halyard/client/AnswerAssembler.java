@@ -29,8 +29,13 @@ final class AnswerAssembler {
         return belongs;
     }
 
+    /** Whether the last ack began the answer. */
+    boolean isAtFirst() {
+        return latest.equals(first);
+    }
+
     boolean isWhole() {
-        return latest.isWhole() && latest.step != StepKind.BID && first.step != StepKind.OFFER;
+        return latest.isWhole() && latest.step != StepKind.BID;
     }
 
     void clear() {

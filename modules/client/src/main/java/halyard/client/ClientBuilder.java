@@ -28,6 +28,9 @@ public final class ClientBuilder {
     @Nullable
     Consumer<Receipt> onKept;
 
+    @Nullable
+    Consumer<Cursors> onSave;
+
     Duration connectTimeout = Duration.ofSeconds(10);
     Security security = Security.NONE;
     long graceMs;
@@ -115,9 +118,18 @@ public final class ClientBuilder {
         return this;
     }
 
-    /** Resumes the session's reports where an earlier client's {@link HalyardClient#reportCursors} left off. */
+    /** Resumes the session's reports from what an earlier client gave to {@link #onSave}. */
     public ClientBuilder resumeFrom(Cursors cursors) {
         this.cursors = cursors;
+        return this;
+    }
+
+    /**
+     * Hears when to store the cursors, in one transaction with all that the other listeners have heard since the last time. That is before
+     * a shard's first order can leave, and after each run of reports, before its receipts.
+     */
+    public ClientBuilder onSave(Consumer<Cursors> listener) {
+        onSave = listener;
         return this;
     }
 

@@ -16,6 +16,7 @@ import halyard.orders.RiskChange;
 import halyard.orders.Setting;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,9 @@ public final class ClientCore implements Duty {
     private final Generations generations;
     private final KnownListing listing = new KnownListing();
     private final FeedSubscription feed;
+    private final SavePoints savePoints;
+    /** Of requests that came after the close. They wait for the next turn, since each may bring another. */
+    private final ArrayDeque<Runnable> refusals = new ArrayDeque<>(0);
 
     private @Nullable Connection connection;
     private @Nullable HistoryChange historyChange;
@@ -49,6 +53,8 @@ public final class ClientCore implements Duty {
     private int graceMs;
     private boolean sharesSession;
     private boolean closed;
+    private boolean isInGroup;
+    private boolean hasToldRefusal;
     private Runnable onNews = () -> {};
     /** When {@link #work} last asked to be called again. */
     private long dueNs;
@@ -63,7 +69,8 @@ public final class ClientCore implements Duty {
         this.listener = listener;
         generations = new Generations(loop);
         submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
-        reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck);
+        savePoints = new SavePoints(loop, listener, () -> onNews.run());
+        reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck, savePoints);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(() -> --lastRequest);
         finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
@@ -73,7 +80,7 @@ public final class ClientCore implements Duty {
      * Submits a copy of an action whose ID is new. The listener later hears how it ended, with {@code tag}, and
      * never inside this call. Until the client {@linkplain #isReady is ready}, that may be a reject.
      *
-     * @return false, and nothing is sent, if the window is full
+     * @return false, and nothing is sent, if the window is full or the client has closed
      * @throws IllegalArgumentException if the action is malformed
      */
     public boolean submit(Action action, long tag) {
@@ -101,9 +108,10 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException if it is malformed
      */
     public void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
-        beginRequest();
         requireNo(cancel.problem());
-        queries.massCancel(cancel, reply);
+        if (begins(reply)) {
+            queries.massCancel(cancel, reply);
+        }
     }
 
     /**
@@ -112,14 +120,16 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException if it is malformed
      */
     public void changeRisk(ClientId clientId, RiskChange change, Reply<Boolean> reply) {
-        requireOpen();
         requireNo(change.problem());
-        queries.changeRisk(clientId, change, reply);
+        if (begins(reply)) {
+            queries.changeRisk(clientId, change, reply);
+        }
     }
 
     public void risk(int account, int instrument, Reply<AccountRisk> reply) {
-        requireOpen();
-        queries.risk(account, instrument, reply);
+        if (begins(reply)) {
+            queries.risk(account, instrument, reply);
+        }
     }
 
     /**
@@ -128,7 +138,7 @@ public final class ClientCore implements Duty {
      * @throws IllegalArgumentException unless that is 500 ms to an hour
      */
     public void cancelOnDisconnect(long graceMs) {
-        beginRequest();
+        onNews.run();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
         this.graceMs = (int) graceMs;
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
@@ -141,20 +151,26 @@ public final class ClientCore implements Duty {
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
-        beginRequest();
-        queries.orderStatus(account, instrument, clientId, reply);
+        if (begins(reply)) {
+            queries.orderStatus(account, instrument, clientId, reply);
+        }
     }
 
     /** An account or instrument of 0 means all. The answer is sorted by instrument and then by age. */
     public void openOrders(int account, int instrument, Reply<List<RestingOrder>> reply) {
-        beginRequest();
-        queries.openOrders(account, instrument, reply);
+        if (begins(reply)) {
+            queries.openOrders(account, instrument, reply);
+        }
     }
 
     /** Starts the public feed, in place of any earlier subscription. */
     public void subscribe(Subscription subscription, FeedListener feedListener) {
-        beginRequest();
-        feed.start(subscription, feedListener);
+        onNews.run();
+        if (closed) {
+            refuseLater(() -> feedListener.onRefused(Failure.CLOSED.reason()));
+        } else {
+            feed.start(subscription, feedListener);
+        }
     }
 
     public void unsubscribe() {
@@ -216,24 +232,38 @@ public final class ClientCore implements Duty {
             closed = true;
             finder.close();
             detach();
-            submissions.failAll();
-            queries.failAll();
+            failAll();
         }
     }
 
     @Override
     public long work(long nowNs) {
-        if (closed) {
-            return Long.MAX_VALUE;
+        try {
+            savePoints.saveIfDue();
+            return closed ? tellRefusals(nowNs) : takeTurn(nowNs);
+        } catch (RuntimeException e) {
+            stopAlone(e);
+            return nowNs;
         }
+    }
+
+    private long takeTurn(long nowNs) {
         long finderNs = finder.work(nowNs);
         dueNs = Math.min(finderNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
         return dueNs;
     }
 
     /** The listener hears whenever {@link #work} may be needed sooner than it asked. */
-    void onNews(Runnable newsListener) {
+    void joinGroup(Runnable newsListener) {
+        isInGroup = true;
         onNews = newsListener;
+    }
+
+    /** For a caller that runs many listeners in one turn. */
+    void pingIfLate() {
+        if (connection != null) {
+            connection.pingIfLate();
+        }
     }
 
     boolean hasEveryCursor() {
@@ -245,8 +275,10 @@ public final class ClientCore implements Duty {
 
     /** The patience counts from {@code submittedNs}, and an order's life from {@code firstNs}. */
     boolean submit(Action action, long tag, boolean reused, long submittedNs, long firstNs) {
-        requireOpen();
         requireNo(settings.session() == 0 ? "session 0 can't submit actions" : action.problem());
+        if (closed) {
+            return false;
+        }
         long nowNs = loop.nanoTime();
         long deadlineNs = Math.min(firstNs, nowNs) + settings.orderLifeNs();
         boolean isTaken = submissions.submit(action, tag, reused, Math.min(submittedNs, nowNs), deadlineNs, nowNs);
@@ -284,15 +316,58 @@ public final class ClientCore implements Duty {
         }
     }
 
-    private void beginRequest() {
-        requireOpen();
+    /** Returns false if the client has closed, and the request then fails. */
+    private boolean begins(Reply<?> reply) {
         onNews.run();
+        if (closed) {
+            refuseLater(() -> reply.onFailure(Failure.CLOSED));
+        }
+        return !closed;
     }
 
-    private void requireOpen() {
-        if (closed) {
-            throw new IllegalStateException("the client is closed");
+    private void refuseLater(Runnable refusal) {
+        refusals.add(refusal);
+        loop.wake();
+    }
+
+    private long tellRefusals(long nowNs) {
+        failAll(); // A listener may have thrown in the middle of it.
+        for (int left = refusals.size(); left > 0; left--) {
+            refusals.remove().run();
         }
+        return refusals.isEmpty() ? Long.MAX_VALUE : nowNs;
+    }
+
+    private void failAll() {
+        submissions.failAll();
+        queries.failAll();
+    }
+
+    private void tellRefusal(String reason) {
+        if (!hasToldRefusal) {
+            hasToldRefusal = true;
+            savePoints.saveIfDue();
+            if (historyChange != null) {
+                listener.onHistoryChanged(historyChange);
+            }
+            listener.onRefused(reason);
+        }
+    }
+
+    /** In a group, an exception ends this session and not the loop. */
+    private void stopAlone(RuntimeException cause) {
+        savePoints.end(); // The cursors may cover a report that its listener didn't take.
+        if (!isInGroup) {
+            throw cause;
+        }
+        loop.survive("stopped session " + settings.session(), cause);
+        if (!closed) {
+            closed = true;
+            finder.close();
+            detach();
+        }
+        refuseLater(() -> tellRefusal("the client stopped on " + cause));
+        onNews.run();
     }
 
     private void detach() {
@@ -339,6 +414,11 @@ public final class ClientCore implements Duty {
         }
 
         @Override
+        public void onThrown(RuntimeException cause) {
+            stopAlone(cause);
+        }
+
+        @Override
         public void onAccepted(Connection accepted) {
             boolean isDeferred = defersStart();
             Listing latest = accepted.listing();
@@ -348,6 +428,7 @@ public final class ClientCore implements Duty {
                     return;
                 }
                 reports.layOut(latest, accepted.firstLogon(), loop.nanoTime());
+                savePoints.onReport();
             } else if (listing.get().venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
                 return;
@@ -376,7 +457,9 @@ public final class ClientCore implements Duty {
                 case CutDecoder.TEMPLATE_ID ->
                     historyChange = Objects.requireNonNullElseGet(
                                     historyChange, () -> new HistoryChange(List.of(), reportCursors()))
-                            .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
+                            .with(
+                                    new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()),
+                                    from.acceptedMicros());
                 case ListingDecoder.TEMPLATE_ID -> {
                     if (learnFrom(from)) {
                         listener.onListing(listing.get());
@@ -394,10 +477,7 @@ public final class ClientCore implements Duty {
             }
             if (disconnect.cause() == Disconnect.Cause.REFUSED) {
                 close();
-                if (historyChange != null) {
-                    listener.onHistoryChanged(historyChange);
-                }
-                listener.onRefused(disconnect.reason());
+                tellRefusal(disconnect.reason());
             }
             historyChange = null;
         }

@@ -19,14 +19,14 @@ public final class ClientGroup implements Duty {
 
     private long nextTurnNs;
 
-    /** A core stays in its group for good. */
+    /** A core stays in its group for good. If one of its listeners throws, it stops alone. */
     public void add(ClientCore core) {
         int index = cores.size();
         if (index == leaves()) {
             grow();
         }
         cores.add(core);
-        core.onNews(() -> setDue(index, nextTurnNs));
+        core.joinGroup(() -> setDue(index, nextTurnNs));
         setDue(index, nextTurnNs);
     }
 

@@ -27,6 +27,12 @@ public interface ClientListener {
     /** The next report undoes one of the session's fills. */
     default void onBust(Bust bust) {}
 
+    /**
+     * The time to store {@link ClientCore#reportCursors} with all that has been heard. It comes before a shard's first order can leave,
+     * and after each turn that brought reports.
+     */
+    default void onSavePoint() {}
+
     default void onConnected(GatewayAddress gateway, Listing listing) {}
 
     /** An instrument has been listed since the logon. */
@@ -40,6 +46,6 @@ public interface ClientListener {
     /** The ack of a submission that a {@link HistoryChange} voided, but that the venue has kept, with its fills. */
     default void onKept(Ack ack) {}
 
-    /** The venue refused the key or the cursors, or another client took the session, and the client has closed. */
+    /** The venue refused the key or the cursors, another client took the session, or a listener in a {@link ClientGroup} threw, and the client has closed. */
     default void onRefused(String reason) {}
 }

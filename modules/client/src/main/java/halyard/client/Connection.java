@@ -66,6 +66,11 @@ final class Connection implements LinkHandler {
         /** Something has come that {@link Connection#work}, or the owner's own, should see in this turn. */
         default void onNews() {}
 
+        /** One of the other calls threw this while the loop was handing over a frame or a close. */
+        default void onThrown(RuntimeException cause) {
+            throw cause;
+        }
+
         default void onOpen(Connection connection) {}
 
         default void onAccepted(Connection connection) {}
@@ -102,6 +107,9 @@ final class Connection implements LinkHandler {
     /** A silence is believed only after one more look, in case it was this process that stood still. */
     private static final long SECOND_LOOK_NS = 5_000_000;
 
+    /** A ping that is this late doesn't wait for the turn's end. */
+    private static final long LATE_PING_NS = 10_000_000;
+
     final GatewayAddress gateway;
     final long dialledNs;
     final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -123,6 +131,7 @@ final class Connection implements LinkHandler {
     private String firstLogon = "";
     private Generations.@Nullable Offer offer;
     private int gatewayVersion;
+    private long acceptedMicros;
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
@@ -186,6 +195,11 @@ final class Connection implements LinkHandler {
         if (gatewayVersion >= GENERATIONS_SINCE) {
             commit(frames.generation(claim(0), generation, owner.ageMicros()));
         }
+    }
+
+    /** The venue's time at the logon. */
+    long acceptedMicros() {
+        return acceptedMicros;
     }
 
     /** When the last heartbeat came. */
@@ -326,18 +340,29 @@ final class Connection implements LinkHandler {
         try {
             read(frame, length);
         } catch (MalformedDataException e) {
-            end(Disconnect.Cause.FAULTY, String.valueOf(e.getMessage()));
+            endFromLoop(Disconnect.Cause.FAULTY, String.valueOf(e.getMessage()));
+        } catch (RuntimeException e) {
+            owner.onThrown(e);
         }
+        pingIfLate();
     }
 
     @Override
     public void onOversizedFrame(Link from, long length) {
-        end(Disconnect.Cause.FAULTY, "a frame of " + length + " bytes; is this a Halyard gateway?");
+        endFromLoop(Disconnect.Cause.FAULTY, "a frame of " + length + " bytes; is this a Halyard gateway?");
     }
 
     @Override
     public void onClosed(Link closed) {
-        end(Disconnect.Cause.CLOSED, listing == null ? "could not connect" : "the connection broke");
+        endFromLoop(Disconnect.Cause.CLOSED, listing == null ? "could not connect" : "the connection broke");
+    }
+
+    private void endFromLoop(Disconnect.Cause cause, String reason) {
+        try {
+            end(cause, reason);
+        } catch (RuntimeException e) {
+            owner.onThrown(e);
+        }
     }
 
     private void onRequest() {
@@ -387,6 +412,15 @@ final class Connection implements LinkHandler {
         return copy;
     }
 
+    /** One turn may bring a thousand reports, and listeners that store each would leave the session silent for seconds. */
+    void pingIfLate() {
+        long nowNs = loop.nanoTime();
+        if (!ended && listing != null && nowNs - pings.nextNs() > LATE_PING_NS) {
+            ping(nowNs);
+            flush();
+        }
+    }
+
     private void ping(long nowNs) {
         punctualSinceNs = nowNs - pings.nextNs() > logon.silenceNs() / 2 ? nowNs : punctualSinceNs;
         if (pings.yieldsToARequest(nowNs)) {
@@ -430,6 +464,7 @@ final class Connection implements LinkHandler {
         gatewayVersion = headerIn.version();
         logonUnanswered = false;
         clock.read(in.clockNs());
+        acceptedMicros = in.timeMicros();
         firstLogon = in.firstLogon();
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");

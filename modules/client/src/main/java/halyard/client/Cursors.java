@@ -17,19 +17,31 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon, List<
     private static final String SINCE = "since:";
     private static final String UNDONE = "undone:";
 
-    /** A shard's acks after a position, in the eras before this one. */
-    public record Undone(int shard, long position, int era) {
+    /**
+     * A shard's acks after a position: those of the eras before this one, and any from before the program was told of the cut.
+     *
+     * @param toldMicros by the venue's clock, or 0 if that isn't known
+     */
+    public record Undone(int shard, long position, int era, long toldMicros) {
+        public Undone(int shard, long position, int era) {
+            this(shard, position, era, 0);
+        }
+
         private static Undone parse(String word) {
             String[] parts = word.split(":", -1);
-            if (parts.length != 4) {
+            if (parts.length != 4 && parts.length != 5) {
                 throw new IllegalArgumentException("expected undone:shard:position:era");
             }
-            return new Undone(Integer.parseInt(parts[1]), Long.parseLong(parts[2]), Integer.parseInt(parts[3]));
+            return new Undone(
+                    Integer.parseInt(parts[1]),
+                    Long.parseLong(parts[2]),
+                    Integer.parseInt(parts[3]),
+                    parts.length == 5 ? Long.parseLong(parts[4]) : 0);
         }
 
         @Override
         public String toString() {
-            return UNDONE + shard + ":" + position + ":" + era;
+            return UNDONE + shard + ":" + position + ":" + era + ":" + toldMicros;
         }
     }
 
@@ -110,10 +122,10 @@ public record Cursors(long venueId, List<Shard> shards, String firstLogon, List<
         }
     }
 
-    boolean haveUndone(int shard, long position, int era) {
+    boolean haveUndone(int shard, long position, int era, long timeMicros) {
         for (int i = 0; i < undone.size(); i++) {
             Undone acks = undone.get(i);
-            if (shard == acks.shard && position > acks.position && era < acks.era) {
+            if (shard == acks.shard && position > acks.position && (era < acks.era || timeMicros < acks.toldMicros)) {
                 return true;
             }
         }

@@ -28,6 +28,8 @@ public record Failure(Kind kind, @Nullable RejectCause cause, String reason, int
             null,
             "it may have been sequenced, and a later request about its order was sent, which resubmitting it could undo");
 
+    static final Failure CLOSED = new Failure(Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
+
     static final Failure NO_GATEWAY = rejected(RejectCause.UNREACHABLE, 0);
 
     public Failure(Kind kind, @Nullable RejectCause cause, String reason) {

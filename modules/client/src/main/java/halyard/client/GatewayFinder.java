@@ -114,6 +114,11 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
+    public void onThrown(RuntimeException cause) {
+        session.onThrown(cause);
+    }
+
+    @Override
     public long startedMicros() {
         return startedMicros;
     }

@@ -12,6 +12,7 @@ import halyard.orders.RiskChange;
 import halyard.orders.StepKind;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * the client. A future that ends without an answer fails with {@link HalyardException}.
  */
 public final class HalyardClient implements AutoCloseable {
-    private static final Failure CLOSED =
-            new Failure(Failure.Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
     private static final long CURSOR_WAIT_NS = 1_000_000_000;
 
     private final ClientSettings settings;
@@ -44,6 +43,10 @@ public final class HalyardClient implements AutoCloseable {
     private final Consumer<Bust> onBust;
     private final Consumer<String> onNotice;
     private final Consumer<HistoryChange> onHistoryChanged;
+    private final @Nullable Consumer<Cursors> onSave;
+    /** A program that acted on a receipt before the save might restart from cursors that hide its loss. */
+    private final ArrayDeque<Runnable> unsavedReceipts = new ArrayDeque<>();
+
     private final Consumer<Receipt> onKept;
     private final NettyLoop loop;
     private final ClientCore core;
@@ -69,6 +72,7 @@ public final class HalyardClient implements AutoCloseable {
         onBust = builder.onBust;
         onNotice = builder.onNotice;
         onHistoryChanged = Objects.requireNonNullElse(builder.onHistoryChanged, change -> {});
+        onSave = builder.onSave;
         onKept = Objects.requireNonNullElse(builder.onKept, receipt -> {});
         windowFull = new Failure(
                 Failure.Kind.REJECTED,
@@ -228,7 +232,7 @@ public final class HalyardClient implements AutoCloseable {
     @Override
     public void close() {
         handover.onUsed();
-        stop(CLOSED);
+        stop(Failure.CLOSED);
     }
 
     /** {@code known} says that the program has this client already. */
@@ -427,12 +431,27 @@ public final class HalyardClient implements AutoCloseable {
             var call = (Call<Record>) calls.get(tag);
             if (call != null) {
                 Receipt receipt = Receipt.of(ack, listing());
-                call.onAnswer(
-                        !call.isQuote
-                                ? receipt
-                                : new QuoteReceipt(
-                                        receipt,
-                                        ack.step == StepKind.BID ? Receipt.of(ack.offer(), listing()) : receipt));
+                Record answer = !call.isQuote
+                        ? receipt
+                        : new QuoteReceipt(
+                                receipt, ack.step == StepKind.BID ? Receipt.of(ack.offer(), listing()) : receipt);
+                if (onSave == null) {
+                    call.onAnswer(answer);
+                } else {
+                    unsavedReceipts.add(() -> call.onAnswer(answer));
+                }
+            }
+        }
+
+        @Override
+        public void onSavePoint() {
+            if (onSave == null || handover.hasFailed()) {
+                return;
+            }
+            onSave.accept(core.reportCursors());
+            while (!unsavedReceipts.isEmpty()) {
+                unsavedReceipts.remove().run();
+                core.pingIfLate();
             }
         }
 

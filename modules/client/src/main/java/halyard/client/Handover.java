@@ -36,6 +36,11 @@ final class Handover {
         received.complete(false);
     }
 
+    /** Then the cursors may cover reports that no listener heard. */
+    boolean hasFailed() {
+        return !received.getNow(true);
+    }
+
     /** On the client's thread. Returns false if {@code connect} failed: the next client must hear this report. */
     boolean awaitProgram() {
         offer();

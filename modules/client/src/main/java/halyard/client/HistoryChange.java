@@ -22,12 +22,12 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         cuts = List.copyOf(cuts);
     }
 
-    /** Whether an ack, fill or cancellation with this shard and position is void. */
+    /** Whether a receipt or any report, a bust too, with this shard and position is void. */
     public boolean voids(int shard, long position) {
         return cuts.stream().anyMatch(cut -> cut.shard == shard && cut.position < position);
     }
 
-    HistoryChange with(CutDecoder told) {
+    HistoryChange with(CutDecoder told, long toldMicros) {
         var cut = new Cut(told.shard(), told.position(), told.timeMicros());
         if (told.resumePosition() < 0
                 || told.resumeReportNumber() < 0
@@ -36,7 +36,7 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         }
         var resume = new Cursors.Shard(
                 cut.shard, told.resumePosition(), told.resumeReportNumber(), told.resumeEra(), cut.position);
-        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era());
+        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era(), toldMicros);
         return new HistoryChange(
                 Stream.concat(cuts.stream(), Stream.of(cut)).toList(),
                 new Cursors(

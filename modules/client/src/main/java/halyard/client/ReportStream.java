@@ -8,6 +8,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.orders.Era;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Sharding;
+import halyard.orders.StepKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ final class ReportStream {
     private final ClientListener listener;
     private final AttemptObserver observer;
     private final Consumer<Ack> onWholeAck;
+    private final SavePoints savePoints;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final AckDecoder ackDecoder = new AckDecoder();
     private final FillReportDecoder fillDecoder = new FillReportDecoder();
@@ -38,7 +40,13 @@ final class ReportStream {
     private boolean nextIsOriginal;
     private boolean nextIsEarlier;
 
-    ReportStream(Cursors start, ClientListener listener, AttemptObserver observer, Consumer<Ack> onWholeAck) {
+    ReportStream(
+            Cursors start,
+            ClientListener listener,
+            AttemptObserver observer,
+            Consumer<Ack> onWholeAck,
+            SavePoints savePoints) {
+        this.savePoints = savePoints;
         this.start = start;
         this.listener = listener;
         this.observer = observer;
@@ -93,8 +101,18 @@ final class ReportStream {
         if (number > shard.received) {
             throw gap(shard, number);
         }
+        if (!shard.deferred.isEmpty()) {
+            return; // No cursor may pass a report that is still unheard.
+        }
+        boolean isFirst = shard.position == NONE && position != NONE;
+        if (position > shard.position) {
+            savePoints.onIdleProgress();
+        }
         shard.position = Math.max(shard.position, position);
         shard.era = Math.max(shard.era, era);
+        if (isFirst) {
+            savePoints.save(); // Orders for the shard may leave from now on.
+        }
     }
 
     void onOriginal() {
@@ -130,12 +148,13 @@ final class ReportStream {
         nextIsOriginal = false;
         nextIsEarlier = false;
         observer.onAnyAck(ack);
-        if (inStream && (!shard.deferred.isEmpty() || isKept(ack))) {
+        if (inStream && (!shard.deferred.isEmpty() || (answer.isAtFirst() && isKept(ack)))) {
             shard.deferred.add(() -> report(shard, ack));
         } else if (inStream) {
             report(shard, ack);
         } else {
             shard.noteRepeat(ack.position, ack.epoch);
+            savePoints.onReport();
         }
         if (answer.isWhole()) {
             deliver(shard, answer.first);
@@ -147,7 +166,7 @@ final class ReportStream {
         Shard shard = shardOf(in.instrument());
         requireNext(shard, Wire.positive(in.reportNumber()));
         Bust bust = Bust.of(in, listing);
-        shard.pass(bust.position(), in.reportNumber(), bust.epoch());
+        pass(shard, bust.position(), in.reportNumber(), bust.epoch());
         listener.onBust(bust);
     }
 
@@ -192,9 +211,13 @@ final class ReportStream {
     }
 
     private boolean isKept(Ack ack) {
-        return !start.undone().isEmpty()
-                && !ack.clientId.isEmpty()
-                && start.haveUndone(Sharding.shardOf(ack.instrument, shards.length), ack.position, Era.of(ack.epoch));
+        if (start.undone().isEmpty() || ack.clientId.isEmpty()) {
+            return false;
+        }
+        // Whatever the clocks say, this client's own attempt came after the change.
+        long timeMicros = ack.request == AckDecoder.requestNullValue() ? ack.timeMicros : Long.MAX_VALUE;
+        return start.haveUndone(
+                Sharding.shardOf(ack.instrument, shards.length), ack.position, Era.of(ack.epoch), timeMicros);
     }
 
     private void deliver(Shard shard, Ack whole) {
@@ -205,21 +228,28 @@ final class ReportStream {
                 shard.deferred.remove().run();
             }
         }
-        onWholeAck.accept(whole);
+        if (whole.step != StepKind.OFFER) { // An offer by itself answers no quote.
+            onWholeAck.accept(whole);
+        }
+    }
+
+    private void pass(Shard shard, long position, long reportNumber, int epoch) {
+        shard.pass(position, reportNumber, epoch);
+        savePoints.onReport();
     }
 
     private void report(Shard shard, Ack ack) {
-        shard.pass(ack.position, ack.reportNumber, ack.epoch);
+        pass(shard, ack.position, ack.reportNumber, ack.epoch);
         listener.onReport(ack);
     }
 
     private void report(Shard shard, FillReport report) {
-        shard.pass(report.position, report.reportNumber, report.epoch);
+        pass(shard, report.position, report.reportNumber, report.epoch);
         listener.onFill(report);
     }
 
     private void reportCut(Shard shard, Ack report) {
-        shard.pass(report.position, report.reportNumber, report.epoch);
+        pass(shard, report.position, report.reportNumber, report.epoch);
         listener.onCut(report);
     }
 

@@ -3,7 +3,10 @@ package halyard.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.orders.RiskChange;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,45 @@ class ClientGroupTest {
         scene.run(115);
 
         assertThat(cores).extracting(ClientCore::gateway).extracting("site").containsOnly(Site.SOUTH);
+    }
+
+    @Test
+    void aSessionThatWasTakenOverRefusesRequestsWithoutThrowing() {
+        scene.north.supersede();
+        scene.run(1);
+        var failures = new ArrayList<Failure>();
+
+        assertThat(scene.order("late")).isFalse();
+        scene.client.openOrders(0, 0, failingTo(failures));
+        scene.client.changeRisk(ClientId.of("b"), RiskChange.block(1), failingTo(failures));
+        scene.run(1);
+
+        assertThat(scene.refusal).isNotNull();
+        assertThat(failures).containsExactly(Failure.CLOSED, Failure.CLOSED);
+    }
+
+    @Test
+    void riskRequestsLeaveAtOnce() {
+        scene.run(5020);
+
+        scene.client.changeRisk(ClientId.of("b"), RiskChange.block(1), failingTo(new ArrayList<>()));
+        scene.run(1);
+        assertThat(scene.north.riskRequests).isOne();
+        scene.client.risk(1, 1, failingTo(new ArrayList<>()));
+        scene.run(1);
+        assertThat(scene.north.riskRequests).isEqualTo(2);
+    }
+
+    private static <T> Reply<T> failingTo(List<Failure> failures) {
+        return new Reply<>() {
+            @Override
+            public void onAnswer(T answer) {}
+
+            @Override
+            public void onFailure(Failure failure) {
+                failures.add(failure);
+            }
+        };
     }
 
     @Test

@@ -17,6 +17,8 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,11 +30,11 @@ import org.junit.jupiter.api.Timeout;
 class HalyardClientTest {
     private final NettyLoop loop = new NettyLoop("gateway", 0, cause -> {});
     private final ScriptedGateway gateway = new ScriptedGateway();
+    private final Address address = FreePorts.one();
     private ClientBuilder builder;
 
     @BeforeEach
     void startGateway() {
-        Address address = FreePorts.one();
         loop.start(started -> gateway.listen(started, address));
         builder = HalyardClient.builder()
                 .gateway(Site.SOUTH, address.toString())
@@ -89,6 +91,76 @@ class HalyardClientTest {
 
         try (HalyardClient client = builder.connect(kept::complete)) {
             assertThat(saved.join()).isEqualTo(client.reportCursors());
+        }
+    }
+
+    @Test
+    void cursorsAreSavedBeforeTheFirstOrderAndBeforeEachReceipt() {
+        loop.execute(() -> gateway.onAttempt = gateway::ack);
+        var saved = new AtomicReference<>(Cursors.NONE);
+        try (HalyardClient client = builder.onSave(saved::set).connect()) {
+            assertThat(saved).hasValueMatching(cursors -> cursors.shards().size() == 2);
+
+            Cursors atReceipt = client.submit(order("a-1"))
+                    .thenApply(receipt -> saved.get())
+                    .join();
+
+            assertThat(atReceipt.shards().get(0).seen()).isOne();
+        }
+    }
+
+    @Test
+    void pingsGoOutAmongSlowListeners() {
+        var heard = new AtomicInteger();
+        var heardAtPing = new CompletableFuture<Integer>();
+        loop.execute(() -> gateway.onAttempt = attempt -> {
+            gateway.ack(attempt);
+            IntStream.range(0, 10).forEach(i -> gateway.fill("resting", 99, true, false));
+            gateway.onPing = () -> heardAtPing.complete(heard.get());
+        });
+        builder.onFill(fill -> {
+            heardAtPing.copy().completeOnTimeout(0, 300, TimeUnit.MILLISECONDS).join();
+            heard.incrementAndGet();
+        });
+        try (HalyardClient client = builder.connect()) {
+            client.submit(order("a-1")).join();
+
+            assertThat(heardAtPing.join()).isLessThan(10);
+        }
+    }
+
+    @Test
+    void aListenerThatThrowsInAGroupStopsOnlyItsSession() {
+        var refusal = new CompletableFuture<String>();
+        var faulty = new ClientListener() {
+            @Override
+            public void onConnected(GatewayAddress at, Listing listing) {
+                throw new IllegalStateException("a planted bug");
+            }
+
+            @Override
+            public void onRefused(String reason) {
+                refusal.complete(reason);
+            }
+        };
+        var connected = new CompletableFuture<GatewayAddress>();
+        var sound = new ClientListener() {
+            @Override
+            public void onConnected(GatewayAddress at, Listing listing) {
+                connected.complete(at);
+            }
+        };
+        var gateways = List.of(new GatewayAddress(Site.SOUTH, address));
+        var group = new ClientGroup();
+        try (var shared = new NettyLoop("group", 0, refusal::completeExceptionally)) {
+            shared.start(started -> group);
+            shared.execute(() -> group.add(
+                    new ClientCore(shared, ClientSettings.of(gateways, Site.SOUTH, ScriptedGateway.KEY, 1), faulty)));
+            assertThat(refusal.join()).contains("a planted bug");
+
+            shared.execute(() -> group.add(
+                    new ClientCore(shared, ClientSettings.of(gateways, Site.SOUTH, ScriptedGateway.KEY, 2), sound)));
+            assertThat(connected.join()).isEqualTo(gateways.get(0));
         }
     }
 

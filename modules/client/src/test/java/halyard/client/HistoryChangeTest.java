@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 
 /** The session has seen 9 positions of shard 0, and has yet to hear shard 1. Era 1 voids all after position 1. */
 class HistoryChangeTest {
+    private static final long TOLD_MICROS = 500;
+
     private final Cursors before =
             new Cursors(ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 0, 0, 0, 9)), "at-1");
 
@@ -30,13 +32,51 @@ class HistoryChangeTest {
         scene.run(1);
 
         assertThat(scene.kept).containsExactly("rests with 0", "trades with 1");
-        assertThat(scene.client.reportCursors().undone()).containsExactly(new Cursors.Undone(0, 1, 1));
+        assertThat(scene.client.reportCursors().undone()).containsExactly(new Cursors.Undone(0, 1, 1, TOLD_MICROS));
     }
 
     @Test
     void acksOfTheNewEraAndOfOtherShardsWereNotUndone() {
-        assertThat(resumeFrom().haveUndone(0, 2, 1)).isFalse();
-        assertThat(resumeFrom().haveUndone(1, 2, 0)).isFalse();
+        assertThat(resumeFrom().haveUndone(0, 2, 1, TOLD_MICROS)).isFalse();
+        assertThat(resumeFrom().haveUndone(1, 2, 0, 1)).isFalse();
+    }
+
+    @Test
+    void anAckOfTheNewEraComesAgainIfItWasHeardBeforeTheCutWasTold() {
+        assertThat(Cursors.parse(resumeFrom().toString()).haveUndone(0, 2, 1, TOLD_MICROS - 1))
+                .isTrue();
+    }
+
+    @Test
+    void cursorsOfTheLastReleaseStillOweTheirKeptAcks() {
+        Cursors old = Cursors.parse("4d 0:0:0:1:1 undone:0:1:1");
+
+        assertThat(old.haveUndone(0, 2, 0, 1)).isTrue();
+        assertThat(old.haveUndone(0, 2, 1, 1)).isFalse();
+    }
+
+    @Test
+    void fillsFollowAKeptOfferThatIsResumedWithoutItsBid() {
+        Scene scene = new Scene().start(settings -> settings.withCursors(resumeFrom()));
+        scene.north.positions[0] = 1;
+
+        scene.north.ack(new ScriptedGateway.Attempt(0, 0, 1, 1, KindCode.OFFER, "quote", false, 0, 0));
+        scene.north.fill("rests", 100, true, false);
+        scene.run(1);
+
+        assertThat(scene.kept).containsExactly("quote with 0");
+        assertThat(scene.reports).containsExactly("quote", "rests@100");
+    }
+
+    @Test
+    void noHeartbeatMovesACursorPastAKeptAckThatIsStillUnheard() {
+        Scene scene = new Scene().start(settings -> settings.withCursors(resumeFrom()));
+        scene.north.ack(attempt("never-voided"));
+        scene.north.ack(attempt("trades"), 1, false);
+
+        scene.run(150);
+
+        assertThat(scene.client.reportPosition(0)).isLessThan(2);
     }
 
     @Test
@@ -79,7 +119,7 @@ class HistoryChangeTest {
                 .position(1)
                 .resumeEra(1);
         return new HistoryChange(List.of(), before)
-                .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()))
+                .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()), TOLD_MICROS)
                 .resumeFrom();
     }
 

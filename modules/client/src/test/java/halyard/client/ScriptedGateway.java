@@ -2,9 +2,11 @@ package halyard.client;
 
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.BustReportEncoder;
 import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
+import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
@@ -25,7 +27,10 @@ import halyard.clientprotocol.sbe.OrderStatusReplyEncoder;
 import halyard.clientprotocol.sbe.OrderStatusRequestDecoder;
 import halyard.clientprotocol.sbe.OriginalEncoder;
 import halyard.clientprotocol.sbe.OutcomeCode;
+import halyard.clientprotocol.sbe.PingDecoder;
 import halyard.clientprotocol.sbe.RejectEncoder;
+import halyard.clientprotocol.sbe.RiskChangeRequestDecoder;
+import halyard.clientprotocol.sbe.RiskRequestDecoder;
 import halyard.clientprotocol.sbe.SelfTradeCode;
 import halyard.clientprotocol.sbe.SideCode;
 import halyard.clientprotocol.sbe.SiteCode;
@@ -92,6 +97,12 @@ final class ScriptedGateway implements Duty {
     final List<Long> massCancels = new ArrayList<>();
     final Map<Integer, String> symbols = new TreeMap<>(Map.of(1, "AAA", 2, "BBB", 3, "CCC"));
     int silenceMs;
+    int riskRequests;
+    /** Of shard 0's cursor in the last logon. */
+    long seen;
+
+    int era;
+    Runnable onPing = () -> {};
     final boolean[] reachable = {true, true};
     /** -1 leaves the shard out of heartbeats. */
     final long[] positions = {0, 0};
@@ -235,6 +246,38 @@ final class ScriptedGateway implements Duty {
                 .repeat(Wire.bool(repeat))
                 .clientId(clientId)
                 .limit());
+    }
+
+    /** Undoes a fill on instrument 1. */
+    void bust() {
+        session.commit(new BustReportEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .position(positions[0])
+                .reportNumber(++reportNumbers[0])
+                .sequence(positions[0])
+                .tradeSequence(1)
+                .fillIndex(0)
+                .epoch(3)
+                .shard(0)
+                .instrument(1)
+                .side(SideCode.BUY)
+                .maker(Bool.YES)
+                .clientId("busted")
+                .limit());
+    }
+
+    /** Refuses shard 0's cursor, and starts era 1 after the position. */
+    void cut(long position) {
+        session.commit(new CutEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .shard(0)
+                .position(position)
+                .timeMicros(0)
+                .resumePosition(position)
+                .resumeReportNumber(position)
+                .resumeEra(1)
+                .limit());
+        close(session, CloseCode.BAD_CURSOR, "history was lost");
     }
 
     void reject(long request, int retryAfterMs, SiteCode trySite) {
@@ -465,6 +508,8 @@ final class ScriptedGateway implements Duty {
                     massCancels.add(new MassCancelDecoder()
                             .wrapAndApplyHeader(frame, 0, headerIn)
                             .request());
+                case RiskChangeRequestDecoder.TEMPLATE_ID, RiskRequestDecoder.TEMPLATE_ID -> riskRequests++;
+                case PingDecoder.TEMPLATE_ID -> onPing.run();
                 default -> {}
             }
         }
@@ -497,6 +542,10 @@ final class ScriptedGateway implements Duty {
             for (var cursor : in.cursors()) {
                 cursors.add(cursor.shard() + ":" + cursor.position() + ":" + cursor.reportNumber());
                 reportNumbers[cursor.shard()] = cursor.reportNumber();
+                if (cursor.shard() == 0) {
+                    seen = cursor.seen();
+                    era = cursor.era();
+                }
             }
             boolean isProbe = in.session() == 0;
             if (!in.key().equals(key)) {

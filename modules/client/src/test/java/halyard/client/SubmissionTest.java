@@ -407,7 +407,7 @@ class SubmissionTest {
         scene.run(1000);
 
         assertThat(scene.answers).containsExactly("3 bad INVALID", "1 sent UNKNOWN", "2 unsent REJECTED");
-        assertThatThrownBy(() -> scene.order("late")).isInstanceOf(IllegalStateException.class);
+        assertThat(scene.order("late")).isFalse();
     }
 
     @Test
