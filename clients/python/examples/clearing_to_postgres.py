@@ -42,8 +42,20 @@ COMMIT_EVERY_S = 0.05
 # A gateway sends a batch at least every 100 ms, and a takeover takes at most this long.
 PATIENCE_S = 2.0
 RETRY_S = 0.2
+# A machine that dies closes no connection, so each end gives the other up after 10 s. That frees a dead loader's lock.
+WATCH_LOADER = """
+set tcp_keepalives_idle = 4; set tcp_keepalives_interval = 2; set tcp_keepalives_count = 3; set tcp_user_timeout = 10000
+"""
+WATCH_DATABASE: Json = dict(keepalives_idle=4, keepalives_interval=2, keepalives_count=3, tcp_user_timeout=10_000)
 
 log = logging.getLogger("clearing")
+
+
+def connect(address: str) -> Database:
+    # With the encoding of a database that was made in the C locale, texts would come as bytes.
+    database = psycopg.connect(address, autocommit=True, client_encoding="utf8", **WATCH_DATABASE)
+    database.execute(WATCH_LOADER)
+    return database
 
 
 def store(database: Database, events: list[Json], cursor: str) -> None:
@@ -112,7 +124,7 @@ def main() -> None:
     arguments = parser.parse_args()
     key = os.environ.get("HALYARD_KEY", "").strip() or parser.error("put a clearing key in HALYARD_KEY")
     tls = ssl.create_default_context(cafile=arguments.ca_file)
-    with psycopg.connect(arguments.database, autocommit=True) as database:
+    with connect(arguments.database) as database:
         log.info("waiting until no other loader runs")
         database.execute("select pg_advisory_lock(hashtext('halyard trade_cursor'))")
         database.execute(SCHEMA)

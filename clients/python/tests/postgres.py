@@ -14,11 +14,12 @@ import psycopg
 
 from .cluster import ROOT
 
+EXAMPLE = ROOT / "clients" / "python" / "examples" / "clearing_to_postgres.py"
 Database = psycopg.Connection[tuple[Any, ...]]
 
 
 @contextlib.contextmanager
-def postgres() -> Iterator[Database]:
+def postgres(encoding: str = "UTF8", tcp_port: int | None = None) -> Iterator[Database]:
     programs = max(Path("/usr/lib/postgresql").glob("*/bin/initdb")).parent
     user = "postgres" if os.geteuid() == 0 else None  # The server doesn't run as root.
     with tempfile.TemporaryDirectory(prefix="halyard-postgres-") as folder:
@@ -29,10 +30,12 @@ def postgres() -> Iterator[Database]:
 
         if user:
             shutil.chown(folder, user)
-        run("initdb", "--no-sync", "--no-locale", "--encoding=UTF8", "--auth=trust", "--username=test")
-        run("pg_ctl", "start", "-l", "log", "-o", f"-k {folder} -p 5432 -c listen_addresses=")
+        run("initdb", "--no-sync", "--no-locale", f"--encoding={encoding}", "--auth=trust", "--username=test")
+        port, host = (tcp_port, "127.0.0.1") if tcp_port else (5432, "")
+        run("pg_ctl", "start", "-l", "log", "-o", f"-k {folder} -p {port} -c listen_addresses={host}")
         try:
-            with psycopg.connect(f"host={folder} port=5432 user=test dbname=postgres", autocommit=True) as database:
+            with psycopg.connect(f"host={folder} port={port} user=test dbname=postgres", autocommit=True) as database:
+                database.execute("set client_encoding = utf8")
                 yield database
         finally:
             run("pg_ctl", "stop", "-m", "immediate")
@@ -40,10 +43,9 @@ def postgres() -> Iterator[Database]:
 
 class Loader:
     def __init__(self, database: Database, key: str, *arguments: str) -> None:
-        example = ROOT / "clients" / "python" / "examples" / "clearing_to_postgres.py"
         self._database = database
         self._process = subprocess.Popen(
-            [sys.executable, "-B", str(example), "--database", database.info.dsn, *arguments],
+            [sys.executable, "-B", str(EXAMPLE), "--database", database.info.dsn, *arguments],
             env={**os.environ, "HALYARD_KEY": key},
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,

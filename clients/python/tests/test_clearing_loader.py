@@ -2,11 +2,14 @@
 
 import http.server
 import json
+import os
+import runpy
+import socket
 import threading
 import time
 import unittest
 
-from .postgres import Loader, postgres
+from .postgres import EXAMPLE, Loader, postgres
 
 PARTY = {"firm_id": 1, "firm": "acme", "account": 1, "order_id": "1", "client_id": "');--\\N"}
 
@@ -35,7 +38,26 @@ class Gateway(http.server.BaseHTTPRequestHandler):
 
 class ClearingLoaderTest(unittest.TestCase):
     def test_a_cut_voids_only_what_lies_past_it_and_frees_those_ids(self) -> None:
-        with postgres() as database, http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
+        self.load_through_a_cut("UTF8")
+
+    def test_it_resumes_in_a_database_of_the_c_locale(self) -> None:
+        self.load_through_a_cut("SQL_ASCII")
+
+    def test_each_end_gives_a_silent_connection_up_within_ten_seconds(self) -> None:
+        connect = runpy.run_path(str(EXAMPLE))["connect"]
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            port = free.getsockname()[1]
+        with postgres(tcp_port=port), connect(f"host=127.0.0.1 port={port} user=test dbname=postgres") as database:
+            server = dict(database.execute("select name, setting::int from pg_settings where name like 'tcp%'"))
+            with socket.socket(fileno=os.dup(database.fileno())) as own:
+                self.assertEqual(database.info.get_parameters()["tcp_user_timeout"], "10000")
+                self.assertLess(own.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE), 10)
+
+        self.assertEqual(server["tcp_user_timeout"], 10_000)
+        self.assertIn(server["tcp_keepalives_idle"], range(1, 10))
+
+    def load_through_a_cut(self, encoding: str) -> None:
+        with postgres(encoding) as database, http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:
             threading.Thread(target=server.serve_forever).start()
             loader = Loader(database, "key", f"http://127.0.0.1:{server.server_port}")
             try:
