@@ -58,6 +58,7 @@ class Client:
         ca_file: str | os.PathLike[str] | None = None,
         on_report: Callable[[Ack | Fill], object] = lambda report: None,
         on_restatement: Callable[[Restated | Bust], object] | None = None,
+        on_save: Callable[[str], object] | None = None,
         resume_from: str | None = None,
         cancel_on_disconnect_ms: int | None = None,
         patience_s: float = 1.9,
@@ -76,6 +77,9 @@ class Client:
         self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report), share_session)
         if on_restatement:
             self._session.reports.on_restatement = _guarded(on_restatement)
+        if on_save:
+            save = _guarded(on_save)
+            self._session.save_points.on_save = lambda: save(self.cursors())
         self.risk = Risk(self._send)
         self._patience_s = patience_s
         self._query_patience_s = query_patience_s
@@ -203,7 +207,7 @@ class Client:
     async def instrument(self, symbol: str) -> Instrument:
         if self._listed_in_logon != self._session.logon_count or symbol.upper() not in self._latest_listing:
             await self.instruments()
-        return self._find(self._latest_listing, symbol, "")
+        return self._find(self._latest_listing, symbol)
 
     async def trading_status(self, instrument: str | None = None) -> list[TradingStatus]:
         """The state and limits of one instrument, or of all."""
@@ -219,7 +223,7 @@ class Client:
     ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
         for symbol in instruments:
-            await self._look_up(symbol, "")
+            await self._look_up(symbol)
         on_status, on_notice = _guarded(on_status) if on_status else None, _guarded(on_notice) if on_notice else None
         self._session.follow(Feed(instruments, _guarded(listener), on_status, on_notice))
 
@@ -238,17 +242,17 @@ class Client:
                 async with asyncio.timeout(_CURSOR_WAIT_S):
                     await self._session.wait_until(lambda: shards <= self._session.reports.cursors.keys())
 
-    async def _look_up(self, symbol: str, client_id: str) -> Instrument:
+    async def _look_up(self, symbol: str) -> Instrument:
         if symbol.upper() not in self._listing:
             await self.instruments()  # It may have been listed since.
-        return self._find(self._listing, symbol, client_id)
+        return self._find(self._listing, symbol)
 
-    def _find(self, listing: dict[str, Instrument], symbol: str, client_id: str) -> Instrument:
+    def _find(self, listing: dict[str, Instrument], symbol: str) -> Instrument:
         if symbol.upper() in listing:
             return listing[symbol.upper()]
         if self._listing_is_whole:
             raise Invalid(f"there is no instrument {symbol!r}")
-        raise Rejected("unreachable", client_id)
+        raise Rejected("unreachable", "")
 
     async def _act(self, kind: str, account: int, symbol: str, client_id: str | None, terms: Json) -> Ack:
         if not self._session.logon["session"]:
@@ -256,9 +260,11 @@ class Client:
         request = terms | dict(type=kind, account=account, instrument=symbol, client_id=_id_or_fresh(client_id))
         with self._session.overtaking.place_for(request) as place:
             submission = Submission(self._session, request, place, self._patience_s, self._retry_rejected)
+            # The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup.
+            listed = self._listing.get(symbol.upper())
             try:
                 async with asyncio.timeout(self._patience_s):
-                    ack = await submission.run((await self._look_up(symbol, place.client_id)).shard)
+                    ack = await submission.run(listed.shard if listed else None)
             except TimeoutError:
                 raise submission.failure() from None
             self._session.overtaking.on_ack(request, place, ack)

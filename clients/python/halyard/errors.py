@@ -36,7 +36,7 @@ class Refused(HalyardError):
 
 @dataclass(frozen=True)
 class Cut:
-    """The shard's acks and fills after the position are void. The time is that of the last entry kept, or 0."""
+    """The shard's answers and reports after the position are void. The time is that of the last entry kept, or 0."""
 
     shard: int
     position: int
@@ -53,3 +53,7 @@ class HistoryChanged(Refused):
         super().__init__(reason)
         self.cuts = cuts
         self.resume_from = resume_from
+
+    def voids(self, shard: int, position: int) -> bool:
+        """Whether an answer or any report, a bust too, with this shard and position is void."""
+        return any(cut.shard == shard and cut.position < position for cut in self.cuts)

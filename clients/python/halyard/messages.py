@@ -159,7 +159,7 @@ class QuotedSide:
 
 @dataclass(frozen=True)
 class QuoteAnswer:
-    """One entry of a mass quote. Only one that is quoted is final, and has sides."""
+    """One entry of a mass quote. Only one that is quoted is final, and has sides and a position."""
 
     type: Literal["quoted", "reject", "invalid", "unknown"]
     instrument: str
@@ -171,6 +171,8 @@ class QuoteAnswer:
     cause: str | None
     retry_after_ms: int | None
     reason: str | None
+    shard: int | None = None
+    position: int | None = None
 
 
 @dataclass(frozen=True)

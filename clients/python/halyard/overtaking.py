@@ -177,7 +177,8 @@ class Overtaking:
         account = None if request["account"] is None else str(request["account"])
         if kind == "mass_quote":  # It is never sent again, so it fears nothing.
             symbols = [None, *(quote["instrument"].upper() for quote in request["quotes"])]
-            return list(itertools.product(("new", "quote"), (account, None), symbols)), [], None
+            books: list[_Topic] = [("book", account, symbol) for symbol in symbols[1:]]
+            return [*books, *itertools.product(("new", "quote"), (account, None), symbols)], [], None
         symbol = request["instrument"] and request["instrument"].upper()
         if request.get("scope") == "quotes":
             return [], [("quote", account, symbol)], ("quote", account, symbol)

@@ -11,6 +11,7 @@ import time
 from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
+from typing import Any
 
 from . import pings
 from .errors import Cut, HistoryChanged, Invalid, Refused
@@ -18,12 +19,15 @@ from .finder import Finder, Moving, log
 from .generations import Generations
 from .messages import Ack, Fill, Json
 from .overtaking import Overtaking
+from .resends import Resends
+from .saves import SavePoints
 from .scout import Scout
 from .streams import DRIFT_PARTS, Feed, Reports
 from .websocket import Endpoint, WebSocket, require_sendable
 
-_HELD_REPORTS_AT_A_TIME = 256
 _RESUBSCRIBE_S = 1.0
+# How often a feed that goes on without a symbol looks for its new listing.
+_RELISTING_S = 5.0
 # Longer than a takeover, which no other gateway would get through sooner.
 _CUT_OFF_LIMIT_S = 1.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.25
@@ -88,6 +92,8 @@ class Session:
         self.logon = logon
         self.logon_count = 0
         self.overtaking = Overtaking(logon["session"])
+        self.resends = Resends(lambda: self._socket is not None)
+        self.save_points = SavePoints()
         self._finder = Finder(gateways, tls)
         self._generations = Generations()
         self._sends_generations = bool(logon["session"]) and not is_shared
@@ -105,7 +111,7 @@ class Session:
         self._attempts: dict[str, _Attempt] = {}
         self._by_name: dict[ActionName, list[_Attempt]] = {}
         self._feed: Feed | None = None
-        self._feed_request = ""
+        self._feed_request = self._listing_request = ""
         self._feed_started = False
         self._resubscribe_at = math.inf
         self._reached_at = self._pinged_at = self._punctual_since = 0.0
@@ -177,12 +183,13 @@ class Session:
                 return outcome
             await asyncio.sleep(max(outcome.retry_after_s, next(pause)))
 
-    async def await_ack(self, name: ActionName, limit_s: float | None) -> Ack | None:
-        """Sends nothing. The report stream may bring the ack of an attempt in doubt. A logon ends the wait too."""
+    async def await_ack(self, name: ActionName, *until: asyncio.Future[None]) -> Ack | None:
+        """Sends nothing. The report stream may bring the ack of an attempt in doubt."""
         if self._failure:
             raise self._failure
         with self._listening(name, in_doubt=True) as attempt:
-            await asyncio.wait([attempt.outcome], timeout=limit_s)
+            ends: list[asyncio.Future[Any]] = [attempt.outcome, *until]
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
             return attempt.ack
 
     def follow(self, feed: Feed) -> None:
@@ -236,6 +243,10 @@ class Session:
                     self._on_accepted(gateway, socket, message)
                 else:
                     self._on_message(message)
+                if self.save_points.is_run_long():
+                    await self._end_run()
+                elif not socket.has_message():
+                    self.save_points.save_if_due()  # Before any other task can hear an ack or send an order.
         finally:
             pinging.cancel()
             if answered:
@@ -243,6 +254,13 @@ class Session:
             else:
                 self._finder.abandon_logon(socket)
             self._on_left()
+            self.save_points.save_if_due()
+
+    async def _end_run(self) -> None:
+        """Lets the pings out."""
+        self.save_points.save_if_due()
+        await asyncio.sleep(0)
+        self.save_points.begin_run()
 
     def save(self, reports: Reports) -> str:
         return json.dumps({"venue_id": self.logon.get("venue_id"), **reports.save()})
@@ -258,7 +276,7 @@ class Session:
                 self._socket.send(message)
                 self._socket.allow_silence(self._pings.silence_s())
             if time.monotonic() >= self._resubscribe_at:
-                self._subscribe()
+                self._ask_what_is_listed()
 
     def _on_busy(self, socket: WebSocket) -> None:
         self._pings.on_busy()
@@ -298,7 +316,8 @@ class Session:
         self._socket = socket
         self._answer_offer()
         self.logon_count += 1
-        self._wake_those_in_doubt()
+        self.save_points.on_progress()
+        self.resends.on_logon()
         self._reached_at = time.monotonic()
         self._subscribe()
         self._announce()
@@ -342,6 +361,8 @@ class Session:
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
                 self._on_feed_answer(self._feed, message)
+            case "instruments" if self._feed and message["request"] == self._listing_request:
+                self._on_listing(self._feed, message)
             case _ if message.get("request") in self._attempts:
                 self._on_answer(self._attempts[message["request"]], message)
 
@@ -365,16 +386,23 @@ class Session:
     async def _deliver_held(self, held: deque[Json]) -> None:
         while held:
             self._deliver(held.popleft())
-            if len(held) % _HELD_REPORTS_AT_A_TIME == 1:
-                await asyncio.sleep(0)
+            if self.save_points.is_run_long():
+                await self._end_run()
         self._held = None
 
     def _deliver(self, message: Json) -> None:
         if message["type"] == "heartbeat":
+            known = len(self.reports.cursors)
             for shard in message["shards"]:
                 self.reports.on_heartbeat(shard)
-        else:
+            self.save_points.on_progress(is_idle=len(self.reports.cursors) == known)
+            return
+        self.save_points.on_progress()
+        try:
             self.reports.on_message(message)
+        except BaseException:
+            self.save_points.end()  # The cursors may cover a report that its listener didn't take.
+            raise
 
     def _on_heartbeat(self, shards: list[Json], feed: Feed | None) -> None:
         if feed:
@@ -420,6 +448,7 @@ class Session:
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":
             self._feed_started = True
+            self._resubscribe_at = time.monotonic() + _RELISTING_S if feed.unlisted else math.inf
         elif message["type"] == "reject":
             raise ConnectionError("it can't start the feed")
         elif feed.forget():
@@ -428,6 +457,20 @@ class Session:
             log.warning("the subscription was refused, and is tried again: %s", message["reason"])
             self._resubscribe_at = time.monotonic() + _RESUBSCRIBE_S
 
+    def _ask_what_is_listed(self) -> None:
+        self._resubscribe_at = time.monotonic() + (_RELISTING_S if self._feed_started else _RESUBSCRIBE_S)
+        if self._socket:
+            self._listing_request = str(next(self._numbers))
+            self._socket.send(json.dumps({"type": "instruments", "request": self._listing_request}))
+
+    def _on_listing(self, feed: Feed, listing: Json) -> None:
+        listed = {entry["instrument"].upper() for entry in listing["instruments"]}
+        has_changed = not listing.get("missing_shards") and feed.keep_to(listed)
+        if has_changed and feed.unlisted:
+            log.warning("the feed lacks %s until they are listed again", sorted(feed.unlisted))
+        if has_changed or not self._feed_started:
+            self._subscribe()
+
     def _subscribe(self) -> None:
         self._feed_started, self._resubscribe_at = False, math.inf
         if self._feed and self._socket:
@@ -435,7 +478,6 @@ class Session:
             self._socket.send(json.dumps({**self._feed.restart(), "request": self._feed_request}))
 
     def _wake_those_in_doubt(self) -> None:
-        """In the order that they began to wait in."""
         for attempts in self._by_name.values():
             for attempt in attempts:
                 attempt.settle(Setback())

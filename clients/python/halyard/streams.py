@@ -23,14 +23,19 @@ class Cursor:
 
 @dataclass(frozen=True)
 class Undone:
-    """What a cut had the program undo: a shard's acks after a position, in the eras before this one."""
+    """What a cut had the program undo: a shard's acks after a position, of earlier eras or from before it was told."""
 
     shard: int
     position: int
     era: int
+    told_micros: int = 0
 
     def covers(self, ack: Json) -> bool:
-        return bool(ack["shard"] == self.shard and int(ack["position"]) > self.position and ack["era"] < self.era)
+        if ack["shard"] != self.shard or int(ack["position"]) <= self.position:
+            return False
+        # Whatever the clocks say, this client's own request came after the cut was told.
+        may_be_older = self.told_micros and "request" not in ack
+        return bool(ack["era"] < self.era or (may_be_older and int(ack["time_micros"]) < self.told_micros))
 
 
 class Cursors(dict[int, Cursor]):
@@ -62,6 +67,7 @@ class Reports:
         self._first_logon = ""
         self._since_ns: int | None = None
         self._undone: list[Undone] = []
+        self._accepted_micros = 0
         # By shard, an undone ack that the venue has kept, and what has followed it. No cursor covers them yet.
         self._kept: dict[int, list[Json]] = {}
         self._on_ack = on_ack
@@ -86,11 +92,12 @@ class Reports:
         """A copy to save. This one keeps its cursors, so that a program which ignores the cuts is refused again."""
         other = copy.copy(self)
         other.cursors = Cursors(self.cursors)
-        other._undone = self._undone + [Undone(cut["shard"], int(cut["position"]), cut["resume_era"]) for cut in cuts]
+        other._undone = list(self._undone)
         for cut in cuts:
             position, number = int(cut["resume_position"]), int(cut["resume_report_number"])
             shard, seen = cut["shard"], int(cut["position"])
             other.cursors[shard] = Cursor(shard, position, number, cut["resume_era"], seen)
+            other._undone.append(Undone(shard, seen, cut["resume_era"], self._accepted_micros))
         return other
 
     def for_logon(self) -> Json:
@@ -100,6 +107,7 @@ class Reports:
         """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
         now_ns = time.monotonic_ns()
         self._kept.clear()
+        self._accepted_micros = int(accepted.get("time_micros", 0))
         is_deferred = self._defers_start()
         self._shard_count = accepted["shard_count"]
         if not self._first_logon:
@@ -116,7 +124,8 @@ class Reports:
         return bool(self._first_logon) and len(self.cursors) != self._shard_count
 
     def on_heartbeat(self, shard: Json) -> None:
-        self.cursors.advance(shard, int(shard["report_position"]))
+        if shard["shard"] not in self._kept:  # No cursor may pass a report that is still unheard.
+            self.cursors.advance(shard, int(shard["report_position"]))
 
     def on_message(self, message: Json) -> None:
         shard = message["shard"]
@@ -196,6 +205,8 @@ class Feed:
         on_notice: Callable[[Notice], object] | None = None,
     ) -> None:
         self._instruments = list(instruments)
+        # Those whose listing was lost with a shard's history.
+        self.unlisted: set[str] = set()
         self._listener = listener
         self._on_status = on_status
         self._on_notice = on_notice
@@ -211,7 +222,18 @@ class Feed:
         """The request that goes on from what has been delivered."""
         self._events.clear()
         cursors = self._cursors.to_json()
-        return {"type": "subscribe", "instruments": self._instruments, "cursors": cursors, "status": True}
+        # To name none would be to ask for all.
+        symbols = [symbol for symbol in self._instruments if symbol not in self.unlisted] or self._instruments
+        return {"type": "subscribe", "instruments": symbols, "cursors": cursors, "status": True}
+
+    def keep_to(self, listed: set[str]) -> bool:
+        """Returns whether that changes the next request, which then starts with snapshots."""
+        unlisted = {symbol for symbol in self._instruments if symbol.upper() not in listed}
+        if unlisted == self.unlisted:
+            return False
+        self.unlisted = unlisted
+        self.forget()
+        return True
 
     def forget(self) -> bool:
         """Makes the next request start with snapshots. Returns False if it would have anyway."""

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import secrets
 import time
+from collections.abc import Hashable
 from dataclasses import replace
 
 from .errors import Invalid, Rejected, Unanswered
@@ -38,13 +39,16 @@ class Submission:
         self._in_flight = False
         self._in_doubt = False
 
-    async def run(self, shard: int) -> Ack:
+    async def run(self, shard: int | None) -> Ack:
         """Goes on until it is cancelled, if the action is in doubt or is one that is retried."""
-        ack = await self._get_ack(shard)
+        try:
+            ack = await self._get_ack(shard)
+        finally:
+            self._session.resends.leave(self._place.serial)
         repeat = ack.repeat if ack.attempt_tag is None else ack.attempt_tag != self._tag
         return ack if ack.repeat == repeat else replace(ack, repeat=repeat)
 
-    async def _get_ack(self, shard: int) -> Ack:
+    async def _get_ack(self, shard: int | None) -> Ack:
         pause, overtaking = pauses(), self._session.overtaking
         while self._deadline_ns is None or time.monotonic_ns() < self._deadline_ns:
             if overtaking.is_overtaken(self._place):
@@ -61,8 +65,8 @@ class Submission:
                 overtaking.set_delayed(self._place, True)
             wait_s = max(outcome.retry_after_s, next(pause))
             if self._in_doubt:
-                # Without a gateway it waits for the logon, so that the resends keep their order.
-                if ack := await self._session.await_ack(self._name, None if self._session.away_for_s() else wait_s):
+                turn = self._session.resends.turn_for(self._place.serial, self._lane(shard), wait_s)
+                if ack := await self._session.await_ack(self._name, turn):
                     return ack
             elif self._retries_rejected() and time.monotonic() + wait_s <= self._last_retry_s:
                 await asyncio.sleep(wait_s)
@@ -79,10 +83,14 @@ class Submission:
             return Unanswered(f"it may have been sequenced ({self._session.last_problem})", self._name[2])
         return Rejected(str(self._last_reject.cause), self._name[2], self._last_reject.retry_after_s)
 
+    def _lane(self, shard: int | None) -> Hashable:
+        """A cancel waits for no other action."""
+        return self if self._is_cancel else shard
+
     def _retries_rejected(self) -> bool:
         return self._retry_rejected or (self._is_cancel and self._session.away_for_s() < _LONGEST_MOVE_S)
 
-    async def _attempt(self, shard: int) -> Ack | Setback:
+    async def _attempt(self, shard: int | None) -> Ack | Setback:
         socket = self._session.socket_for(shard)
         if not socket or self._session.overtaking.would_pass_a_resend(self._place):
             return Setback("unreachable")
@@ -90,6 +98,7 @@ class Submission:
             return Setback("overload")
         deadline = {} if self._deadline_ns is None else self._session.deadline_fields(self._deadline_ns)
         self._in_flight = True
+        self._session.resends.on_sent(self._place.serial, self._lane(shard))
         self._session.overtaking.on_sent(self._place)
         request = self._request | deadline | self._session.overtaking.ref_fields(self._place)
         try:
@@ -104,10 +113,11 @@ class Submission:
 
     async def _listen(self, limit_s: float | None) -> Ack:
         """Sends no more. Only the report stream can still settle it."""
+        self._session.resends.leave(self._place.serial)
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(limit_s):
                 while self._in_doubt:
-                    if ack := await self._session.await_ack(self._name, None):
+                    if ack := await self._session.await_ack(self._name):
                         return ack
         raise self.failure()
 

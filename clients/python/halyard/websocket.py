@@ -75,6 +75,10 @@ class WebSocket:
     def unsent_bytes(self) -> int:
         return self._writer.transport.get_write_buffer_size()
 
+    def has_message(self) -> bool:
+        """Whether receive would end without waiting."""
+        return any(isinstance(event, TextMessage) and event.message_finished for event in self._events)
+
     async def receive(self) -> str:
         message = ""
         while True:

@@ -51,6 +51,7 @@ class ScriptedGateway:
         self.ages_micros: list[int] = []
         self.offers_from_every_shard = True
         self.on_logon: Callable[[Peer], object] = self.accept
+        self.on_request: Callable[[Json], object] = lambda request: None
         self._peers: list[Peer] = []
         self._reports = 0
 
@@ -143,3 +144,4 @@ class ScriptedGateway:
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
         elif request["type"] != "ping":
             self.requests.append(request)
+            self.on_request(request)

@@ -227,6 +227,66 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(await self.break_and_ack(ids[-1]), ids)
         self.assertEqual([end.client_id for end in await ends], ids)
 
+    async def test_resends_that_are_rejected_keep_their_order_however_the_rejects_come(self) -> None:
+        ids = [f"o{n}" for n in range(10)]
+        ends = await self.send(*map(self.new, ids))
+        self.gateway.drop()
+        await until(lambda: len(self.gateway.requests) == 20)
+
+        for index in range(19, 10, -1):
+            self.refuse(index, "reject")
+        await asyncio.sleep(0.1)
+        self.refuse(10, "reject")
+        await until(lambda: len(self.gateway.requests) == 30)
+
+        self.assertEqual(self.gateway.ids()[20:], ids)
+        for client_id in ids:
+            self.gateway.ack(client_id)
+        await ends
+
+    async def test_a_cancel_is_resent_while_an_earlier_order_has_no_answer(self) -> None:
+        ends = await self.send(self.new("a"), self.client.cancel(1, "X", "z", client_id="c"))
+        self.refuse(1, "unknown")
+        await until(lambda: len(self.gateway.requests) == 3)
+        self.gateway.ack("a")
+        self.gateway.ack("c")
+
+        self.assertEqual([type(end) for end in await ends], [Ack, Ack])
+
+    async def test_a_quote_is_rejected_while_an_order_of_its_book_is_in_doubt(self) -> None:
+        ends = await self.send(self.new("a"))
+        self.refuse(0, "unknown")
+        await until(lambda: len(self.gateway.requests) == 2)
+
+        with self.assertRaises(Rejected):
+            await self.client.mass_quote(1, [Quote(instrument="x", bid_price=1, bid_quantity=1)])
+        self.gateway.ack("a")
+        await ends
+
+    async def test_an_order_for_a_new_symbol_keeps_its_place(self) -> None:
+        self.gateway.listing = [*self.gateway.listing, {**self.gateway.listing[0], "instrument": "Y"}]
+        ends = await self.send(self.client.new(1, "Y", "buy", 1, 1, client_id="first"), self.new("second"))
+
+        self.assertEqual(self.gateway.ids(), ["first", "second"])
+        self.refuse(0, "invalid")
+        self.gateway.ack("second")
+        await ends
+
+    async def test_a_long_run_of_failed_actions_never_leads_to_the_order_of_a_reused_id(self) -> None:
+        placed = await self.send(self.new("a0"))
+        self.gateway.ack("a0")
+        await placed
+        for n in range(40):
+            await self.refused(self.replace(f"a{n}", f"a{n + 1}"), "reject")
+        for reused in ("a2", "a35"):
+            await self.refused(self.replace("z", reused), "reject")
+
+        await self.refused(self.client.cancel(1, "X", "a40"), "invalid")
+
+        told = self.chains()[-1].split()
+        self.assertEqual((told[0], told[-1]), ("a40", "a0"))
+        self.assertFalse({"a2", "a35", "z"} & set(told))
+
     async def test_ids_from_an_earlier_program_may_name_one_order(self) -> None:
         ends = await self.send(self.replace("old", "first"), self.replace("older", "second"))
 

@@ -35,6 +35,9 @@ class ScriptedSocket:
             if answer := self.answer():
                 self._inbox.put_nowait(answer | {"request": request["request"]})
 
+    def has_message(self) -> bool:
+        return False
+
     async def receive(self) -> bytes:
         try:
             async with asyncio.timeout(0.05):

@@ -1,0 +1,32 @@
+"""When a program should store its cursors, and when a long run of reports must let other tasks have a turn."""
+
+import time
+from collections.abc import Callable
+
+# Heartbeats move the cursors too. Saving that only shortens the search after a restart.
+_IDLE_INTERVAL_S = 10.0
+_LONGEST_RUN_S = 0.02
+
+
+class SavePoints:
+    def __init__(self) -> None:
+        self.on_save: Callable[[], object] = lambda: None
+        self._is_due = self._has_ended = False
+        self._saved_at = self._run_began_at = time.monotonic()
+
+    def on_progress(self, is_idle: bool = False) -> None:
+        self._is_due |= not is_idle or time.monotonic() - self._saved_at >= _IDLE_INTERVAL_S
+
+    def save_if_due(self) -> None:
+        if self._is_due and not self._has_ended:
+            self._is_due, self._saved_at = False, time.monotonic()
+            self.on_save()
+
+    def end(self) -> None:
+        self._has_ended = True
+
+    def begin_run(self) -> None:
+        self._run_began_at = time.monotonic()
+
+    def is_run_long(self) -> bool:
+        return time.monotonic() - self._run_began_at > _LONGEST_RUN_S
