@@ -232,11 +232,17 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_symbol_is_invalid_only_if_every_shard_was_heard(self) -> None:
         self.north.missing_shards = [{"shard": 1}]
         client = await self.connect()
+        with self.assertRaises(Rejected):
+            await client.instrument("Y")
+        self.north.on_request = lambda request: self.north.send({**request, "type": "reject", "cause": "unreachable"})
         with self.assertRaises(Rejected) as raised:
             await client.new(1, "Y", "buy", 1, 1, client_id="a")
         self.assertEqual(raised.exception.client_id, "a")
 
         self.north.missing_shards = []
+        with self.assertRaises(Invalid):
+            await client.instrument("Y")
+        self.north.on_request = lambda request: self.north.send({**request, "type": "invalid", "reason": "unlisted"})
         with self.assertRaises(Invalid):
             await client.new(1, "Y", "buy", 1, 1)
 

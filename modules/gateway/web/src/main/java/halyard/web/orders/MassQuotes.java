@@ -158,8 +158,11 @@ public final class MassQuotes {
         Instrument instrument = Objects.requireNonNull(entry.instrument);
         QuotedSide offer = QuotedSide.of(event.result);
         int epoch = event.epoch;
+        int shard = core.shardOf(event.action.instrument).index;
+        long position = event.position;
         long bidSequence = event.result.sequence - 1;
         entry.end("quoted", out -> {
+            out.integer("shard", shard).wide("position", position);
             out.integer("epoch", epoch).wide("sequence", bidSequence).flag("repeat", entry.repeat);
             Objects.requireNonNull(entry.bid).write(out.object("bid"), instrument);
             offer.write(out.object("offer"), instrument);
