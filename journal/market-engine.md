@@ -22,8 +22,7 @@ The engine now has every rule, and [clients reach them](order-terms.md).
 - **One matcher.** A second one for instruments with rules would have left the plain path alone, but stated priority twice. Plain instruments share one empty `Market`.
 - **An order's record** is still 112 bytes. Terms take 48 more, named by half a word that was free. A quote is one bit, and lies in the index under its side.
 - **Parked stops** are ordinary records in a second pair of ladders, and a call's market orders have the rank 0. So views, sweeps and checkpoints needed little.
-- **Risk use is counted from a firm's first limit.** The rulebook counted all of today's trades. That is a row for every account and instrument that trades, on venues that never set a limit or end a day.
-  A default of no limit starts the count. The reference book was changed to agree.
+- **Every firm's trades are counted,** within a fixed room for firms without limits. Counting only from a firm's first limit [gave wrong answers](bugs/first-limit-ignores-position.md).
 - **The clock** is the highest stamp, but goes back to one that is over a minute behind. A cap on each batch's advance lost: batches are so frequent that it caps nothing,
   and a venue that was down must jump. A primary whose clock is far ahead can still expire orders early.
 - **Ticks** are worked out from the matched state, so a takeover hands nothing over.
@@ -32,11 +31,11 @@ The engine now has every rule, and [clients reach them](order-terms.md).
 | --- | --- | --- |
 | a book's stops; its good-till-date orders | 200,000 each | `REFUSED_TOO_MANY` |
 | its hidden peaks | 400,000 | the same |
-| a shard's rows of risk use, 64 bytes each | 4 million | the same |
+| a shard's rows of risk use, 64 bytes each | 134 million | the same |
 | risk limits, and blocks, of firms and of operators | 100,000 each | declined |
 
 A shard also takes 100,000 protections, whose windows are at most 60 s. Terms and rows are outside the memory budget's count of orders, and spill as other pages do.
-A `fok` that fails only because of reserves, or with `cancel_resting`, walks the book each time: surveys don't cover it.
+These bounds are for one book, so the primary also [paces orders by what they could set off](bugs/iceberg-sweeps-stall-shard.md).
 
 ## Evidence
 

@@ -177,7 +177,7 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** Sets a limit, or with null removes it. With {@link #EVERY} account, it is the firm's default. A firm's trades count from its first one on. */
+    /** Sets a limit, or with null removes it. With {@link #EVERY} account, it is the firm's default. */
     record LimitRisk(
             Authority by,
             int firm,
