@@ -60,3 +60,11 @@ goes unseen.
 Without it, a simulated shard acked nothing for 357 ms after a takeover. We blamed retries that came in waves, but jitter changed nothing (368 ms).
 The fair rate had dipped to 1 a second, and the gateway kept charging the session for that long after the rate was back at 4 million. A
 session's debt is now capped by the present rate.
+
+## One save point
+
+Cursors move at every report, so a program that saves them only with fills loses or repeats the rest. The library therefore says when to save:
+before a shard's first order can leave, and after each run of reports. The program commits the cursors with all that it has heard since the last time.
+Acks are handed over after that commit, so no program acts on one whose loss its cursors would hide. After a listener's exception nothing is saved.
+
+A save with every report would be as safe, but costs a commit for each. A cut is committed by the program's own handler, because only that knows when the undoing is done.

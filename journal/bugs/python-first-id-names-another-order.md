@@ -10,6 +10,6 @@ The model tester showed the like where the ID was used again over HTTP, which th
 **Fix.** A first one withdrew that ID after any reuse that the client saw. It missed the others, and lost an order after a move.
 Now `ref_id` always goes as it was given, with `earlier_ids` and `first_id` behind it, and [the primary](../order-names.md) decides.
 
-**Cost.** The library needs a gateway of 0.3.0. Of a run of over 30 failed actions, the older ones aren't checked for a reuse.
+**Cost.** The library needs a gateway of 0.3.0. Of a run of over 30 failed actions, the older IDs aren't sent, so the venue doesn't check them for a reuse. An ID that isn't sent can't lead to another order, and the chain still ends at its own first ID.
 
 **Test.** `test_resends.py`, and the web's `ChainsTest.aRequestCanTellOfActionsThatFailedAtAnotherGateway` and the one after it.
