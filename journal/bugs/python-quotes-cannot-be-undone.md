@@ -10,4 +10,4 @@
 
 **Cost.** Two more fields, which a gateway of 0.3.0 leaves out.
 
-**Test.** `test_market.py`.
+**Test.** The web's `MarketTest.aMassQuotesEntriesAreAnsweredOneByOneAndAgainAtAnotherGateway`.

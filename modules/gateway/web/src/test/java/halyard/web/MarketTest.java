@@ -97,6 +97,10 @@ class MarketTest extends VenueTest {
             JsonNode again = stream.await(message -> message.has("quotes"));
             assertHas(again, "{'request':'7'}");
             assertHas(again.at("/quotes/0"), "{'type':'quoted','sequence':'1','repeat':true}");
+            assertThat(again.at("/quotes/0/position").asLong())
+                    .isPositive()
+                    .isEqualTo(first.at("/0/position").asLong());
+            assertThat(again.at("/quotes/0/shard")).isEqualTo(first.get(0).get("shard"));
         }
         north.post("/v1/quotes", quotes.replace("I7", "i6")).refuses(400, "only once");
         rival.post("/v1/quotes", quotes).refuses(400, "not the firm's");
