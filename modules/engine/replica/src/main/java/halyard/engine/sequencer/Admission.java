@@ -31,7 +31,7 @@ public final class Admission implements MatcherView.Answers {
     private final HeldAttempts held;
     private final Fences fences;
     private final Generations generations;
-    private final HeldAttempts.Judge settleHeld = this::settleHeld;
+    private final HeldAttempts.Judge settleHeld = (attempt, nowNs) -> settleHeld(attempt);
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
     private int openEpoch;
@@ -72,7 +72,7 @@ public final class Admission implements MatcherView.Answers {
         }
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
-            if (refuseIfDue(attempt, nowNs)) {
+            if (refuseIfDue(attempt)) {
                 continue;
             }
             if (!fences.admits(attempt, nowNs)) {
@@ -100,7 +100,7 @@ public final class Admission implements MatcherView.Answers {
             held.lineUp(attempt);
             if (ref == IdState.PENDING) {
                 attempt.isHeld = false;
-                refuseUnanswered(attempt, own, nowNs);
+                refuseUnanswered(attempt, own);
             } else {
                 ids.onAnswer(attempt, own, ref);
                 attempt.isHeld = own != IdState.SEQUENCED && !settleOutOfTurn(attempt, nowNs);
@@ -209,8 +209,8 @@ public final class Admission implements MatcherView.Answers {
     }
 
     /** It waits for any answer that is on its way, which could otherwise take the attempt for its own repeat. */
-    private boolean settleHeld(Attempt attempt, long nowNs) {
-        if (refuseIfDue(attempt, nowNs) || (!attempt.isAsked && settle(attempt))) {
+    private boolean settleHeld(Attempt attempt) {
+        if (refuseIfDue(attempt) || (!attempt.isAsked && settle(attempt))) {
             return true;
         }
         askIfInDoubt(attempt);
@@ -220,7 +220,7 @@ public final class Admission implements MatcherView.Answers {
     /** A held cancel passes what is ahead of it just as a new one would, since that may wait long for the disk. */
     private boolean settleOutOfTurn(Attempt attempt, long nowNs) {
         boolean passes = sequencer.hasRoom(true) && !isBehindHeld(attempt.action, nowNs);
-        return passes ? settleHeld(attempt, nowNs) : refuseIfDue(attempt, nowNs);
+        return passes ? settleHeld(attempt) : refuseIfDue(attempt);
     }
 
     private void askIfInDoubt(Attempt attempt) {
@@ -237,7 +237,7 @@ public final class Admission implements MatcherView.Answers {
         }
     }
 
-    private boolean refuseIfDue(Attempt attempt, long nowNs) {
+    private boolean refuseIfDue(Attempt attempt) {
         int epoch = attempt.epoch;
         if (epoch != openEpoch || !sequencer.isReadyIn(epoch)) {
             boolean ended = epoch != 0 && (epoch < replication.epoch() || replication.hasHandedOver());
@@ -279,10 +279,10 @@ public final class Admission implements MatcherView.Answers {
     }
 
     /** A resubmission that may have an outcome gets no reject, so that its gateway answers "unknown". */
-    private void refuseUnanswered(Attempt attempt, IdState own, long nowNs) {
+    private void refuseUnanswered(Attempt attempt, IdState own) {
         if (!attempt.resubmission || own != IdState.PENDING) {
             attempt.reject(RejectCause.OVERLOAD);
-        } else if (!refuseIfDue(attempt, nowNs)) {
+        } else if (!refuseIfDue(attempt)) {
             attempt.onRefused();
             if (!attempt.action.kind.isUrgent()) {
                 attempt.from.direct.undecided(attempt.number);
