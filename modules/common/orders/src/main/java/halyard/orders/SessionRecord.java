@@ -10,11 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param reportNumber of its last report, or 0
  * @param lastReportPosition none of its reports lies past this. For session 0, none of its firm's.
  * @param firmHasFormerNotes whether a release before 0.3.0 kept any of the firm's marks or names among the shard's actions
+ * @param namesHolders whether the shard has {@link FeatureLevel#SESSION_HOLDERS}. Only an answer to a gateway says so.
  */
 public record SessionRecord(
-        long position, long reportNumber, long lastReportPosition, boolean firmHasFormerNotes, List<Stored> values) {
+        long position,
+        long reportNumber,
+        long lastReportPosition,
+        boolean firmHasFormerNotes,
+        List<Stored> values,
+        boolean namesHolders) {
     /** The most records that one message may read or write. */
     public static final int MAX_IN_A_MESSAGE = 2048;
+
+    private static final int HAS_FORMER_NOTES = 1;
+    private static final int NAMES_HOLDERS = 2;
 
     /** A value, with the position, epoch and time of the entry that set it. */
     public record Stored(SessionValue value, long position, int epoch, long timeMicros) {
@@ -30,20 +39,44 @@ public record SessionRecord(
         }
     }
 
+    public SessionRecord(
+            long position,
+            long reportNumber,
+            long lastReportPosition,
+            boolean firmHasFormerNotes,
+            List<Stored> values) {
+        this(position, reportNumber, lastReportPosition, firmHasFormerNotes, values, false);
+    }
+
     public static SessionRecord read(ByteReader in) {
+        long position = in.readVarLong();
+        long reportNumber = in.readVarLong();
+        long lastReportPosition = in.readVarLong();
+        int flags = in.readByte();
         return new SessionRecord(
-                in.readVarLong(),
-                in.readVarLong(),
-                in.readVarLong(),
-                in.readByte() != 0,
-                EncodedLists.readCounted(in, Stored::read));
+                position,
+                reportNumber,
+                lastReportPosition,
+                (flags & HAS_FORMER_NOTES) != 0,
+                EncodedLists.readCounted(in, Stored::read),
+                (flags & NAMES_HOLDERS) != 0);
+    }
+
+    public SessionRecord atLevel(int featureLevel) {
+        return new SessionRecord(
+                position,
+                reportNumber,
+                lastReportPosition,
+                firmHasFormerNotes,
+                values,
+                featureLevel >= FeatureLevel.SESSION_HOLDERS);
     }
 
     public void write(ByteWriter out) {
         out.writeVarLong(position);
         out.writeVarLong(reportNumber);
         out.writeVarLong(lastReportPosition);
-        out.writeByte(firmHasFormerNotes ? 1 : 0);
+        out.writeByte((firmHasFormerNotes ? HAS_FORMER_NOTES : 0) | (namesHolders ? NAMES_HOLDERS : 0));
         EncodedLists.writeCounted(values, Stored::write, out);
     }
 

@@ -72,7 +72,7 @@ class MoveTest extends SharedVenue {
                 }
 
                 assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo(PASSED);
-                answerOnceShardIsBack(old, "late").has("35=5|58=" + PASSED);
+                answerOnceShardIsBack(old, "late").has("35=5").says("a later connection");
                 enter(next, "second");
             }
         }

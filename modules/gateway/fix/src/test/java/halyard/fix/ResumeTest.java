@@ -8,7 +8,9 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import halyard.fix.resume.Answered;
 import halyard.fix.resume.Mark;
+import halyard.fix.resume.Writer;
 import halyard.orders.SessionValue;
 import halyard.orders.Site;
 import java.util.List;
@@ -328,11 +330,21 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void theLargestMarkFitsARecordAndReadsBack() {
-        var mark = new Mark(Long.MAX_VALUE / 4, Long.MAX_VALUE / 4 - 2_000_000, 1L << 40, 1L << 40, true, 1L << 40);
+        var mark = new Mark(
+                Long.MAX_VALUE / 4,
+                Long.MAX_VALUE / 4 - 2_000_000,
+                1L << 40,
+                1L << 40,
+                true,
+                1L << 52,
+                new Writer(1L << 52, Long.MAX_VALUE / 4),
+                new Answered(1L << 40, 1L << 48));
 
         var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
-        assertThat(Mark.parse("~1.2s.a.5")).as("as 0.1.0 stored it").isEqualTo(new Mark(100, 90, 5, 0, false, 0));
+        assertThat(Mark.parse("~1.2s.a.5"))
+                .as("as 0.1.0 stored it")
+                .isEqualTo(new Mark(100, 90, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE));
     }
 
     @Test

@@ -119,6 +119,9 @@ public final class MatchedState {
 
     public byte[] recordsOf(List<Integer> keys) {
         return EncodedLists.encode(
-                keys.stream().map(key -> sessions.of(key, position)).toList(), SessionRecord::write);
+                keys.stream()
+                        .map(key -> sessions.of(key, position).atLevel(featureLevel))
+                        .toList(),
+                SessionRecord::write);
     }
 }

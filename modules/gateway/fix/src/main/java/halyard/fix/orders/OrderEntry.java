@@ -162,9 +162,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     public void close() {
-        if (marks.owesWithdrawal()) {
-            marks.advance(false);
-        }
+        marks.finishWithdrawals();
         session.close();
         orders.clear();
         heldReports.clear();

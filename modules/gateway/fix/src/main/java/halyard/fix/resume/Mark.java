@@ -13,9 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
+ * @param writer like {@code answered}, it is stored from feature level 7 on
  */
 public record Mark(
-        long position, long rebuildFrom, long firstUnanswered, long ceiling, boolean changeUntold, long replays) {
+        long position,
+        long rebuildFrom,
+        long firstUnanswered,
+        long ceiling,
+        boolean changeUntold,
+        long replays,
+        Writer writer,
+        Answered answered) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -30,12 +38,12 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, position, 1, 0, false, 0);
+        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
     }
 
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String text) {
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,5}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,9}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -49,14 +57,40 @@ public record Mark(
                 numbers[2],
                 ceiling,
                 text.startsWith(CHANGE_UNTOLD),
-                numbers.length > 4 ? numbers[4] : 0);
+                numbers.length > 4 ? numbers[4] : 0,
+                numbers.length > 6 ? new Writer(numbers[5], numbers[6]) : Writer.UNKNOWN,
+                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays);
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered);
+    }
+
+    /** It then confirms no more than {@code earlier} did. */
+    Mark backTo(Mark earlier, boolean hasHistoryChanged) {
+        return new Mark(
+                Math.min(position, earlier.position),
+                Math.min(rebuildFrom, earlier.rebuildFrom),
+                Math.min(firstUnanswered, earlier.firstUnanswered),
+                ceiling,
+                changeUntold || earlier.changeUntold || hasHistoryChanged,
+                replays,
+                writer,
+                earlier.answered);
     }
 
     public String text() {
+        return String.join(
+                ".",
+                textOfLevel6(),
+                Long.toString(writer.logonMicros(), RADIX),
+                Long.toString(writer.firstPosition(), RADIX),
+                Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
+                Long.toString(answered.beforeMillis(), RADIX));
+    }
+
+    /** Release 0.3.0 reads no more than this. */
+    String textOfLevel6() {
         return String.join(
                 ".",
                 changeUntold ? CHANGE_UNTOLD : PLAIN,

@@ -10,8 +10,10 @@ import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One session's mark on one shard. It is in the session's record or, until one is written there, among the {@link FormerMarks}. */
@@ -33,6 +35,12 @@ final class MarkStore {
     // The last mark that was sent, which need not be parsed when it comes back.
     private @Nullable Mark written;
     private String writtenText = "";
+    /** The slot's version when it was last seen to hold a mark of this connection's. */
+    private long ownVersion;
+    /** Sent for {@link #sentVersion}. One whose write has failed may be taken all the same. */
+    private final Set<String> sentTexts = new HashSet<>();
+
+    private long sentVersion;
 
     MarkStore(SessionContext context, Session session, int shard) {
         this.context = context;
@@ -82,8 +90,34 @@ final class MarkStore {
     /** If another connection has written meanwhile, this comes to nothing, and that one's mark is the latest. */
     void write(Mark mark) {
         written = mark;
-        writtenText = mark.text();
+        writtenText = textOf(mark);
+        if (sentVersion != slot.version() + 1) {
+            sentVersion = slot.version() + 1;
+            sentTexts.clear();
+        }
+        sentTexts.add(writtenText);
         slot.write(writtenText);
+    }
+
+    /** Whether the latest mark is one of this connection's. */
+    boolean isOwn() {
+        if (slot.version() == sentVersion && sentTexts.contains(slot.text())) {
+            ownVersion = sentVersion;
+        }
+        return slot.version() == ownVersion;
+    }
+
+    /** Whether that is the latest mark, and no write that is in doubt can replace it. */
+    boolean holds(Mark mark) {
+        return slot.version() >= sentVersion && textOf(mark).equals(slot.text());
+    }
+
+    void readAgain() {
+        slot.read();
+    }
+
+    private String textOf(Mark mark) {
+        return record().namesHolders() ? mark.text() : mark.textOfLevel6();
     }
 
     private boolean findFormer() {

@@ -6,10 +6,8 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.session.GenerationOffer;
 import halyard.gateway.core.session.Session;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +40,7 @@ public final class Marks {
     private final @Nullable GenerationOffer offer;
 
     private long searchEndsNs = NEVER;
-    private boolean begun;
-    private boolean isNew;
-    private long firstUnanswered = 1;
+    private @Nullable Origin origin;
     private long firstNumber;
     private long ceiling;
     private long receipts;
@@ -53,7 +49,10 @@ public final class Marks {
     // The MsgSeqNums of the last TestRequest for a receipt, and of the last that was answered.
     private long askedNumber;
     private long confirmedNumber;
-    private boolean withdrawn;
+    /** The Logon's answer has skipped numbers, and the client has yet to ask for them. It may be dropping all that follows. */
+    private boolean isBehindGap;
+
+    private boolean hasRejectedAReport;
     private long periodNs = PERIOD_NS;
 
     public Marks(SessionContext context, Session session, Orders orders) {
@@ -90,7 +89,7 @@ public final class Marks {
                 shards.get(i).advance(loggedOn);
             }
         }
-        if (!begun && isSearchOver()) {
+        if (origin == null && isSearchOver()) {
             begin();
             context.stir().run();
         }
@@ -124,7 +123,7 @@ public final class Marks {
     }
 
     public boolean areNew() {
-        return isNew && shards.stream().allMatch(shard -> shard.last() == null);
+        return origin().isNew() && shards.stream().allMatch(shard -> shard.last() == null);
     }
 
     public boolean areSettled() {
@@ -133,11 +132,23 @@ public final class Marks {
 
     /** The first of the client's messages whose answer an earlier connection may have lost. */
     public long firstUnanswered() {
-        return firstUnanswered;
+        return origin().firstUnanswered();
+    }
+
+    /** Whether the client has confirmed the answer to this request from before the Logon. */
+    public boolean isAnswered(long number, long firstSentMillis) {
+        return origin().answered().covers(number, firstSentMillis);
+    }
+
+    /** Whether a later connection has the session. */
+    public boolean areTakenOver() {
+        return shards.stream().anyMatch(ShardCursor::isReplaced);
     }
 
     /** Call it before the Logon is answered. After that the client may have moved, and this must not outrank its next connection. */
-    public void takeGeneration() {
+    public void takeSession() {
+        Origin loggedOn = origin().afterLogon(context.core().venueMicros(session));
+        shards.forEach(shard -> shard.begin(loggedOn));
         if (offer != null) {
             session.generations.assign(offer.take());
         }
@@ -149,6 +160,8 @@ public final class Marks {
                 .mapToLong(ShardCursor::firstNumber)
                 .reduce(context.logon().firstNumberOfAnswers(0), Math::max);
         ceiling = firstNumber + MIN_HEADROOM;
+        isBehindGap = context.logon().hidesNextExpected()
+                && firstNumber > context.logon().number();
         return firstNumber;
     }
 
@@ -185,24 +198,28 @@ public final class Marks {
         }
     }
 
-    public void onTestAnswered(CharSequence id) {
-        if (awaitsReceipt && receiptId().contentEquals(id)) {
+    public void onTestAnswered(CharSequence id, long sentMillis) {
+        if (awaitsReceipt && !isBehindGap && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
             confirmedNumber = askedNumber;
-            withdrawn = false;
-            shards.forEach(ShardCursor::onReceipt);
+            shards.forEach(shard -> shard.onReceipt(sentMillis, !hasRejectedAReport));
+        }
+    }
+
+    /** The client's engine has kept a report from its application, so the next logon must replay it. */
+    public void onReportRejected(long number) {
+        hasRejectedAReport = true;
+        if (number < confirmedNumber) {
+            withdrawReceipts();
         }
     }
 
     /** Some engines answer a TestRequest that lies behind a gap. That is no receipt for what they then ask for. */
     public void onResendRequest(long first) {
+        isBehindGap &= first > firstNumber;
         if (first < confirmedNumber) {
-            confirmedNumber = 0;
-            withdrawn = true;
-            awaitsReceipt = false;
-            receipts++;
-            shards.forEach(ShardCursor::withdrawReceipts);
+            withdrawReceipts();
         } else if (awaitsReceipt && first < askedNumber) {
             receipts++;
             askedNs = context.core().awakeNs() - ASK_AGAIN_NS;
@@ -211,7 +228,26 @@ public final class Marks {
 
     /** Whether the journal may still have a mark from a receipt that has turned out false. */
     public boolean owesWithdrawal() {
-        return withdrawn && shards.stream().anyMatch(ShardCursor::hasWork);
+        return shards.stream().anyMatch(ShardCursor::owesWithdrawal);
+    }
+
+    /** For a connection that has ended. It goes on by itself until the journal has every withdrawal. */
+    public void finishWithdrawals() {
+        shards.stream().filter(ShardCursor::owesWithdrawal).forEach(shard -> shard.advance(false));
+        if (owesWithdrawal()) {
+            context.server().stir(this::finishWithdrawals);
+        }
+    }
+
+    private void withdrawReceipts() {
+        confirmedNumber = 0;
+        awaitsReceipt = false;
+        receipts++;
+        shards.forEach(ShardCursor::withdrawReceipts);
+    }
+
+    private Origin origin() {
+        return Objects.requireNonNull(origin);
     }
 
     private boolean isSearchOver() {
@@ -226,32 +262,15 @@ public final class Marks {
     }
 
     private void begin() {
-        begun = true;
-        // A shard that was away at a reset has a number of the old series, so the latest counts, and not the highest.
-        Optional<Mark> latest = shards.stream()
-                .map(ShardCursor::last)
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(MarkStore.Stored::timeMicros))
-                .map(MarkStore.Stored::mark);
-        // A client whose numbers have started again must not be asked for messages by the old ones.
-        firstUnanswered = latest.map(Mark::firstUnanswered)
-                .filter(number -> number <= context.logon().number())
-                .orElse(1L);
+        List<MarkStore.Stored> found =
+                shards.stream().map(ShardCursor::last).filter(Objects::nonNull).toList();
         boolean mayHaveLostAll = context.logon().number() > 1
                 && IntStream.range(0, shards.size())
                         .anyMatch(shard -> context.core().era(shard) > 0);
-        isNew = latest.isEmpty() && areAllSearched() && !mayHaveLostAll;
-        long earlierReplays = shards.stream()
-                .map(ShardCursor::last)
-                .filter(Objects::nonNull)
-                .mapToLong(last -> last.mark().replays())
-                .max()
-                .orElse(0);
-        // The time orders only two ReplayAlls that reached no shard in common.
-        long replays = context.logon().replaysAll()
-                ? Math.max(earlierReplays + 1, context.core().venueMicros(session))
-                : earlierReplays;
-        shards.forEach(shard -> shard.begin(isNew, firstUnanswered, replays));
+        boolean isNew = found.isEmpty() && areAllSearched() && !mayHaveLostAll;
+        origin = Origin.of(
+                context.logon(), found, areAllSearched(), isNew, context.core().venueMicros(session));
+        shards.forEach(shard -> shard.begin(origin()));
     }
 
     /** It names the logon too, so that an answer which was meant for an earlier one confirms nothing. */

@@ -16,13 +16,12 @@ import org.jspecify.annotations.Nullable;
  * the last, and leaves a new session with one before its first order. The reports then start from that mark.
  */
 public final class ShardCursor {
-    /** What only all the shards' marks together can tell. */
-    private record Origin(boolean isNew, long firstUnanswered, long replays) {}
-
     /** The furthest back that a broken replay goes for the sake of open orders. Also how stale an idle session's mark gets. */
     private static final long REBUILD_POSITIONS = 2_000_000;
 
     private static final long REPLAY_WAIT_NS = 400_000_000;
+    /** How often a connection with nothing to confirm looks whether it has been replaced. */
+    private static final long LOOK_NS = 2_000_000_000L;
 
     private final SessionContext context;
     private final Session session;
@@ -56,6 +55,10 @@ public final class ShardCursor {
 
     private boolean unwritten;
     private long firstNumber;
+    private long lookedNs;
+    private boolean isReplaced;
+    /** A receipt has turned out false, and the journal may still have its mark. */
+    private boolean owesWithdrawal;
 
     ShardCursor(SessionContext context, Session session, Orders orders, int shard) {
         this.orders = orders;
@@ -85,13 +88,22 @@ public final class ShardCursor {
     }
 
     /** Lets it write its mark again. Only a session that is known to be new starts from now where it has no mark. */
-    void begin(boolean isNew, long firstUnanswered, long replays) {
-        origin = new Origin(isNew, firstUnanswered, replays);
+    void begin(Origin found) {
+        origin = found;
+    }
+
+    /** Whether another connection has taken the mark over. This one then confirms nothing more. */
+    boolean isReplaced() {
+        return isReplaced;
+    }
+
+    boolean owesWithdrawal() {
+        return owesWithdrawal;
     }
 
     /** Whether it has turned out to know of a ReplayAll that the shards which answered sooner had missed. */
     boolean knowsOfMissedReplay() {
-        return origin != null && atLogon != null && atLogon.replays() > origin.replays;
+        return origin != null && atLogon != null && atLogon.replays() > origin.replays();
     }
 
     long confirmedBeforeChange() {
@@ -113,8 +125,11 @@ public final class ShardCursor {
     }
 
     boolean hasWork() {
+        return !started || unwritten || isLookDue();
+    }
 
-        return !started || unwritten;
+    private boolean isLookDue() {
+        return started && context.core().awakeNs() - lookedNs > LOOK_NS;
     }
 
     boolean isSettled() {
@@ -137,12 +152,28 @@ public final class ShardCursor {
                 start(found, store.writtenAt());
             }
         } else if (unwritten && earned != null) {
-            Mark stored = Objects.requireNonNull(store.latest()).mark();
-            // A connection that has been left must not cut short the ReplayAll of its successor.
-            unwritten = !earned.equals(stored) && stored.replays() <= earned.replays();
-            if (unwritten) {
-                store.write(earned);
-            }
+            writeEarned(earned, found);
+        } else if (!store.isOwn()) {
+            isReplaced = true;
+        } else if (isLookDue()) {
+            lookedNs = context.core().awakeNs();
+            store.readAgain();
+        }
+    }
+
+    private void writeEarned(Mark own, Mark ofLogon) {
+        lookedNs = context.core().awakeNs();
+        isReplaced |= !store.isOwn();
+        MarkStore.Stored stored = Objects.requireNonNull(store.latest());
+        // A successor may have begun from the false mark. It finds its own changed, and has its client log on again.
+        Mark wanted = owesWithdrawal
+                ? (isReplaced ? stored.mark() : own)
+                        .backTo(ofLogon, stored.era() < context.core().era(shard))
+                : own;
+        unwritten = (owesWithdrawal || !isReplaced) && !store.holds(wanted);
+        owesWithdrawal &= unwritten;
+        if (unwritten) {
+            store.write(wanted);
         }
     }
 
@@ -213,15 +244,27 @@ public final class ShardCursor {
                 firstUnanswered,
                 0,
                 false,
-                Objects.requireNonNull(atLogon).replays());
+                Objects.requireNonNull(atLogon).replays(),
+                atLogon.writer(),
+                Answered.NONE);
         askedUpTo = position;
         answered = false;
         return true;
     }
 
-    void onReceipt() {
-        if (asked != null && earned != null) {
-            earned = asked.withCeiling(earned.ceiling());
+    void onReceipt(long sentMillis, boolean coversReports) {
+        if (asked != null && earned != null && !isReplaced) {
+            Mark reports = coversReports ? asked : earned;
+            earned = new Mark(
+                    reports.position(),
+                    reports.rebuildFrom(),
+                    asked.firstUnanswered(),
+                    earned.ceiling(),
+                    false,
+                    asked.replays(),
+                    asked.writer(),
+                    new Answered(asked.firstUnanswered(), sentMillis));
+            owesWithdrawal = false;
             unwritten = true;
         }
         asked = null;
@@ -230,6 +273,7 @@ public final class ShardCursor {
     /** Goes back to the logon's mark, until the next receipt. */
     void withdrawReceipts() {
         if (earned != null && atLogon != null) {
+            owesWithdrawal |= !earned.equals(atLogon.withCeiling(earned.ceiling()));
             earned = atLogon.withCeiling(earned.ceiling());
             unwritten = true;
             asked = null;
@@ -249,7 +293,7 @@ public final class ShardCursor {
     /** A session that may have been here is owed all its reports, but need not read a history that has none. */
     private long firstPosition(Origin from) {
         SessionRecord record = store.record();
-        if (from.isNew) {
+        if (from.isNew()) {
             return record.position();
         }
         if (context.logon().dropCopy() || record.reportNumber() != 0) {
@@ -268,21 +312,30 @@ public final class ShardCursor {
     private void writeAgain(Origin from) {
         int era = context.core().era(shard);
         Mark mark = last == null ? Mark.first(firstPosition(from)) : last.mark();
+        if (mark.writer().logonMicros() > from.logonMicros()) {
+            isReplaced = true;
+            return;
+        }
         // A resume may have lost all the marks of a session that has been here.
-        boolean changed = last == null ? !from.isNew && era > 0 : mark.changeUntold() || last.era() < era;
+        boolean changed = last == null ? !from.isNew() && era > 0 : mark.changeUntold() || last.era() < era;
         firstNumber = context.logon().firstNumberOfAnswers(mark.ceiling());
-        boolean replaysAll = context.logon().replaysAll() || mark.replays() < from.replays;
+        boolean replaysAll = context.logon().replaysAll() || mark.replays() < from.replays();
         // The client may have been told of a lost era's cut, and have voided reports that now stand again.
         boolean mayKnowALostEra =
                 changed && context.core().definitionsOf(shard).cuts().skipsAnyAfter(last == null ? 0 : last.era());
         Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
+        if (last != null && from.doubts(last) && mark.writer().firstPosition() < start.position()) {
+            start = Mark.first(mark.writer().firstPosition());
+        }
         atLogon = new Mark(
                 start.position(),
                 start.rebuildFrom(),
-                from.firstUnanswered,
+                from.firstUnanswered(),
                 firstNumber + Marks.MIN_HEADROOM,
                 changed,
-                replaysAll ? from.replays : mark.replays());
+                replaysAll ? from.replays() : mark.replays(),
+                new Writer(from.logonMicros(), start.position()),
+                from.answered());
         store.write(atLogon);
     }
 
@@ -313,6 +366,7 @@ public final class ShardCursor {
     private void start(Mark mark, long writtenAt) {
         long from = mark.rebuildFrom();
         started = true;
+        lookedNs = context.core().awakeNs();
         earned = mark;
         confirmedAtLogon = mark.position();
         askedUpTo = mark.position();

@@ -186,6 +186,10 @@ public final class FixSession implements Sequencing.Listener {
             connection.logOut(OrderEntry.RESUMED); // Only a Logon can say so, and this shard answered too late for it.
             return;
         }
+        if (orderEntry.marks.areTakenOver()) {
+            connection.logOut("a later connection has the session");
+            return;
+        }
         if (orderEntry.marks.haveMissedAReplay()) {
             connection.logOut("a shard has missed an earlier ReplayAll; log on again, and its reports are replayed");
             return;
@@ -268,7 +272,8 @@ public final class FixSession implements Sequencing.Listener {
             case MsgType.HEARTBEAT -> {
                 AllowedTags.check(message, type);
                 if (Fields.has(message, Tag.TEST_REQ_ID)) {
-                    orderEntry.marks.onTestAnswered(Fields.required(message, Tag.TEST_REQ_ID));
+                    orderEntry.marks.onTestAnswered(
+                            Fields.required(message, Tag.TEST_REQ_ID), Header.millisOf(message, Tag.SENDING_TIME));
                     stir();
                 }
             }
@@ -285,8 +290,25 @@ public final class FixSession implements Sequencing.Listener {
                 }
             }
             case MsgType.LOGON -> connection.logOut("a second Logon must have ResetSeqNumFlag");
-            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> {} // Nothing can be taken back, and an answer could loop.
-            default -> orderEntry.onRequest(message, number, deadline);
+            case MsgType.REJECT, MsgType.BUSINESS_REJECT -> onReject(message);
+            default -> {
+                if (number > logon.number()
+                        || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME))) {
+                    orderEntry.onRequest(message, number, deadline);
+                }
+            }
+        }
+    }
+
+    /** It gets no answer, even if it is malformed, since that could loop. */
+    private void onReject(FIXMessage reject) {
+        FIXValue type = reject.valueOf(Tag.REF_MSG_TYPE);
+        FIXValue number = reject.valueOf(Tag.REF_SEQ_NUM);
+        if (type == null
+                || type.contentEquals(String.valueOf(MsgType.EXECUTION_REPORT))
+                || type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT))) {
+            orderEntry.marks.onReportRejected(number == null ? Long.MAX_VALUE : Fields.numberOrNegative(number));
+            stir();
         }
     }
 
@@ -297,7 +319,7 @@ public final class FixSession implements Sequencing.Listener {
             return;
         }
         enter(State.LOGGED_ON);
-        orderEntry.marks.takeGeneration();
+        orderEntry.marks.takeSession();
         heardNs = stateNs;
         sequencing.start(orderEntry.marks.firstUnanswered(), logon.number(), firstNumber, stateNs);
         Draft answer = sender.begin(MsgType.LOGON)

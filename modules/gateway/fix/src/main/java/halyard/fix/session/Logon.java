@@ -126,7 +126,7 @@ public record Logon(
     }
 
     /** Whether the client goes on from an earlier connection, without saying which message it expects. */
-    boolean hidesNextExpected() {
+    public boolean hidesNextExpected() {
         return number > 1 && nextExpected == 0;
     }
 

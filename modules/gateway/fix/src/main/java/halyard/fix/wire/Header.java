@@ -23,6 +23,8 @@ public final class Header {
             .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
             .toFormatter(Locale.ROOT);
 
+    private static final Instant LAST_TIME = Instant.parse("9999-12-31T23:59:59Z");
+
     private Header() {}
 
     /** Whether any message may have this field, in its header or trailer. Encrypted data is not among them. */
@@ -67,6 +69,13 @@ public final class Header {
         } catch (DateTimeParseException e) {
             return null;
         }
+    }
+
+    /** 0 if the message has no such time. */
+    public static long millisOf(FIXMessage message, int tag) {
+        FIXValue value = message.valueOf(tag);
+        Instant time = value == null ? null : instantOf(value);
+        return time == null || time.isBefore(Instant.EPOCH) || time.isAfter(LAST_TIME) ? 0 : time.toEpochMilli();
     }
 
     /** Addresses an answer to the third party that a message came from. */

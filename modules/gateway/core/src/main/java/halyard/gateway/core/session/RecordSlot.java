@@ -105,7 +105,8 @@ public final class RecordSlot {
         });
     }
 
-    private void read() {
+    /** Finds out what others have written since. Call it only when it {@link #isReady}. */
+    public void read() {
         isAsking = true;
         records.read(session, answer -> {
             take(answer);
@@ -120,6 +121,7 @@ public final class RecordSlot {
             return false;
         }
         record = answer;
+        freshPosition = answer.position(); // A replica may be behind the primary that answered a write.
         return true;
     }
 

@@ -1,0 +1,177 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Nothing counts as received that the session's present client didn't get. */
+class ReceiptsTest extends SharedVenue {
+    @Test
+    void aReplacedConnectionConfirmsNothing() {
+        requireFillAfterATakeover("HALYARD");
+    }
+
+    @Test
+    void norDoesAReplacedDropCopy() {
+        requireFillAfterATakeover("HALYARD-COPY");
+    }
+
+    private void requireFillAfterATakeover(String target) {
+        String symbol = venue().newSymbol();
+        int session = sessionWithABid(symbol);
+        try (var old = logOn(NORTH, session, target)) {
+            logOn(SOUTH, session, target).close();
+            sell(symbol);
+
+            old.send("35=5");
+            skipTo(old, 35, "5");
+        }
+        requireFillAtNextLogon(session, target);
+    }
+
+    @Test
+    void aReplacedConnectionThatIsIdleIsLoggedOut() {
+        try (var old = venue().trader(NORTH);
+                var next = logOn(SOUTH, old.session, "HALYARD")) {
+            old.next().has("35=5").says("a later connection");
+            next.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5")).has("150=0");
+        }
+    }
+
+    @Test
+    void aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten() throws InterruptedException {
+        String symbol = venue().newSymbol();
+        int session = sessionWithABid(symbol);
+        var client = logOn(WEST, session, "HALYARD");
+        sell(symbol);
+        Received fill = client.next().has("150=F");
+        String question = client.nextOfAnyType().has("35=1").get(112);
+
+        CompletableFuture<Boolean> thaw = venue().freezeEngines();
+        try (client) {
+            client.send("35=0|112=" + question);
+            client.expectNothingMore();
+            client.ask("35=2|16=0|7=" + fill.get(34)).has("150=F");
+        } finally {
+            RawClient.pause(100); // The gateway sees the connection end.
+            thaw.complete(true);
+        }
+        RawClient.pause(2000); // Both marks are journaled.
+
+        requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    @Test
+    void anAnswerFromBehindTheLogonsGapIsNoReceipt() {
+        String symbol = venue().newSymbol();
+        int session = sessionWithABid(symbol);
+        sell(symbol);
+        try (var client = new RawClient(venue().address(SOUTH), session)) {
+            client.number = 20;
+            client.logOn(ACME_KEY, "20037=Y").has("35=A");
+            client.send("35=4|36=" + (client.number + 1));
+            skipTo(client, 150, "F");
+            client.send("35=5");
+            skipTo(client, 35, "5");
+        }
+
+        requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    @Test
+    void aReportThatTheEngineRejectedIsReplayed() {
+        String symbol = venue().newSymbol();
+        int session = sessionWithABid(symbol);
+        var client = logOn(NORTH, session, "HALYARD");
+        sell(symbol);
+
+        client.send("35=3|372=8|45=" + client.next().has("150=F").get(34));
+        client.logOut();
+
+        requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    @Test
+    void aShardThatWasAwayAtAResetHidesNoRequestAndRevivesNoAnsweredOne(@TempDir Path folder) {
+        String later = "20270105-07:00:00.000";
+        try (var venue = new TestVenue(folder)) {
+            RawClient resets = venue.trader(NORTH);
+            RawClient goesOn = venue.trader(NORTH);
+            for (RawClient client : List.of(resets, goesOn)) {
+                client.ask(order("a" + client.session, 1, "S2", "buy", "1", "5"))
+                        .has("150=0");
+                client.clock = () -> "20270105-06:00:00.500";
+                client.logOut();
+            }
+            venue.restartEnginesWith(List.of(0));
+            RawClient.loggedOn(venue.address(NORTH), ACME_KEY, resets.session).close();
+            venue.restartEnginesWith(List.of(1));
+            venue.trader(NORTH).close();
+
+            try (var client = resendMassCancel(venue, resets.session, later)) {
+                client.next().has("35=j|379=all|20020=IN_DOUBT");
+            }
+            try (var client = resendMassCancel(venue, goesOn.session, RawClient.TIME)) {
+                client.expectNothingMore();
+            }
+        }
+    }
+
+    /** As the second message of its series. */
+    private static RawClient resendMassCancel(TestVenue venue, int session, String firstSent) {
+        var client = new RawClient(venue.address(NORTH), session);
+        client.clock = () -> "20270105-08:00:00.000";
+        client.number = 500;
+        client.logOn(ACME_KEY, "789=500").has("35=A|789=1");
+        client.number = 1;
+        client.send("35=4|43=Y|123=Y|36=2");
+        client.send("35=q|43=Y|122=" + firstSent + "|11=all|530=7");
+        client.send("35=4|43=Y|123=Y|36=501");
+        client.number = 501;
+        return client;
+    }
+
+    private int sessionWithABid(String symbol) {
+        RawClient client = venue().trader(NORTH);
+        client.ask(order("bid", 1, symbol, "buy", "1", "5")).has("150=0");
+        client.logOut();
+        return client.session;
+    }
+
+    private void sell(String symbol) {
+        try (var seller = venue().rival(NORTH)) {
+            seller.ask(order("s", 200, symbol, "sell", "1", "5")).has("150=0");
+        }
+    }
+
+    private void requireFillAtNextLogon(int session, String target) {
+        try (var client = logOn(SOUTH, session, target)) {
+            assertThat(skipTo(client, 150, "F").get(11)).isEqualTo("bid");
+        }
+    }
+
+    private static Received skipTo(RawClient client, int tag, String value) {
+        Received message = client.next();
+        while (!message.get(tag).equals(value)) {
+            message = client.next();
+        }
+        return message;
+    }
+
+    private RawClient logOn(Site site, int session, String target) {
+        var client = new RawClient(venue().address(site), session);
+        client.target = target;
+        client.logOn(ACME_KEY, "141=Y|20037=Y").has("35=A");
+        return client;
+    }
+}
