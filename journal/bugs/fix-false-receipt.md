@@ -10,8 +10,8 @@ Likewise if it asked first, answered next, and left before it had taken in what 
 **Fix.** A ResendRequest that reaches back before an answered TestRequest puts the logon's marks back, until the next receipt. A Logout for asking too late waits up to a second for the journal to have them.
 One that reaches back before an unanswered TestRequest has it asked again, under a new ID.
 
-An engine that answers behind a gap, and whose connection ends before it has asked for anything, can't be told from one that ignores gaps and has read it all. Its answer still counts, as the manual says.
-Not taken: no receipts until the gap has been asked for. A client that ignores gaps would never earn a mark, and each of its logons would replay more.
+An engine that answers behind a gap, and whose connection ends before it has asked for anything, can't be told from one that ignores gaps and has read it all. In 0.3.0 its answer still counted.
+Since 0.4.0 none does until the Logon's gap has been asked for (`ReceiptsTest.anAnswerFromBehindTheLogonsGapIsNoReceipt`). A client that ignores gaps then earns no mark, and each of its logons replays more.
 
 **Cost.** A client that asks for messages that it has confirmed, and is then logged out or cut off within a second, gets that whole connection's reports again, and is asked for its requests.
 
