@@ -26,7 +26,7 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 3. The candidates for the price are every limit and the last price. Keep those with the most volume, and then the least surplus. Of those with a buy surplus keep the
    highest, and with a sell surplus the lowest. Take the nearest to the last price, or the lowest if there is none. Market orders and reserves count.
 4. Each side is ranked once: market orders, price, time. Each buy in turn takes from the sells, all at that price.
-5. A tick publishes the indicative price, or else the best limits, if anything has changed and a second has passed.
+5. A tick publishes the indicative price, or else the best limits, if anything has changed and a second has passed. Reserves don't count in it.
 6. A call lasts its minimum and a drawn extra, and ends at the first tick after that. The operator names its kind and the state that follows. The price stays as that kind's *official price*.
 7. Only an open instrument uncrosses, and reopening starts the time again. A price outside the band holds the call until the band is widened.
 

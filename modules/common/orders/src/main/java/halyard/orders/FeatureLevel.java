@@ -28,6 +28,9 @@ public final class FeatureLevel {
     /** An operator's command has an identity, and a call has one way to end. */
     public static final int IDENTIFIED_CALLS = 7;
 
+    /** A published indicative price leaves out what icebergs hide. */
+    public static final int SHOWN_INDICATIVES = 7;
+
     /** When the books' clock steps back, their timers move with it. */
     public static final int SHIFTED_TIMERS = 7;
 

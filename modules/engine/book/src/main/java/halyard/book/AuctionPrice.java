@@ -4,6 +4,7 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.Action;
 import halyard.orders.Side;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.IntArrayList;
 
 /**
@@ -12,6 +13,7 @@ import org.agrona.collections.IntArrayList;
  */
 final class AuctionPrice {
     private final Ladders ladders;
+    private final IntToLongFunction uncountedOfLevel;
 
     /** From the highest. */
     private final IntArrayList bidLevels = new IntArrayList();
@@ -22,8 +24,9 @@ final class AuctionPrice {
     long demand;
     long supply;
 
-    AuctionPrice(Ladders ladders) {
+    AuctionPrice(Ladders ladders, IntToLongFunction uncountedOfLevel) {
         this.ladders = ladders;
+        this.uncountedOfLevel = uncountedOfLevel;
     }
 
     long volume() {
@@ -48,7 +51,7 @@ final class AuctionPrice {
             long offerPrice = offerLevel == NONE ? Long.MAX_VALUE : Ladder.price(offers, ladders.at(offerLevel));
             candidate = Math.min(Math.min(bidPrice, offerPrice), last > candidate ? last : Long.MAX_VALUE);
             if (candidate == offerPrice) {
-                offered += Node.quantity(ladders.at(offerLevel));
+                offered += quantityOf(offerLevel);
                 offerLevel = ladders.after(ladders.at(offerLevel));
             }
             // Market orders are filed beyond all prices.
@@ -63,7 +66,7 @@ final class AuctionPrice {
                 }
             }
             if (candidate == bidPrice) {
-                bid -= Node.quantity(bidLevel);
+                bid -= quantityOf(bidLevels.getInt(next));
                 next--;
             }
         }
@@ -77,9 +80,13 @@ final class AuctionPrice {
                 level != NONE && Ladder.price(bids, ladders.at(level)) >= lowestOffer;
                 level = ladders.after(ladders.at(level))) {
             bidLevels.addInt(level);
-            total += Node.quantity(ladders.at(level));
+            total += quantityOf(level);
         }
         return total;
+    }
+
+    private long quantityOf(int level) {
+        return Node.quantity(ladders.at(level)) - uncountedOfLevel.applyAsLong(level);
     }
 
     /** The candidate is above the best so far, and the surplus only falls as the price rises. */

@@ -6,6 +6,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
 import halyard.orders.CancelCause;
 import halyard.orders.Corridor;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Outcome;
@@ -32,6 +33,7 @@ final class Auctions {
     private final Phases phases;
     private final Consequences consequences;
     private final AuctionPrice auction;
+    private final AuctionPrice shownAuction;
 
     Auctions(Parts parts, Consequences consequences) {
         this.consequences = consequences;
@@ -42,7 +44,8 @@ final class Auctions {
         steps = parts.steps();
         fills = parts.fills();
         phases = parts.phases();
-        auction = new AuctionPrice(resting.ladders());
+        auction = new AuctionPrice(resting.ladders(), level -> 0);
+        shownAuction = new AuctionPrice(resting.ladders(), resting.reserves()::of);
     }
 
     void tick(Market market, long book) {
@@ -53,7 +56,9 @@ final class Auctions {
             market.nextIndicativeMicros = markets.nowMicros() + INDICATIVE_GAP_MICROS;
             market.indicatedSequence = Book.sequence(book);
             market.indicatedLastPrice = Book.lastPrice(book);
-            steps.listener.onNotice(indicative(market.instrument, book));
+            // Even the true price would let anyone measure a reserve, with orders that are cancelled in time.
+            AuctionPrice published = rules.featureLevel() >= FeatureLevel.SHOWN_INDICATIVES ? shownAuction : auction;
+            steps.listener.onNotice(indicative(published, market.instrument, book));
         }
     }
 
@@ -65,11 +70,15 @@ final class Auctions {
     }
 
     Notice.Indicative indicative(int instrument, long book) {
-        auction.find(book);
-        long bid = auction.price == 0 ? bestLimit(Book.ladder(book, Side.BUY)) : 0;
-        long offer = auction.price == 0 ? bestLimit(Book.ladder(book, Side.SELL)) : 0;
+        return indicative(auction, instrument, book);
+    }
+
+    private Notice.Indicative indicative(AuctionPrice found, int instrument, long book) {
+        found.find(book);
+        long bid = found.price == 0 ? bestLimit(Book.ladder(book, Side.BUY)) : 0;
+        long offer = found.price == 0 ? bestLimit(Book.ladder(book, Side.SELL)) : 0;
         return new Notice.Indicative(
-                instrument, Book.sequence(book), auction.price, auction.demand, auction.supply, bid, offer);
+                instrument, Book.sequence(book), found.price, found.demand, found.supply, bid, offer);
     }
 
     /** It passes the corridors, but not the band or a halt. */

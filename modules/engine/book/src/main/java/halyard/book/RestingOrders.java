@@ -21,6 +21,7 @@ final class RestingOrders {
     private final OpenViews views;
     private final Surveys surveys;
     private final Markets markets = new Markets();
+    private final LevelReserves reserves = new LevelReserves();
     private final TermsTable terms;
     private final Exposures exposures;
     private final BookWeights weights;
@@ -97,6 +98,10 @@ final class RestingOrders {
 
     TermsTable terms() {
         return terms;
+    }
+
+    LevelReserves reserves() {
+        return reserves;
     }
 
     Markets markets() {
@@ -261,6 +266,7 @@ final class RestingOrders {
         Order.setPlace(at, level, priority);
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
+        reserves.add(level, terms.reserve(at));
         ladders.addQuantity(ladder, levelAt, open);
         exposures.addOpen(at, open);
         weights.count(at, 1);
@@ -293,6 +299,7 @@ final class RestingOrders {
         stateHash -= digest(at, price);
         exposures.addOpen(at, open - Order.openQuantity(at));
         ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
+        reserves.add(Order.level(at), reserve - terms.reserve(at));
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
         weights.count(at, 1);
@@ -308,6 +315,7 @@ final class RestingOrders {
         stateHash -= digest(at, Ladder.price(ladder, level));
         exposures.addOpen(at, -Order.openQuantity(at));
         ladders.addQuantity(ladder, level, -Order.openQuantity(at));
+        reserves.add(Order.level(at), -terms.reserve(at));
         int previous = Order.previous(at);
         int next = Order.next(at);
         if ((previous | next) == NONE) {

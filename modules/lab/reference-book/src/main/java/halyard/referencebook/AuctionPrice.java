@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,12 @@ public record AuctionPrice(long price, BigInteger demand, BigInteger supply) {
 
     /** The price at which a book uncrosses (A3), or null if nothing would trade. */
     public static @Nullable AuctionPrice of(ReferenceBook book, long lastPrice) {
-        List<AuctionPrice> kept = candidates(book, lastPrice);
+        return of(book, lastPrice, RestingOrder::open);
+    }
+
+    /** The same, if each order had only the quantity that counts. */
+    static @Nullable AuctionPrice of(ReferenceBook book, long lastPrice, ToLongFunction<RestingOrder> counted) {
+        List<AuctionPrice> kept = candidates(book, lastPrice, counted);
         if (kept.isEmpty()) {
             return null;
         }
@@ -42,7 +48,8 @@ public record AuctionPrice(long price, BigInteger demand, BigInteger supply) {
     }
 
     /** Every limit in the book, and the last price, if something would trade there. */
-    private static List<AuctionPrice> candidates(ReferenceBook book, long lastPrice) {
+    private static List<AuctionPrice> candidates(
+            ReferenceBook book, long lastPrice, ToLongFunction<RestingOrder> counted) {
         NavigableSet<Long> prices = new TreeSet<>();
         for (Side side : Side.values()) {
             book.queue(side).stream().filter(order -> !order.isMarket()).forEach(order -> prices.add(order.price()));
@@ -50,8 +57,8 @@ public record AuctionPrice(long price, BigInteger demand, BigInteger supply) {
         if (lastPrice != ReferencePrices.NONE) {
             prices.add(lastPrice);
         }
-        Map<Long, BigInteger> demand = willingAt(prices.descendingSet(), book, Side.BUY);
-        Map<Long, BigInteger> supply = willingAt(prices, book, Side.SELL);
+        Map<Long, BigInteger> demand = willingAt(prices.descendingSet(), book, Side.BUY, counted);
+        Map<Long, BigInteger> supply = willingAt(prices, book, Side.SELL, counted);
         return prices.stream()
                 .map(price ->
                         new AuctionPrice(price, demand.getOrDefault(price, ZERO), supply.getOrDefault(price, ZERO)))
@@ -59,14 +66,15 @@ public record AuctionPrice(long price, BigInteger demand, BigInteger supply) {
                 .toList();
     }
 
-    /** How much of a side accepts each price, reserves included. The prices come in the order of that side's queue. */
-    private static Map<Long, BigInteger> willingAt(NavigableSet<Long> prices, ReferenceBook book, Side side) {
+    /** How much of a side accepts each price. The prices come in the order of that side's queue. */
+    private static Map<Long, BigInteger> willingAt(
+            NavigableSet<Long> prices, ReferenceBook book, Side side, ToLongFunction<RestingOrder> counted) {
         var uncounted = new ArrayDeque<>(book.queue(side));
         var totals = new HashMap<Long, BigInteger>();
         BigInteger total = ZERO;
         for (long price : prices) {
             while (!uncounted.isEmpty() && uncounted.element().accepts(price)) {
-                total = total.add(BigInteger.valueOf(uncounted.remove().open()));
+                total = total.add(BigInteger.valueOf(counted.applyAsLong(uncounted.remove())));
             }
             totals.put(price, total);
         }

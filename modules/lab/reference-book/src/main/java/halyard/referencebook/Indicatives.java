@@ -37,7 +37,7 @@ final class Indicatives {
         notBeforeMicros = market.nowMicros() + GAP_MICROS;
         atSequence = market.sequence();
         atLastPrice = market.prices.last;
-        AuctionPrice price = market.auctionPrice();
+        AuctionPrice price = AuctionPrice.of(market.orders.book, market.prices.last, RestingOrder::shown);
         long bid = price == null ? bestLimit(Side.BUY) : 0;
         long offer = price == null ? bestLimit(Side.SELL) : 0;
         market.publish(new Step.Indicative(market.instrument, atSequence, price, bid, offer));
