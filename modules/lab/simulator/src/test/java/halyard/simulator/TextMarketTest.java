@@ -20,6 +20,8 @@ import org.junit.jupiter.api.Test;
 /** What FIX, HTTP and WebSocket clients are told of quotes, busts and risk limits. */
 final class TextMarketTest extends MarketScenario {
     private static final String ORDER = "'account': 1, 'instrument': 'I1', 'side': 'buy', 'quantity': 1, 'price': 5";
+    private static final String EXACT = "|20037=Y";
+    private static final String REPLAY_ALL = EXACT + "|20030=Y";
 
     @BeforeEach
     void serveText() {
@@ -45,7 +47,7 @@ final class TextMarketTest extends MarketScenario {
     @Test
     void outcomesAndCausesKeepTheValuesOfRelease02BesideTheExactOnes() {
         TextCaller released = fix(1, "");
-        TextCaller current = fix(2, "|20037=Y");
+        TextCaller current = fix(2, EXACT);
         released.sendFix(1, "D", "11=a|1=1|55=I1|54=1|38=1|40=2|44=5");
         current.sendFix(2, "D", "11=b|1=1|55=I1|54=1|38=1|40=2|44=5");
         run(100);
@@ -79,7 +81,7 @@ final class TextMarketTest extends MarketScenario {
         maker.send(quote("q3", 1, 70));
         other.send(buy(2, "e", 1, 80), buy(2, "f", 8, 80));
         maker.core.close();
-        TextCaller later = fix(1, "");
+        TextCaller later = fix(1, EXACT);
         List<Control> trades = trades();
 
         command(trades.get(0), trades.get(1), trades.get(3), trades.get(5), trades.get(7));
@@ -104,7 +106,7 @@ final class TextMarketTest extends MarketScenario {
         command(trades().get(0));
         owner.core.close();
 
-        assertThat(bustsHeardBy(fix(1, "|20030=Y")))
+        assertThat(bustsHeardBy(fix(1, REPLAY_ALL)))
                 .singleElement()
                 .asString()
                 .contains("|11=smaller|", "|151=3|14=0|");
@@ -119,7 +121,7 @@ final class TextMarketTest extends MarketScenario {
         owner.send(buy(1, "order", 9, 90), replace);
         session(2).send(sell(2, "hit", 4, 90));
         owner.core.close();
-        TextCaller later = fix(1, "");
+        TextCaller later = fix(1, EXACT);
 
         command(trades().get(0));
         later.sendFix(1, "F", "11=late|41=order|1=1|55=I1");
@@ -127,6 +129,54 @@ final class TextMarketTest extends MarketScenario {
 
         assertThat(bustsHeardBy(later)).singleElement().asString().contains("|11=smaller|", "|39=2|", "|151=0|14=0|");
         assertThat(later.heard).contains("|11=late|41=smaller|39=2|");
+    }
+
+    @Test
+    void aBustWhileItsSessionIsAwayCountsOnce() {
+        ReportLog owner = session(1);
+        owner.send(buy(1, "order", 100, 90));
+        session(2).send(sell(2, "hit", 30, 90));
+        owner.core.close();
+        logOut(fix(1, EXACT), 1);
+        command(trades().get(0));
+
+        assertThat(bustsHeardBy(fix(1, EXACT))).singleElement().asString().contains("|38=70|", "|151=70|14=0|");
+    }
+
+    @Test
+    void aBustOfAnOrderFromBeforeTheLogonHasItsPrices() {
+        ReportLog owner = session(1);
+        owner.send(buy(1, "order", 100, 90));
+        session(2).send(sell(2, "a", 30, 90), sell(2, "b", 20, 90));
+        owner.core.close();
+        logOut(fix(1, EXACT), 1);
+        TextCaller later = fix(1, EXACT);
+        command(trades().get(1));
+
+        assertThat(bustsHeardBy(later)).singleElement().asString().contains("|38=80|40=2|44=90|151=50|14=30|6=90|");
+    }
+
+    @Test
+    void theFirstOfTwoBustsDoesNotReopenAnOrderThatAnotherSessionCancelled() {
+        ReportLog owner = session(1);
+        owner.send(buy(1, "order", 100, 90));
+        session(2).send(sell(2, "a", 30, 90), sell(2, "b", 20, 90), replace("order", "ends", 50, 90));
+        command(trades().get(0), trades().get(1));
+        owner.core.close();
+
+        assertThat(bustsHeardBy(fix(1, REPLAY_ALL))).hasSize(2).allMatch(bust -> bust.contains("|39=4|"));
+    }
+
+    private Action replace(String firstId, String id, long quantity, long price) {
+        Action replace = buy(1, id, quantity, price);
+        replace.kind = ActionKind.REPLACE;
+        replace.refId.setText(firstId);
+        return replace;
+    }
+
+    private void logOut(TextCaller caller, int session) {
+        caller.sendFix(session, "5", "58=bye");
+        run(3000);
     }
 
     private List<Control> trades() {

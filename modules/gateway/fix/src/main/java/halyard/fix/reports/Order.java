@@ -63,6 +63,8 @@ public final class Order {
     public char status = NEW;
     /** It is the venue's answer, and not what the reports have shown. */
     boolean wasQueried;
+    /** Its quantities are those at the logon, which the reports may not have reached. */
+    boolean isInherited;
 
     private long seenQuantity;
     private BigDecimal seenValue = BigDecimal.ZERO;
@@ -115,12 +117,8 @@ public final class Order {
         status = open > 0 && filled == 0 ? NEW : status;
     }
 
-    /** Its next event's trail gives it again. */
-    void forgetValue() {
-        seenQuantity = UNKNOWN;
-    }
-
     void setQuantities(long newFilled, long newOpen) {
+        isInherited = false;
         filled = newFilled;
         open = newOpen;
         quantity = filled + open;

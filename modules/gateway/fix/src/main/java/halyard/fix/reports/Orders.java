@@ -71,6 +71,7 @@ public final class Orders {
         order.timeInForce = open.timeInForce();
         order.takeTerms(open.details.terms);
         order.setQuantities(open.filledQuantity, open.openQuantity);
+        order.isInherited = true;
         add(order);
         if (!open.trail.latestId.isEmpty()) {
             addLaterId(order, open.trail.latestId.copy());

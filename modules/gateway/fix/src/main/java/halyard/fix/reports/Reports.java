@@ -179,13 +179,10 @@ public final class Reports {
     public void onBust(EventReader event, OwnFill own, @Nullable Order queried) {
         Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName.copy());
         Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, own.orderId), orders.open(name));
-        if (known != null && known.since < event.position) {
+        if (known != null && !known.isInherited) {
             known.undoFill(event.bust().price(), event.bust().quantity());
             writer.bust(event, queried != null && isOutdated(known, queried) ? queried : known, own);
             return;
-        }
-        if (known != null) {
-            known.forgetValue();
         }
         var order = new Order(name, own.orderId, own.side, event.position);
         order.status = Order.CALCULATED;
@@ -195,7 +192,7 @@ public final class Reports {
     /** A session's reports don't show another's cancel or amendment. Its own later amendment looks the same, and also gets the present state. */
     private static boolean isOutdated(Order known, Order present) {
         boolean isCancelled =
-                present.filled == known.filled && present.status == Order.CANCELLED && known.status != Order.CANCELLED;
+                present.filled <= known.filled && present.status == Order.CANCELLED && known.status != Order.CANCELLED;
         return present.id == known.id && (isCancelled || (known.open > 0 && !present.latestId.equals(known.latestId)));
     }
 
