@@ -72,7 +72,11 @@ public record Request(
                 ActionKind.REPLACE, account, symbol, clientId, refId, Side.BUY, TimeInForce.GTC, price, quantity);
     }
 
+    /** Only for a new order. */
     public Request with(TimeInForce timeInForce) {
+        if (kind != ActionKind.NEW) {
+            throw new IllegalArgumentException("an order's time in force can't be changed");
+        }
         return new Request(kind, account, symbol, clientId, refId, side, timeInForce, price, quantity, terms);
     }
 
@@ -114,7 +118,7 @@ public record Request(
     /** With these terms a market order is no longer ioc. */
     private Request waiting(Terms other) {
         boolean isMarket = price == Action.MARKET_PRICE && timeInForce == TimeInForce.IOC;
-        return with(other).with(isMarket ? TimeInForce.GTC : timeInForce);
+        return isMarket ? with(other).with(TimeInForce.GTC) : with(other);
     }
 
     private static void requirePositive(long value, String rule) {

@@ -76,6 +76,7 @@ public final class OrderFields {
                 Fields.has(message, Tag.SIDE) ? action.side : null,
                 asked,
                 Fields.has(message, Tag.TIME_IN_FORCE),
+                Fields.has(message, Tag.SELF_TRADE_MODE),
                 stated,
                 Echo.of(message));
     }

@@ -47,7 +47,8 @@ final class TermsCheck {
                 .name(action.account, action.instrument, note.basis().named());
         Order known = orders.anyNamed(name);
         Request first = unanswered.apply(name);
-        if (known != null && known.timeInForce != null) {
+        // A stop may have been triggered since its last report, so only the venue can say that it is parked.
+        if (known != null && known.timeInForce != null && !terms.dropTheStopOf(known.terms)) {
             note.expect(known.name.id);
             end(replace, terms, terms.fit(known.side, known.timeInForce, known.terms));
         } else if (first != null && first.action.kind == ActionKind.NEW) {

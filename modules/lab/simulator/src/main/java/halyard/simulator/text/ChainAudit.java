@@ -1,6 +1,7 @@
 package halyard.simulator.text;
 
 import halyard.fix.wire.Tag;
+import halyard.orders.ActionKind;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import halyard.simulator.text.Request.Answer;
@@ -44,7 +45,10 @@ final class ChainAudit {
         }
         for (Request request : sent.all()) {
             venue.findings.require(
-                    request.answer != Answer.INVALID || request.flaw != Flaw.NONE || mayLookReused(request),
+                    request.answer != Answer.INVALID
+                            || request.flaw != Flaw.NONE
+                            || mayLookReused(request)
+                            || mayDropAStop(request),
                     Promise.CHAINS_ARE_FOLLOWED,
                     () -> "nothing was wrong with " + request);
         }
@@ -182,6 +186,15 @@ final class ChainAudit {
         }
         String promised = passesAReusedId(request) ? null : promisedOrder(request);
         return promised == null || sent.usesOf(promised).get(0).action.hasRef();
+    }
+
+    /** These replaces have OrdType 2, which a parked stop can't take. */
+    private boolean mayDropAStop(Request request) {
+        String promised = request.action.kind == ActionKind.REPLACE ? promisedOrder(request) : null;
+        return promised != null
+                && request.connection instanceof FixConnection
+                && sent.usesOf(promised).stream()
+                        .anyMatch(use -> use.action.terms().hasStop());
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */
