@@ -106,7 +106,6 @@ public final class MatchingStage implements Duty {
                 state.journalOffset,
                 state.historyOffset,
                 state.books.rules().guards(),
-                state.sessions.generations(),
                 state.books.rules().oldBands());
     }
 

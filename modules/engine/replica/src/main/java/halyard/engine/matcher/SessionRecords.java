@@ -63,11 +63,6 @@ public final class SessionRecords {
         }
     }
 
-    /** A takeover copies none, since the sequencer reads them in place. */
-    public List<SessionValue> generations() {
-        return List.of();
-    }
-
     /** Covers the values. It is 0 when there are none, as before format 6. */
     public long hash() {
         return hash;

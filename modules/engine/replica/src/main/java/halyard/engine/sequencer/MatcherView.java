@@ -12,7 +12,6 @@ import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.RejectCause;
-import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -49,7 +48,6 @@ public final class MatcherView {
             long journalOffset,
             long historyOffset,
             List<Setting.Guard> guards,
-            List<SessionValue> generations,
             List<Setting.Limits> oldBands) {}
 
     private static final IdState[] STATES = IdState.values();
