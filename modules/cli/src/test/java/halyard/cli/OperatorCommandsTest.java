@@ -79,6 +79,22 @@ class OperatorCommandsTest {
     }
 
     @Test
+    void anOldRevocationDoesNotMakeAnApplyNeedEveryShard() throws IOException {
+        String digest = VenueFile.read(venueFile()).firms().get(5).keyDigests().get(0);
+        run("key revoke firm-6 " + digest, venueFile()).succeeds();
+        Path file = copyOfVenueFile(
+                "more accounts.toml",
+                text -> withShardOneOutOfReach(text)
+                        .replace(
+                                "first_account = 1\nlast_account = 225000",
+                                "accounts = ['1-225000', '2000001-2000500']"));
+
+        Run.of("venue", "apply", file).succeeds();
+
+        assertThat(run("firm show", venueFile()).succeeds()).contains("1-225000,2000001-2000500");
+    }
+
+    @Test
     void onlyACommandThatChangedNothingExitsWithOne() throws IOException {
         Path file = copyOfVenueFile("half.toml", OperatorCommandsTest::withShardOneOutOfReach);
 

@@ -43,9 +43,9 @@ class ReleasedVenueTest {
 
     /** The first release stored no operator's name. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, ''", "7131027, operator", "0.2.0, operator"})
+    @CsvSource({"0.1.0, ''", "7131027, operator", "0.2.0, operator", "0.3.0, operator"})
     void aReleasesVenueOpensWhole(String release, String operator) throws IOException, InterruptedException {
-        unzip(Path.of("src/test/releases", release + ".zip"));
+        unzip(Path.of("src/test/releases", release + ".zip"), folder);
         moveToFreePorts();
         List<String> expected = Files.readAllLines(folder.resolve("expected.txt"));
         assertThat(expected.stream().map(line -> line.substring(0, line.indexOf(' '))))
@@ -88,7 +88,7 @@ class ReleasedVenueTest {
 
     @Test
     void aNewSymbolDoesNotGetTheBookOfOneThatTheFirstReleaseDelisted() throws IOException {
-        unzip(Path.of("src/test/releases/0.1.0.zip"));
+        unzip(Path.of("src/test/releases/0.1.0.zip"), folder);
         moveToFreePorts();
         Path file = folder.resolve("venue.toml");
         String delisted = Files.readString(file)
@@ -121,7 +121,7 @@ class ReleasedVenueTest {
         }
     }
 
-    private void unzip(Path archive) throws IOException {
+    static void unzip(Path archive, Path folder) throws IOException {
         try (var zip = new ZipInputStream(Files.newInputStream(archive))) {
             for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
                 Path path = folder.resolve(entry.getName());

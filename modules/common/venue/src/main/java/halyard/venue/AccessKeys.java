@@ -25,11 +25,13 @@ public final class AccessKeys {
 
     /** The same with a role, which only a firm's key has. */
     public static String add(Path venueFile, String holder, KeyRole role, Path keyFile) {
-        if (Files.exists(keyFile)) {
-            throw new IllegalArgumentException(keyFile + " exists, and may hold a key that is in use; name another");
-        }
         String key = newKey();
         VenueEdit.apply(venueFile, edit -> {
+            // Under the lock, since another command may be writing it.
+            if (Files.exists(keyFile)) {
+                throw new IllegalArgumentException(
+                        keyFile + " exists, and may hold a key that is in use; name another");
+            }
             if (holder.equals(Credentials.OPERATOR)) {
                 edit.setOperatorKeys(with(edit.venue().operatorKeyDigests(), Firm.digestOf(key)));
             } else {

@@ -68,10 +68,21 @@ public final class Credentials {
     /** For a question that any member may ask. Uses an operator's file if this machine has one, and else a node's. */
     public Security ofAnyMember() {
         return digests.keySet().stream()
+                .map(this::asSpelt)
                 .filter(name -> Files.isReadable(folder.credentialsOf(name)))
                 .max(Comparator.comparing(Credentials::isOperator))
                 .map(this::load)
                 .orElseGet(this::ofOperator);
+    }
+
+    /** A node's file is named as the venue file spells the node. */
+    private String asSpelt(String name) {
+        return Stream.concat(
+                        layout().engines().stream().map(EngineNode::name),
+                        layout().clientNodes().stream().map(ClientNode::name))
+                .filter(name::equalsIgnoreCase)
+                .findAny()
+                .orElse(name);
     }
 
     public synchronized Security ofClient() {

@@ -73,6 +73,10 @@ public final class DirectoryPlan {
                 .toList();
     }
 
+    public List<Revocation> newRevocations() {
+        return revocations;
+    }
+
     public Directory result() {
         return draft;
     }
@@ -107,11 +111,22 @@ public final class DirectoryPlan {
         return this;
     }
 
-    /** Adds one key, and its firm if that is new or was left out. */
-    public DirectoryPlan addKey(Firm firm, String digest, KeyRole role) {
-        if (draft.accountsOf(firm.id()).equals(AccountRanges.NONE)) {
+    /** Adds the firm if it is new. One that was left out is refused, since the file is likely an old copy. */
+    public DirectoryPlan admit(Firm firm) {
+        if (draft.nameOf(firm.id()) == null) {
             grant(firm);
+        } else if (draft.accountsOf(firm.id()).equals(AccountRanges.NONE)) {
+            throw venue.source()
+                    .problem(
+                            new Spot("firm", venue.firms().indexOf(firm) + 1, "name"),
+                            firm.name() + " was removed; use the latest venue file, or 'halyard venue apply' first");
         }
+        return this;
+    }
+
+    /** Adds one key, and {@linkplain #admit its firm}. */
+    public DirectoryPlan addKey(Firm firm, String digest, KeyRole role) {
+        admit(firm);
         add(new AddKey(firm.id(), digest, role));
         return this;
     }

@@ -43,7 +43,7 @@ final class VenueEdit {
     /** Writes all of the changes or none, while no other command is changing the file. */
     static synchronized void apply(Path file, Consumer<VenueEdit> changes) {
         VenueFile.read(file);
-        Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
+        Path lock = lockOf(file);
         try (FileChannel channel = FileChannel.open(
                 lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE, LinkOption.NOFOLLOW_LINKS)) {
             channel.lock();
@@ -62,6 +62,16 @@ final class VenueEdit {
                 }
                 throw failure;
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The same for every symbolic link to the file. */
+    private static Path lockOf(Path file) {
+        try {
+            Path real = file.toRealPath();
+            return real.resolveSibling("." + real.getFileName() + ".lock");
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -109,15 +109,16 @@ class DirectoryPlanTest {
     }
 
     @Test
-    void aKeyForAFirmThatWasLeftOutBringsItsAccountsBack() {
+    void aKeyFromAnOldFileDoesNotBringARemovedFirmBack() {
         Venue withIt = withFirm("alpha", "'3000001'");
         journal(plan(withIt).changes());
         journal(plan(original).changes());
 
-        journal(new DirectoryPlan(withIt, directory)
-                .addKey(withIt.firms().get(8), Firm.digestOf("k"), KeyRole.TRADING)
-                .changes());
+        assertThatThrownBy(() -> new DirectoryPlan(withIt, directory)
+                        .addKey(withIt.firms().get(8), Firm.digestOf("k"), KeyRole.TRADING))
+                .hasMessageContaining("alpha was removed");
 
+        journal(plan(withIt).changes());
         assertThat(directory.accountsOf(9)).hasToString("3000001-3000001");
     }
 

@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,6 +39,48 @@ class VenueEditTest {
 
         assertThat(files.read().firms().get(0).keyDigests()).isEmpty();
         assertThat(Files.readString(files.file)).contains("# desks\n", "# Ann [London], \"ab\"\n", "# Bob\n");
+    }
+
+    @Test
+    void anEditThroughALinkNeedsTheFilesOwnLock() throws IOException {
+        Path link = Files.createSymbolicLink(files.file.resolveSibling("link.toml"), files.file);
+        Path lock = files.file.resolveSibling(".venue.toml.lock");
+
+        try (FileChannel other = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            other.lock();
+            // Within one process, this stands for the wait.
+            assertThatThrownBy(() -> AccessKeys.add(link, "firm-1", key))
+                    .isInstanceOf(OverlappingFileLockException.class);
+        }
+    }
+
+    @Test
+    @SuppressWarnings("LockOnNonEnclosingClassLiteral") // It plays the other command.
+    void aKeyThatAnotherCommandWroteMeanwhileIsKept() throws IOException {
+        var adding = new FutureTask<>(() -> AccessKeys.add(files.file, "firm-1", key));
+        var thread = new Thread(adding);
+        synchronized (VenueEdit.class) {
+            thread.start();
+            while (thread.getState() != Thread.State.BLOCKED && thread.isAlive()) {
+                Thread.onSpinWait();
+            }
+            Files.writeString(key, "another's");
+        }
+
+        assertThatThrownBy(adding::get).hasMessageContaining("may hold a key that is in use");
+        assertThat(key).hasContent("another's");
+    }
+
+    @Test
+    void aMemberWithCapitalsInItsNameFindsItsCredentials() throws IOException {
+        files.edit(text -> text.replace("name = \"gateway\"", "name = \"Gateway\""));
+        Authority.renew(files.file, List.of("Gateway"));
+        for (String other : files.read().credentials().digests().keySet()) {
+            Files.delete(files.folder.credentialsOf(other));
+        }
+
+        Credentials credentials = files.read().credentials();
+        assertThat(credentials.ofAnyMember()).isSameAs(credentials.ofNode("Gateway"));
     }
 
     @Test

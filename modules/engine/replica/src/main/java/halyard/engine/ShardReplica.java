@@ -122,7 +122,11 @@ public final class ShardReplica implements Duty {
         matcher = new MatcherView(crossing, settings.maxWaiting());
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);
         var started = new CompletableFuture<MatchingStage>();
-        crossing.connect(loop, loop.spawn("matcher-" + shard, second -> {
+        crossing.connect(loop, loop.spawn("matcher-" + shard, thread -> {
+            var second = new MatcherFuse(
+                    thread,
+                    failure -> sequencerView.stop("its matcher failed at position "
+                            + started.join().parts().matcher().state().position + ", with " + failure));
             var history = new History(
                     second,
                     disk.folder("history"),
@@ -145,7 +149,7 @@ public final class ShardReplica implements Duty {
                             sequencerView,
                             replication.clock()),
                     crossing));
-            return started.join();
+            return second.around(started.join());
         }));
         matcher.attach(started.join());
         matcherParts = started.join().parts();
@@ -246,6 +250,9 @@ public final class ShardReplica implements Duty {
 
     /** See {@link History#flush}. */
     public CompletableFuture<Boolean> flushHistory() {
+        if (matcher.hasStopped()) {
+            return CompletableFuture.completedFuture(false);
+        }
         var flushed = new CompletableFuture<Boolean>();
         matcher.tell(stage -> flushed.complete(stage.parts().history().flush()));
         return flushed;

@@ -27,6 +27,8 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.ProgramStart;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
@@ -48,6 +50,7 @@ import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
+import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
@@ -291,6 +294,18 @@ public final class ShardLink implements LinkHandler {
         send(frame -> new ChangeRulesEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .putSettings(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    /** Asks for cancel-on-disconnect. */
+    void arm(int session, int graceMs) {
+        var entry = new PresenceEntry(session, PresenceEntry.Kind.ARMS, graceMs, 1, 0, ProgramStart.UNKNOWN);
+        byte[] bytes = EncodedLists.encode(List.of(entry), PresenceEntry::write);
+        send(frame -> new PresenceEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .fencesSeen(0)
+                .startsAnew(Bool.YES)
+                .putChanges(bytes, 0, bytes.length)
                 .limit());
     }
 

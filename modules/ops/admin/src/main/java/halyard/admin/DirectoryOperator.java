@@ -46,8 +46,8 @@ public final class DirectoryOperator {
             }
             return plan.requireNoOldKeys(restoresKeys).follow();
         });
-        if (!venue.revokedKeys().isEmpty()) {
-            revoke(venue.revokedKeys());
+        if (!done.newRevocations().isEmpty()) {
+            revoke(done.newRevocations());
         }
         return done;
     }
@@ -60,8 +60,8 @@ public final class DirectoryOperator {
     }
 
     /** Throws what {@link #change} would, for want of a shard or for a file that contradicts the directory. */
-    void requireChangeable() {
-        planOn(read()).requireAgreement();
+    void requireChangeable(UnaryOperator<DirectoryPlan> edit) {
+        requireUnusedIds(edit.apply(planOn(read()).requireAgreement()));
     }
 
     /** Each shard takes them by itself, and one is enough for every gateway in touch with it. Throws unless all have them. */

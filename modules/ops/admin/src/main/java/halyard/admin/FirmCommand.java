@@ -88,7 +88,7 @@ public final class FirmCommand {
         for (Firm firm : firms) {
             rows.add(List.of(
                     firm.name(),
-                    firm.firstAccount() + "-" + firm.lastAccount(),
+                    firm.accounts().toString(),
                     agreed(shards, rules -> rules.isBlocked(firm.id()) ? "blocked" : "open"),
                     agreed(shards, rules -> rules.rateOf(firm.id()) == 0 ? NONE : rules.rateOf(firm.id()) + "/s")));
         }

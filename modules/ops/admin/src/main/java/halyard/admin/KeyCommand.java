@@ -76,7 +76,7 @@ public final class KeyCommand {
                         + " any other needs 'halyard venue apply'.");
                 return;
             }
-            operator.directory().requireChangeable();
+            operator.directory().requireChangeable(plan -> plan.admit(firm));
             String digest = AccessKeys.add(source.path(), holder, role, keyFile);
             operator.effects().note();
             operator.directory().change(plan -> plan.addKey(firm, digest, role));

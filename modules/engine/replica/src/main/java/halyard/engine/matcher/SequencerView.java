@@ -101,6 +101,15 @@ public final class SequencerView {
         news.post(() -> replication.diverge(why));
     }
 
+    /** This thread's last word. See {@link Replication#stop}. */
+    public void stop(String why) {
+        news.post(() -> {
+            otherEnd.onStopped();
+            replication.stop(why);
+        });
+        news.flush();
+    }
+
     /** See {@link Replication#mark}. */
     void mark(long position, long digest) {
         news.post(() -> replication.mark(position, digest));

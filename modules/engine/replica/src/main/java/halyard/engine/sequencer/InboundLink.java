@@ -135,7 +135,7 @@ public final class InboundLink implements LinkHandler {
             return;
         }
         Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
-        long micros = desk.loop.wallMicros();
+        long micros = desk.replication.clock().microsAt(nowNs);
         Stamp proven = desk.pastStamps.reachedBy(nowNs);
         Consumer<Replies> status = to -> to.status(
                 shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, proven, note);
@@ -174,9 +174,13 @@ public final class InboundLink implements LinkHandler {
         heardNs = desk.loop.nanoTime();
         boolean more = true;
         for (boolean first = true; more; first = false) {
+            long writesBefore = desk.sequencer.writesBegun();
             try {
                 more = first ? read(frame) : desk.arrivals.readGroup(dates);
             } catch (RuntimeException e) {
+                if (desk.sequencer.writesBegun() != writesBefore) {
+                    throw e; // Not the caller's fault, and half applied.
+                }
                 desk.arrivals.discard();
                 Request.refuse(e, replies, desk.loop);
                 return;

@@ -72,6 +72,7 @@ public final class MatcherView {
     private int nextLinkId = Crossing.FIRST_LINK;
     private long questionsSent;
     private int ledEpoch;
+    private boolean hasStopped;
     private @Nullable Start start;
     private Map<Integer, Integer> sweepsByFirm = Map.of();
 
@@ -84,6 +85,15 @@ public final class MatcherView {
 
     public void attach(MatchingStage started) {
         stage = started;
+    }
+
+    /** The matcher reads nothing more, so nothing is sent to it. */
+    public void onStopped() {
+        hasStopped = true;
+    }
+
+    public boolean hasStopped() {
+        return hasStopped;
     }
 
     /** The end of the last batch that was matched. */
@@ -99,7 +109,9 @@ public final class MatcherView {
     /** Runs a task on the matcher's thread, after all requests so far. */
     public void tell(Consumer<MatchingStage> task) {
         MatchingStage target = Objects.requireNonNull(stage);
-        requests.post(() -> task.accept(target));
+        if (!hasStopped) {
+            requests.post(() -> task.accept(target));
+        }
     }
 
     /** The same, and then hands its result to this thread. */
@@ -129,8 +141,10 @@ public final class MatcherView {
 
     /** Passes a link's request on. Returns the bytes of that link's requests that the matcher has yet to read. */
     long forward(RelayedLink link, DirectBuffer frame, int length) {
-        requests.claim(length).putBytes(0, frame, 0, length);
-        requests.commit(link.id, length);
+        if (!hasStopped) {
+            requests.claim(length).putBytes(0, frame, 0, length);
+            requests.commit(link.id, length);
+        }
         return link.onRequestSent(length);
     }
 

@@ -248,6 +248,7 @@ public final class Sequencer {
     }
 
     long append(Control control, int maxLength) {
+        writesBegun++;
         readClock();
         return write(control, maxLength);
     }
@@ -307,7 +308,6 @@ public final class Sequencer {
     }
 
     private void makeRoomInBatch(int entryLength) {
-        writesBegun++;
         if (out.offset() + entryLength > batch.capacity()) {
             sealAsOfClock();
         }
