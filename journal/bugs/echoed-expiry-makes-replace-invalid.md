@@ -1,6 +1,6 @@
 # A FIX replace that repeated the reported ExpireTime was invalid
 
-**Found by** the model tester of leftover leads.
+**Found by** the model tester of remaining leads.
 
 **How it showed.** An order's ExpireTime had microseconds. Its replace had the value from the venue's report, and was refused as a change.
 

@@ -1,6 +1,6 @@
 # A FIX replace's self-trade mode was ignored
 
-**Found by** the model tester of leftover leads.
+**Found by** the model tester of remaining leads.
 
 **How it showed.** A buy with SelfTradeMode 2 was replaced up to its account's own offer, with mode 1. It was carried out under mode 2, and the offer was cancelled.
 

@@ -9,6 +9,7 @@ import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -58,6 +59,11 @@ final class InvalidRequests {
 
     private void repeat(Request request, Action first) {
         requests.take(request.number);
+        if (first.isQuote()) {
+            // A quote has no reports to repeat, and an OrdStatus would be taken for that of its sides.
+            refusals.invalid(request, Objects.requireNonNull(request.flaw).problem().text);
+            return;
+        }
         var again = new Request(request.number, request.type, request.deadline);
         again.action.set(first);
         again.action.reservation = false;

@@ -204,6 +204,13 @@ final class MassQuotes {
             return context.logon().follows(request.number, request.type);
         }
 
+        /** The entries that were sequenced decide, since a used QuoteID may come in the other kind of message. */
+        private boolean hasCancelled() {
+            return entries.stream().noneMatch(QuoteEntry::hasQuoted)
+                    && (request.type == MsgType.QUOTE_CANCEL
+                            || entries.stream().anyMatch(entry -> entry.isAccepted() && entry.asksToQuote()));
+        }
+
         private void onEntryAnswered() {
             if (--unanswered > 0 || requests.take(request.number) == null) {
                 return;
@@ -212,7 +219,7 @@ final class MassQuotes {
             entries.forEach(entry ->
                     sets.computeIfAbsent(entry.setId, id -> new ArrayList<>()).add(entry));
             boolean accepted = entries.stream().anyMatch(QuoteEntry::isAccepted);
-            int status = !accepted ? REJECTED : request.type == MsgType.MASS_QUOTE ? ACCEPTED : CANCELLED_FOR_SYMBOLS;
+            int status = !accepted ? REJECTED : hasCancelled() ? CANCELLED_FOR_SYMBOLS : ACCEPTED;
             Draft out = beginAck(request, status, accepted && isRepeat).put(Tag.NO_QUOTE_SETS, sets.size());
             sets.forEach((id, members) -> {
                 out.put(Tag.QUOTE_SET_ID, id).put(Tag.NO_QUOTE_ENTRIES, members.size());

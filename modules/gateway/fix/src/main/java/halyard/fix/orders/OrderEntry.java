@@ -338,6 +338,8 @@ public final class OrderEntry extends QuietClient {
         requests.take(number);
         if (request.flaw != null) {
             refusals.invalid(request, order.status, order.id);
+        } else if (status == OrderStatus.QUOTE) {
+            refusals.invalid(request, "the ID is a quote's, which has no order status");
         } else if (meant != null) {
             refusals.invalid(request, context.whereIs(meant));
         } else {

@@ -22,6 +22,7 @@ final class QuoteEntry {
     final Action action = new Action();
 
     private boolean isAnswered;
+    private boolean hasQuoted;
     private int reason;
     private String text = "";
     private @Nullable String retryCause;
@@ -45,7 +46,17 @@ final class QuoteEntry {
         return bid != null && !isRefusal(bid);
     }
 
+    boolean asksToQuote() {
+        return hasASide(action);
+    }
+
+    /** Whether what was sequenced under its ID had a side. */
+    boolean hasQuoted() {
+        return hasQuoted;
+    }
+
     void onBid(EventReader event) {
+        hasQuoted = hasASide(event.action);
         bid = event.result.outcome;
         epoch = event.epoch;
         sequence = event.result.sequence;
@@ -88,6 +99,10 @@ final class QuoteEntry {
         } else {
             out.put(Tag.ENTRY_TEXT, text);
         }
+    }
+
+    private static boolean hasASide(Action quote) {
+        return quote.quantity > 0 || quote.terms().offerQuantity > 0;
     }
 
     private static boolean isRefusal(Outcome outcome) {
