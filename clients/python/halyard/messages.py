@@ -228,7 +228,7 @@ class OpenOrder:
     client_id: str
     order_id: int
     side: Side
-    price: Decimal
+    price: Decimal | None
     open_quantity: Decimal
     filled_quantity: Decimal
     stop_price: Decimal | None = None

@@ -31,7 +31,8 @@ class MarketTest extends VenueTest {
             assertHas(
                     south.get("/v1/orders/status?account=101&instrument=I3&client_id=a")
                             .ok(),
-                    "{'status':'open','stop_price':'11'}");
+                    "{'status':'open','stop_price':'11','price':null}");
+            assertHas(south.get("/v1/orders?account=101&instrument=I3").ok().at("/orders/0"), "{'price':null}");
             rival.place(201, "I3", "s", "sell", "3", "11");
             rival.place(202, "I3", "t", "buy", "1", "11");
             assertHas(

@@ -114,7 +114,7 @@ public final class Reports {
                 .code("status", status.inRelease02(), "exact_status", status)
                 .wide("order_id", order.orderId)
                 .name("side", open ? order.side : null)
-                .text("price", open ? instrument.tick().format(order.price) : null)
+                .text("price", open ? limitOf(order, instrument) : null)
                 .decimal("open_quantity", instrument.lot(), order.openQuantity)
                 .decimal("filled_quantity", instrument.lot(), order.filledQuantity);
     }
@@ -128,7 +128,7 @@ public final class Reports {
                 .id("client_id", order.clientId)
                 .wide("order_id", order.orderId)
                 .name("side", order.side)
-                .decimal("price", instrument.tick(), order.price)
+                .text("price", limitOf(order, instrument))
                 .decimal("open_quantity", instrument.lot(), order.openQuantity)
                 .decimal("filled_quantity", instrument.lot(), order.filledQuantity)
                 .end();
@@ -152,6 +152,10 @@ public final class Reports {
                     .end();
         }
         return out.end();
+    }
+
+    private static @Nullable String limitOf(OpenOrder order, Instrument instrument) {
+        return order.price == Action.MARKET_PRICE ? null : instrument.tick().format(order.price);
     }
 
     static JsonOut stamp(JsonOut out, EventReader event, Instrument instrument, int shard) {
