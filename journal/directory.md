@@ -34,5 +34,5 @@ past. So an entry is its own compare-and-set, anybody may carry it to any shard 
 
 - Operators have a new step, and the first start needs every shard.
 - Every shard holds every listing, and sends its whole copy to each core that follows it. With many shards and instruments, a gateway should fetch it once.
-- Keys are checked only in gateways. An order that is on its way, or that a paused gateway reads in the turn in which it wakes, can be sequenced just after the revocation.
+- Keys are checked only in gateways. So the primary [judges whether a gateway's copy was current](bugs/revoked-key-trades-after-pause.md), and a gateway calls a key bad only [under a lease](bugs/woken-gateway-refuses-new-key.md).
 - `AccessHistory` stays, frozen, because 0.2.0's sweeps are stored with the range that it gave them.

@@ -354,6 +354,10 @@
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its shard lacks of the directory. There is no answer but ShardRules.">
     <data name="definitions" id="1" type="Bytes" description="Setting.encode, of definitions"/>
   </sbe:message>
+  <sbe:message name="Heeds" id="320" description="Later requests on this channel were let in by this much of the shard's directory. The primary refuses those of a firm that has lost a key or an account since.">
+    <field name="changes" id="1" type="int32"/>
+    <field name="revocations" id="2" type="int32"/>
+  </sbe:message>
   <sbe:message name="HasVenueFile" id="140" description="A gateway says which venue file it has, on each link and after each change.">
     <field name="fingerprint" id="1" type="int64"/>
   </sbe:message>

@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Shard 0 decides the series, and every other shard journals the same, so of two copies one begins with the other.
  */
 public final class Directory extends Catalogue {
+    /**
+     * For this long after it asked shard 0 for the latest keys, a gateway may call any other key bad. So a command that
+     * adds one waits as long before it succeeds.
+     */
+    public static final long KEY_LEASE_NS = 800_000_000;
+
     private static final int NEVER = -1;
 
     private final List<DirectoryChange> changes = new ArrayList<>();

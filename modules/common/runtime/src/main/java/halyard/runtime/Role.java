@@ -4,5 +4,7 @@ package halyard.runtime;
 public enum Role {
     ENGINE,
     GATEWAY,
+    /** It serves the public, so it may only read. */
+    FEED,
     OPERATOR
 }

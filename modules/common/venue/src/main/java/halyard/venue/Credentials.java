@@ -198,7 +198,8 @@ public final class Credentials {
         latest.digests.keySet().stream()
                 .filter(Credentials::isOperator)
                 .forEach(operator -> roles.put(latest.digestOf(operator), Set.of(Role.OPERATOR)));
-        now.clientNodes().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.GATEWAY)));
+        now.gateways().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.GATEWAY)));
+        now.marketData().nodes().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.FEED)));
         now.engines().forEach(node -> roles.put(latest.digestOf(node.name()), Set.of(Role.ENGINE)));
         roles.remove("");
 

@@ -132,6 +132,18 @@ class SecureLinksTest {
     }
 
     @Test
+    void aFeedNodeIsNoGateway() throws IOException {
+        files.edit(text -> text
+                + "\n[[feed]]\nname = \"feed\"\nsite = \"north\"\naddress = \"%s\"\nhttp = \"%s\"\n"
+                        .formatted(TestVenue.freeAddress(), TestVenue.freeAddress()));
+        Authority.renew(files.file, List.of("feed"));
+        Credentials all = files.read().credentials();
+        keep(new EchoNode("north", all.ofNode("north"), north, false));
+
+        assertThat(ask(all.ofNode("feed"), north, "a")).isEqualTo("north [FEED] a");
+    }
+
+    @Test
     void aClientTalksOnlyToAHostThatItsAuthorityCertified() throws IOException {
         var node = keep(new EchoNode("gateway", credentials.ofNode("gateway").encryptingLoopback(), gateway, true));
         Security client = credentials.ofClient().encryptingLoopback();

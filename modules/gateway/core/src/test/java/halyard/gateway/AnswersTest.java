@@ -153,6 +153,7 @@ class AnswersTest {
 
     @Test
     void aLongRepeatComesWholeAndInOrder() {
+        venue.run(5); // Until its reports are live, even a first outcome may come as a copy.
         venue.restElsewhere(9, "m", 2000);
         client.submit(buy("b", 2000, 100));
         venue.run(200);

@@ -61,8 +61,8 @@ class DirectoryTest {
         GatewayCore cold = venue.startCore();
 
         assertThat(cold.authenticate(KEY)).isNull();
-        assertThat(cold.logins().isSurelyBad(KEY)).isFalse();
-        assertThat(core.logins().isSurelyBad("added meanwhile")).isFalse();
+        assertThat(cold.isSurelyBad(KEY)).isFalse();
+        assertThat(core.isSurelyBad("added meanwhile")).isFalse();
     }
 
     @Test

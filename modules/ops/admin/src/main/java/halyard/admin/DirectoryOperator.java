@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -103,11 +104,25 @@ public final class DirectoryOperator {
                 present = read();
             }
             if (present.beginsWith(plan.result())) {
+                long leasesEndNs = System.nanoTime() + Directory.KEY_LEASE_NS;
                 spread(present, homes);
+                if (changes.stream().anyMatch(DirectoryOperator::addsKey)) {
+                    waitUntil(leasesEndNs);
+                }
                 return plan;
             }
         }
         throw new ClusterException("other commands keep changing the directory");
+    }
+
+    private static boolean addsKey(Setting setting) {
+        return setting instanceof DirectoryChange change && change.edit() instanceof DirectoryChange.AddKey;
+    }
+
+    private static void waitUntil(long endNs) {
+        while (System.nanoTime() < endNs) {
+            LockSupport.parkNanos(endNs - System.nanoTime());
+        }
     }
 
     private Directory read() {

@@ -7,6 +7,7 @@ import halyard.engine.Replies;
 import halyard.engine.catchup.Catchup;
 import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.sequencer.MatcherView;
+import halyard.orders.Directory;
 import halyard.runtime.Duty;
 import halyard.runtime.Mailbox;
 import java.util.ArrayList;
@@ -220,8 +221,11 @@ public final class MatchingStage implements Duty {
             progress.neededByCopiesFrom =
                     Math.min(progress.neededByCopiesFrom, busyFollowers.get(i).neededFrom());
         }
-        progress.directoryVersion =
-                state.books.rules().definitions().directory().version();
+        Directory directory = state.books.rules().definitions().directory();
+        if (progress.directoryVersion != directory.version()) {
+            progress.directoryVersion = directory.version();
+            sequencer.onDirectoryChanged(directory);
+        }
         progress.instrumentLimit = state.books.instrumentLimit();
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();

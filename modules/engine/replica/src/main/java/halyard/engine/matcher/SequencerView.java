@@ -10,6 +10,8 @@ import halyard.journal.Journal;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryMark;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Mailbox;
@@ -173,6 +175,11 @@ public final class SequencerView {
 
     void onSweepsChanged(Map<Integer, Integer> byFirm) {
         news.post(() -> otherEnd.onSweepsChanged(byFirm));
+    }
+
+    void onDirectoryChanged(Directory directory) {
+        Map<Integer, DirectoryMark> losses = DirectoryMark.lastLossesIn(directory);
+        news.post(() -> otherEnd.accessLosses.set(losses));
     }
 
     void journalSweepEntries(int epoch, List<Control> entries) {

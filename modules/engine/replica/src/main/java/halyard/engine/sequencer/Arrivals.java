@@ -13,6 +13,7 @@ import halyard.orders.Sharding;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks a frame's attempts in small groups, so that their ID lookups share their cache misses. */
@@ -35,6 +36,7 @@ public final class Arrivals {
     private int epoch;
     private long arrivedNs;
     private long fencesSeen;
+    private IntPredicate knowsAccessOf = firm -> false;
 
     public Arrivals(Admission admission, int shard, int shardCount) {
         this.admission = admission;
@@ -50,8 +52,10 @@ public final class Arrivals {
             int epoch,
             long arrivedNs,
             long fencesSeen,
+            IntPredicate knowsAccessOf,
             ByteReader in) {
         this.fencesSeen = fencesSeen;
+        this.knowsAccessOf = knowsAccessOf;
         this.from = from;
         this.account = account;
         this.lease = lease;
@@ -107,6 +111,11 @@ public final class Arrivals {
 
     /** Passes on what has been read. */
     void admit(long nowNs) {
+        for (int i = 0; i < count; i++) {
+            if (!knowsAccessOf.test(SessionKey.firm(group[i].action.session))) {
+                group[i].expiresNs = nowNs; // Its key may have been revoked.
+            }
+        }
         if (count > 0) {
             admission.offer(group, count, nowNs);
             count = 0;

@@ -5,6 +5,7 @@ import halyard.engine.Replies;
 import halyard.engine.Request;
 import halyard.orders.ByteReader;
 import halyard.orders.Control;
+import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
 import halyard.orders.FirmRequest;
 import halyard.orders.MalformedDataException;
@@ -17,12 +18,9 @@ import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
-import halyard.shardprotocol.sbe.CopyCheckpointDecoder;
-import halyard.shardprotocol.sbe.CopyHistoryDecoder;
-import halyard.shardprotocol.sbe.CopyIndexDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
-import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.HasVenueFileDecoder;
+import halyard.shardprotocol.sbe.HeedsDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
@@ -30,6 +28,7 @@ import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 
 /**
@@ -47,7 +46,11 @@ final class InboundChannel {
     private final Replies replies;
     private final Lease lease;
     private final FreshPositions fresh;
+    private final IntPredicate knowsAccessOf;
     private final SubmitsDecoder submits = new SubmitsDecoder();
+    /** What its requests were let in by. Operators and gateways of feature level 6 don't say. */
+    private DirectoryMark heeded = new DirectoryMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
+
     private boolean isGreeted;
     /** The last epoch whose fences it has been told. */
     private int fencedEpoch;
@@ -59,6 +62,7 @@ final class InboundChannel {
         this.account = account;
         relayed = desk.matcher().open(link);
         replies = relayed.direct;
+        knowsAccessOf = firm -> desk.matcher().accessLosses.areKnownAt(heeded, firm);
         lease = new Lease(dialer, replies, transit);
         fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
     }
@@ -95,6 +99,26 @@ final class InboundChannel {
         desk.matcher().close(relayed);
     }
 
+    /**
+     * Whether the sender's role allows a request. If not, it throws {@link MalformedDataException}, but for the writes
+     * that feed nodes of feature level 6 try in good faith.
+     */
+    boolean permits(Request request, int templateId) {
+        if (Rights.allow(link::isFrom, templateId)) {
+            return true;
+        }
+        if (!link.isFrom(Role.FEED)) {
+            throw Rights.refusalOf(templateId);
+        }
+        switch (templateId) {
+            case ChangeRiskDecoder.TEMPLATE_ID ->
+                replies.queryFailed(request.as(new ChangeRiskDecoder()).request());
+            case DefineDecoder.TEMPLATE_ID, PresenceDecoder.TEMPLATE_ID -> {}
+            default -> throw Rights.refusalOf(templateId);
+        }
+        return false;
+    }
+
     /** Returns whether the frame has attempts, which the {@link Arrivals} are then ready to read. */
     boolean read(Request request, int templateId, DirectBuffer frame, long nowNs) {
         if (templateId == SubmitsDecoder.TEMPLATE_ID) {
@@ -120,15 +144,14 @@ final class InboundChannel {
     }
 
     private void beginAttempts(int epoch, long sentNs, long fencesSeen, Request request, long nowNs) {
-        InboundLink.requireGateway(link);
         long arrivedNs = transit.unhinderedArrival(sentNs, nowNs);
         ByteReader attempts = request.rest();
         desk.loop()
                 .time(AckStage.TO_SEQUENCER, desk.replication().isPrimary(), nowNs - arrivedNs, attempts.remaining());
-        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, attempts);
+        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, knowsAccessOf, attempts);
     }
 
-    /** Returns false for a request that is the matcher's to answer, and that this link may make. */
+    /** Returns false for a request that is the matcher's to answer. */
     private boolean obey(Request request, int templateId, long nowNs) {
         switch (templateId) {
             case QueryFreshDecoder.TEMPLATE_ID ->
@@ -138,32 +161,23 @@ final class InboundChannel {
                         request.as(new QueryPastStampsDecoder()).request(),
                         desk.pastStamps().answer(request.rest()));
             case ChangeSessionsDecoder.TEMPLATE_ID -> {
-                InboundLink.requireGateway(link);
                 ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
                 List<SessionValue> values =
                         EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
                 desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
             }
             case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
-            case PresenceDecoder.TEMPLATE_ID -> {
-                InboundLink.requireGateway(link);
-                onPresence(request.as(new PresenceDecoder()), request, nowNs);
+            case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);
+            case HeedsDecoder.TEMPLATE_ID -> {
+                HeedsDecoder message = request.as(new HeedsDecoder());
+                heeded = new DirectoryMark(message.changes(), message.revocations());
             }
             case HasVenueFileDecoder.TEMPLATE_ID ->
                 desk.files().hear(link, request.as(new HasVenueFileDecoder()).fingerprint());
             case DefineDecoder.TEMPLATE_ID -> {
-                InboundLink.requireGateway(link);
                 if (desk.controls().wantsSeed()) {
                     desk.controls().onSeed(request.settings());
                 }
-            }
-            case FilterDecoder.TEMPLATE_ID -> {
-                InboundLink.requireGateway(link);
-                return false;
-            }
-            case CopyCheckpointDecoder.TEMPLATE_ID, CopyHistoryDecoder.TEMPLATE_ID, CopyIndexDecoder.TEMPLATE_ID -> {
-                InboundLink.require(link, Role.ENGINE);
-                return false;
             }
             default -> {
                 return false;
@@ -173,9 +187,8 @@ final class InboundChannel {
     }
 
     private void onFirmRequest(ChangeRiskDecoder message, Request request, long nowNs) {
-        InboundLink.requireGateway(link);
         FirmRequest asked = Control.read(request.rest(), FirmRequest.class);
-        if (desk.sessionWrites().admitsOneOf(asked.firm())) {
+        if (knowsAccessOf.test(asked.firm()) && desk.sessionWrites().admitsOneOf(asked.firm())) {
             desk.controls().onFirmRequest(message.request(), message.epoch(), asked, replies, nowNs);
         } else {
             replies.queryFailed(message.request());

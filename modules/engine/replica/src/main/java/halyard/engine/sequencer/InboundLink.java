@@ -108,9 +108,9 @@ public final class InboundLink implements LinkHandler {
         return closed || peer != null;
     }
 
-    /** Whether a gateway is keeping this link up. */
+    /** Whether a gateway or feed node is keeping this link up. */
     boolean isLiveGateway() {
-        return maxSilenceNs == MAX_SILENCE_AFTER_PING_NS && link.isFrom(Role.GATEWAY);
+        return maxSilenceNs == MAX_SILENCE_AFTER_PING_NS && (link.isFrom(Role.GATEWAY) || link.isFrom(Role.FEED));
     }
 
     /** The highest feature level that the other end knows. */
@@ -211,7 +211,7 @@ public final class InboundLink implements LinkHandler {
         if (templateId == OnChannelDecoder.TEMPLATE_ID) {
             return readOnChannel(ChannelLink.unwrap(frame, frame.capacity(), inner));
         }
-        return !obey(templateId) && readFor(own, templateId, frame);
+        return own.permits(request, templateId) && !obey(templateId) && readFor(own, templateId, frame);
     }
 
     private boolean readOnChannel(int number) {
@@ -231,7 +231,7 @@ public final class InboundLink implements LinkHandler {
             channels.remove(number).close();
             busyChannels.remove(channel);
         } else {
-            return readFor(channel, templateId, inner);
+            return channel.permits(request, templateId) && readFor(channel, templateId, inner);
         }
         return false;
     }
@@ -287,7 +287,9 @@ public final class InboundLink implements LinkHandler {
             throw new MalformedDataException(ReplicaFrames.OTHER_RELEASE);
         }
         if (Replication.isPeerHello(frame)) {
-            require(link, Role.ENGINE);
+            if (!link.isFrom(Role.ENGINE)) {
+                throw Rights.lackOf(Role.ENGINE);
+            }
             peer = desk.replication.accept(link, frame);
             return;
         }
@@ -325,7 +327,6 @@ public final class InboundLink implements LinkHandler {
                 }
             }
             case GatewayLinkDecoder.TEMPLATE_ID -> {
-                requireGateway(link);
                 GatewayLinkDecoder message = request.as(new GatewayLinkDecoder());
                 identified = true;
                 dialer = message.dialer();
@@ -336,29 +337,24 @@ public final class InboundLink implements LinkHandler {
                 replies.otherFiles(desk.files.nodesWithout(
                         request.as(new QueryOtherFilesDecoder()).fingerprint()));
             case ChangeRulesDecoder.TEMPLATE_ID -> {
-                require(link, Role.OPERATOR);
                 onCommand(request.controls(), OptionalLong.empty());
             }
             case ChangeRulesIfDecoder.TEMPLATE_ID -> {
-                require(link, Role.OPERATOR);
                 var rulesHash =
                         OptionalLong.of(request.as(new ChangeRulesIfDecoder()).rulesHash());
                 onCommand(request.controls(), rulesHash);
             }
             case QueryLevelsDecoder.TEMPLATE_ID -> replies.levels(desk.replication.levels());
             case HandoverDecoder.TEMPLATE_ID -> {
-                require(link, Role.OPERATOR);
                 Site to = Site.at(request.as(new HandoverDecoder()).site());
                 replies.commandResult(desk.replication.handOver(to, heardNs));
             }
             case ResumeDecoder.TEMPLATE_ID -> {
-                require(link, Role.OPERATOR);
                 ResumeDecoder resume = request.as(new ResumeDecoder());
                 replies.commandResult(desk.replication.waive(
                         Site.at(resume.missingSite()), resume.leastEra(), resume.barsOrders() == Bool.YES, heardNs));
             }
             case QueryOverrideDecoder.TEMPLATE_ID -> {
-                require(link, Role.OPERATOR);
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
                     desk.replication.withdrawWaiver();
                 }
@@ -369,17 +365,5 @@ public final class InboundLink implements LinkHandler {
             }
         }
         return true;
-    }
-
-    static void requireGateway(Link link) {
-        if (!link.isFrom(Role.GATEWAY)) {
-            require(link, Role.OPERATOR);
-        }
-    }
-
-    static void require(Link link, Role role) {
-        if (!link.isFrom(role)) {
-            throw new MalformedDataException("that needs the credentials of the role " + role);
-        }
     }
 }

@@ -56,6 +56,7 @@ public final class MatcherView {
     private static final int BYTES_A_TURN = 512 << 10;
 
     public final Progress progress = new Progress();
+    public final AccessLosses accessLosses = new AccessLosses();
     /** The entries that the matcher's sweeps want journaled in the epoch of {@link #start}. */
     final ArrayDeque<Control> sweepEntries = new ArrayDeque<>();
 

@@ -399,7 +399,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     }
 
     private void refuseKey(String key) {
-        if (server.core.logins().isSurelyBad(key)) {
+        if (server.core.isSurelyBad(key)) {
             close(CloseCode.BAD_KEY, Logins.NO_SUCH_KEY);
         } else {
             close(CloseCode.UNAVAILABLE, Logins.OUT_OF_TOUCH);

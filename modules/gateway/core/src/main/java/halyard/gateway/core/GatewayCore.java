@@ -21,6 +21,7 @@ import halyard.gateway.core.streams.HeldLogons;
 import halyard.gateway.core.uplink.Uplink;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
+import halyard.orders.DirectoryMark;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
@@ -105,6 +106,11 @@ public final class GatewayCore implements Duty {
     /** The firm that a key logs on as, if any. */
     public @Nullable Login authenticate(String key) {
         return logins.find(key);
+    }
+
+    /** See {@link Logins#isSurelyBad}. */
+    public boolean isSurelyBad(String key) {
+        return logins.isSurelyBad(key, context.loop().nanoTime());
     }
 
     public Logins logins() {
@@ -372,6 +378,9 @@ public final class GatewayCore implements Duty {
     private void onRules() {
         directory.onNews();
         reviewSessions();
+        for (Shard shard : shards) {
+            shard.replicas.heed(DirectoryMark.endOf(shard.rules.directory()));
+        }
     }
 
     private void reviewSessions() {
@@ -385,6 +394,8 @@ public final class GatewayCore implements Duty {
                 session.end(EndCause.REVOKED, "the session's key was revoked");
             } else if (!now.equals(session.login)) {
                 session.end(EndCause.UNAVAILABLE, "the role or accounts have changed; log on again with cursors");
+            } else {
+                session.access.review();
             }
         }
     }
@@ -443,6 +454,8 @@ public final class GatewayCore implements Duty {
     }
 
     private void onControl(Shard shard, EventReader event) {
-        QuotePull.onControl(this, shard, event);
+        if (!logins.isOfFeedNode()) {
+            QuotePull.onControl(this, shard, event);
+        }
     }
 }

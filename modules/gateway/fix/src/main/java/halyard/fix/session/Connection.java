@@ -279,7 +279,7 @@ public final class Connection extends ByteToMessageDecoder {
     private @Nullable Login admit(Logon logon) {
         Login login = server.text.core.authenticate(logon.key());
         if (login == null) {
-            logOut(server.text.core.logins().isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
+            logOut(server.text.core.isSurelyBad(logon.key()) ? Logins.NO_SUCH_KEY : Logins.OUT_OF_TOUCH);
             return null;
         }
         String bar = logon.dropCopy() ? login.barToReading() : login.barToTrading();

@@ -119,7 +119,7 @@ public final class Api {
 
     boolean isKeyInDoubt(HttpRequest request) {
         String key = keyOf(request);
-        return key != null && !text.core.logins().isSurelyBad(key);
+        return key != null && !text.core.isSurelyBad(key);
     }
 
     /** Starts an action, or refuses a request. It leaves a query for {@link #query}. */

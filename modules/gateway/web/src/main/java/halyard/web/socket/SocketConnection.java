@@ -192,7 +192,7 @@ final class SocketConnection extends JsonSocket {
         if (bar == null) {
             return login;
         }
-        if (login != null || server.text.core.logins().isSurelyBad(logon.key())) {
+        if (login != null || server.text.core.isSurelyBad(logon.key())) {
             close(Closing.BAD_KEY, bar);
         } else {
             close(Closing.UNAVAILABLE, Logins.OUT_OF_TOUCH);

@@ -111,7 +111,7 @@ final class ViewerSocket extends JsonSocket implements Viewer.Output, Reply {
                 ? server.viewers::arePublic
                 : () -> login == null ? server.host.venue().current().isOperatorKey(key) : logins.renew(login) != null;
         if (!check.getAsBoolean()) {
-            boolean isInDoubt = key != null && !logins.isSurelyBad(key);
+            boolean isInDoubt = key != null && !server.text.core.isSurelyBad(key);
             close(
                     isInDoubt ? Closing.UNAVAILABLE : Closing.BAD_KEY,
                     key == null ? Viewers.NEEDS_KEY : isInDoubt ? Logins.OUT_OF_TOUCH : Logins.NO_SUCH_KEY);

@@ -40,6 +40,7 @@ public final class DirectoryCopies {
     private final Context context;
     private final Logins logins;
     private final Shard[] shards;
+    private final List<KeyLeaseRenewal> renewals = new ArrayList<>();
     private Venue file;
     private Directory longest = new Directory();
 
@@ -114,8 +115,12 @@ public final class DirectoryCopies {
         for (Shard shard : shards) {
             hearsAny |= shard.knowsRules();
         }
-        setInTouch(hearsAny);
-        if (mayDiffer && hearsAny && context.clock().nowNs() >= offerNs) {
+        if (isInTouch && !hearsAny) {
+            logins.lease.end();
+        }
+        isInTouch = hearsAny;
+        renewKeyLease(context.clock().turnNs());
+        if (mayDiffer && hearsAny && !logins.isOfFeedNode() && context.clock().nowNs() >= offerNs) {
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
             mayDiffer = carry();
         }
@@ -125,10 +130,14 @@ public final class DirectoryCopies {
         return context.clock().hasJustPaused(context.loop().nanoTime());
     }
 
-    private void setInTouch(boolean now) {
-        if (now != isInTouch) {
-            isInTouch = now;
-            logins.onTouch(now);
+    private void renewKeyLease(long nowNs) {
+        if (!renewals.isEmpty()) {
+            renewals.removeIf(renewal -> renewal.settle(nowNs));
+        }
+        if (shards[0].replicas.source() != null && logins.lease.claimRenewal(nowNs)) {
+            var renewal = new KeyLeaseRenewal(logins.lease, shards[0], nowNs);
+            renewals.add(renewal);
+            shards[0].queries.start(renewal);
         }
     }
 

@@ -26,7 +26,9 @@ public final class Logins {
 
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
     private final AtomicInteger version = new AtomicInteger();
-    private final AtomicInteger coresInTouch = new AtomicInteger();
+    private final Map<Integer, Integer> lostKeysByFirm = new ConcurrentHashMap<>();
+
+    final KeyLease lease = new KeyLease();
     private volatile Keys keys = new Keys(0, 0, Map.of(), Map.of());
 
     private boolean isOfFeedNode;
@@ -47,8 +49,8 @@ public final class Logins {
     }
 
     /** For a key that was not found. If false, it may have been added since this gateway last heard. */
-    public boolean isSurelyBad(String key) {
-        return (areKnown() && coresInTouch.get() > 0) || isRevoked(Firm.digestOf(key));
+    public boolean isSurelyBad(String key, long nowNs) {
+        return (lease.holdsAt(nowNs) && areKnown() && find(key) == null) || isRevoked(Firm.digestOf(key));
     }
 
     /** What an earlier login is now, or null if its key no longer opens its firm. */
@@ -94,12 +96,17 @@ public final class Logins {
                 .collect(Collectors.toMap(Login::keyDigest, login -> login));
         Map<Integer, List<Login>> byFirm = byDigest.values().stream()
                 .collect(Collectors.groupingBy(login -> login.firm().id()));
+        List<Login> before = traders();
         keys = new Keys(resumes, copy.number(), byDigest, byFirm);
+        countLossesAmong(before);
         announce();
     }
 
     synchronized void revoke(Collection<Revocation> more) {
-        if (revocations.addAll(more)) {
+        if (!revocations.containsAll(more)) {
+            List<Login> before = traders();
+            revocations.addAll(more);
+            countLossesAmong(before);
             announce();
         }
     }
@@ -113,8 +120,28 @@ public final class Logins {
         return keys.number;
     }
 
-    void onTouch(boolean isGained) {
-        coresInTouch.addAndGet(isGained ? 1 : -1);
+    public boolean isOfFeedNode() {
+        return isOfFeedNode;
+    }
+
+    /** How often one of the firm's keys has stopped opening it for trading. */
+    int keysLostBy(int firm) {
+        return lostKeysByFirm.getOrDefault(firm, 0);
+    }
+
+    private List<Login> traders() {
+        return keys.byDigest.values().stream().filter(this::trades).toList();
+    }
+
+    private void countLossesAmong(List<Login> before) {
+        before.stream()
+                .filter(login -> !trades(login))
+                .forEach(login -> lostKeysByFirm.merge(login.firm().id(), 1, Integer::sum));
+    }
+
+    private boolean trades(Login earlier) {
+        Login now = withDigest(earlier.keyDigest());
+        return now != null && now.role().trades();
     }
 
     private @Nullable Login withDigest(String digest) {

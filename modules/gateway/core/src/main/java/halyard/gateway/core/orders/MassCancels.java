@@ -200,9 +200,14 @@ public final class MassCancels {
         return SessionKey.number(part.call.session.key) != 0;
     }
 
+    private boolean isDisowned(Part part) {
+        return !part.started && part.session().access.disowns(shard, part.turn);
+    }
+
     private boolean endsNow(Part part) {
         boolean late = context.clock().busyNs() > part.call.answerByNs
                 || (part.passed && part.unrefuted == 0)
+                || (isDisowned(part) && !awaitsPrimary(part))
                 || part.call.isRejected();
         if (!late) {
             return false;
@@ -224,6 +229,7 @@ public final class MassCancels {
                 || context.clock().nowNs() < part.notBeforeNs
                 || to.requests.backlog() > 2L * context.settings().replicaBacklogBytes()
                 || (primary != null && !part.session().permissions.areKnownTo(rules))
+                || isDisowned(part)
                 || part.call.isRejected()) {
             return;
         }

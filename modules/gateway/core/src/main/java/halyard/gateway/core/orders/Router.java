@@ -325,6 +325,9 @@ public final class Router {
     /** Whether sending it now would keep its session's order. A connection that has been replaced here never does. */
     private ConnectionFence.Verdict judge(Attempt attempt, ReplicaLink primary) {
         Session owner = attempt.owner();
+        if (owner.access.disowns(shard, attempt.turn)) {
+            return ConnectionFence.Verdict.REFUSE;
+        }
         if (attempt.action.kind == ActionKind.CANCEL) {
             return ConnectionFence.Verdict.GO;
         }
@@ -364,6 +367,7 @@ public final class Router {
         for (Attempt attempt = table.oldest(); attempt != null && dispatch.hasRoom(primary); attempt = attempt.newer) {
             if (attempt.action.kind == ActionKind.CANCEL
                     && attempt.isSentBefore(epoch)
+                    && !attempt.owner().access.disowns(shard, attempt.turn)
                     && attempt.owner().isOpen()) {
                 attempt.doubtfulEpoch = attempt.epoch;
                 dispatch.send(attempt, primary, primary.epoch);
@@ -384,11 +388,14 @@ public final class Router {
         ReplicaLink primary = Objects.requireNonNull(replicas.primary());
         long nowNs = context.loop().nanoTime();
         // A closed connection is told of no rival, so only its cancels, which undo nothing, may still go.
-        boolean wanted =
-                (attempt.action.kind == ActionKind.CANCEL && !attempt.owner().isRevoked())
-                        || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
-                                && attempt.owner().isOpen());
+        boolean wanted = attempt.action.kind == ActionKind.CANCEL
+                || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
+                        && attempt.owner().isOpen());
         backlog.remove(attempt);
+        if (attempt.owner().access.disowns(shard, attempt.turn)) {
+            rejects.giveUp(attempt);
+            return;
+        }
         if (nameWaits.takesAside(attempt)) {
             return;
         }

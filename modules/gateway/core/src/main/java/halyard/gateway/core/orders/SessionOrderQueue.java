@@ -59,7 +59,7 @@ public final class SessionOrderQueue {
     }
 
     /** Numbers actions and mass cancels in the order that they come. */
-    long nextTurn() {
+    public long nextTurn() {
         return ++lastTurn;
     }
 

@@ -5,6 +5,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Permissions;
+import halyard.gateway.core.directory.SessionAccess;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Attempt;
 import halyard.gateway.core.orders.AttemptTable;
@@ -45,6 +46,7 @@ public final class Session {
     public final GuardedClient client;
     public final Login login;
     public final Permissions permissions;
+    public final SessionAccess access;
     public final int key;
     /** By shard. */
     public final int[] pendingAttempts;
@@ -79,7 +81,6 @@ public final class Session {
     private @Nullable Subscription subscription;
     private @Nullable NumberClaim claim;
     private boolean open = true;
-    private boolean revoked;
 
     public Session(GatewayCore core, Login login, int key, List<Cursor> cursors, Client client) {
         this.core = core;
@@ -90,6 +91,7 @@ public final class Session {
         outflow = new Outflow(core, this.client, firm.id());
         generations = new SessionGenerations(core, this);
         timer = core.ticks.start(this);
+        access = new SessionAccess(core, login);
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];
@@ -394,11 +396,6 @@ public final class Session {
         return firm.id();
     }
 
-    /** Then not even the cancels that it left waiting are sent. */
-    public boolean isRevoked() {
-        return revoked;
-    }
-
     public boolean isOpen() {
         return open;
     }
@@ -469,7 +466,6 @@ public final class Session {
     }
 
     public void end(EndCause cause, String reason) {
-        revoked = cause == EndCause.REVOKED;
         close();
         client.onEnded(cause, reason);
     }

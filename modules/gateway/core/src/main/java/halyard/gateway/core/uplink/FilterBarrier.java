@@ -29,6 +29,12 @@ final class FilterBarrier {
         bytes += length;
     }
 
+    /** Returns false, having done nothing, if no frame waits. */
+    boolean holdBehindAll(DirectBuffer frame, int length) {
+        waiting.stream().mapToLong(Waiting::version).max().ifPresent(last -> hold(last, frame, length, null));
+        return !waiting.isEmpty();
+    }
+
     void release(long coveredVersion, Link link) {
         for (Waiting each : waiting) {
             if (each.version <= coveredVersion) {

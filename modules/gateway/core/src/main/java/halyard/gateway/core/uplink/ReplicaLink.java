@@ -50,7 +50,7 @@ public final class ReplicaLink {
     public Stamp proven = Stamp.NONE;
 
     long statusNs;
-    int directoryVersion;
+    public int directoryVersion;
     /** Of the {@link EventFilter} that its events now obey. */
     public long filterVersion;
     /** It has turned an attempt away since it last said that it leads. */

@@ -2,6 +2,7 @@ package halyard.gateway.core.uplink;
 
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
 import halyard.orders.FirmRequest;
 import halyard.orders.MassCancel;
@@ -17,6 +18,7 @@ import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
 import halyard.shardprotocol.sbe.DefineEncoder;
 import halyard.shardprotocol.sbe.EndQueryEncoder;
 import halyard.shardprotocol.sbe.HasVenueFileEncoder;
+import halyard.shardprotocol.sbe.HeedsEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
@@ -47,6 +49,8 @@ public final class ReplicaRequests extends LinkRequests {
     private CreditAccount urgentCredit;
     private long sentSinceTake;
     private long fencesSeen;
+    private DirectoryMark heeded = DirectoryMark.START;
+    private boolean hasToldHeeded;
 
     ReplicaRequests(Loop loop, EventFilter eventFilter) {
         this.loop = loop;
@@ -60,6 +64,7 @@ public final class ReplicaRequests extends LinkRequests {
         orderCredit = new CreditAccount(orders, loop::wake);
         urgentCredit = new CreditAccount(urgent, loop::wake);
         fencesSeen = 0;
+        hasToldHeeded = false;
     }
 
     /** The link goes on for other workers, so each attempt that has had credit either leaves or gives it back. */
@@ -75,6 +80,30 @@ public final class ReplicaRequests extends LinkRequests {
     void onFence(long number) {
         flushAttempts();
         fencesSeen = Math.max(fencesSeen, number);
+    }
+
+    /** What is sent from now on has been let in by that much of the shard's directory. */
+    void heed(DirectoryMark mark) {
+        hasToldHeeded &= mark.equals(heeded);
+        heeded = mark;
+    }
+
+    /** It must not pass an attempt that was let in earlier. */
+    private void tellHeeded() {
+        if (hasToldHeeded) {
+            return;
+        }
+        hasToldHeeded = true;
+        flushAttempts();
+        MutableDirectBuffer frame = claim(ROOM);
+        int length = new HeedsEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .changes(heeded.changes())
+                .revocations(heeded.revocations())
+                .limit();
+        if (!filterBarrier.holdBehindAll(frame, length)) {
+            commit(length);
+        }
     }
 
     /** How many of the wanted attempts of a kind may be sent now. */
@@ -98,6 +127,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (link == null) {
             return;
         }
+        tellHeeded();
         long awaited = eventFilter.awaitedBy(attempt.action.session);
         if (awaited != 0 || !batch.suits(attempt)) {
             flushAttempts();
@@ -139,6 +169,7 @@ public final class ReplicaRequests extends LinkRequests {
 
     public void massCancel(
             long number, int epoch, int session, MassCancel cancel, long connection, long generation, boolean follows) {
+        tellHeeded();
         flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
         var message = new SubmitMassCancelEncoder()
@@ -228,6 +259,7 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void changeRisk(long request, int epoch, FirmRequest change) {
+        tellHeeded();
         byte[] bytes = EncodedLists.encode(List.of(change), FirmRequest::write);
         commit(new ChangeRiskEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)

@@ -2,6 +2,7 @@ package halyard.gateway.core.uplink;
 
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Context;
+import halyard.orders.DirectoryMark;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -102,6 +103,13 @@ public final class Replicas {
     public void sendAttempts() {
         if (primary != null) {
             primary.requests.sendAttempts();
+        }
+    }
+
+    /** See {@link ReplicaRequests#heed}. */
+    public void heed(DirectoryMark mark) {
+        for (ReplicaLink link : links) {
+            link.requests.heed(mark);
         }
     }
 

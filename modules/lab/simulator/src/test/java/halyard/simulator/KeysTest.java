@@ -1,0 +1,67 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.fakeruntime.FakeLoop;
+import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.GatewayCore;
+import halyard.orders.Directory;
+import halyard.orders.Revocation;
+import halyard.orders.Site;
+import halyard.venue.Firm;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A gateway that has yet to read the directory's news neither trades for an ended key, nor calls a new one bad. */
+final class KeysTest extends PlainScenario {
+    private boolean isRevoked;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"order", "replace", "cancel", "mass cancel"})
+    void nothingSentAfterARevocationIsSequenced(String kind) {
+        PlainClient client = logOnWithOrder(Site.WEST);
+        Operator.changeRules(
+                venue,
+                venue.replica(Site.NORTH, 0),
+                List.of(Revocation.of(Firm.digestOf(SimulatedVenue.KEY))),
+                objection -> isRevoked = true);
+        venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
+        long position = venue.replica(Site.NORTH, 0).replica().position();
+
+        switch (kind) {
+            case "order" -> client.buy("late");
+            case "replace" -> client.replace("late", "order");
+            case "cancel" -> client.cancel("late", "order");
+            default -> client.cancelAll("late");
+        }
+        run(2000);
+
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
+        assertThat(client.isOpen()).isFalse();
+    }
+
+    @Test
+    void aGatewayThatSleptForAsLongAsAddingAKeyTakesCallsNoKeyBad() {
+        var core = new AtomicReference<GatewayCore>();
+        FakeLoop loop = world.newLoop("sleeper", WEST);
+        loop.start(
+                own -> core.updateAndGet(none -> new GatewayCore(venue.venue, Site.WEST, own, GatewaySettings.TINY)));
+        run(1000);
+        for (int i = 0; i < 100; i++) {
+            run(20);
+            assertThat(Objects.requireNonNull(core.get()).isSurelyBad("new")).isTrue();
+        }
+
+        loop.pause();
+        world.runFor(Directory.KEY_LEASE_NS);
+        loop.resume();
+        assertThat(Objects.requireNonNull(core.get()).isSurelyBad("new")).isFalse();
+
+        run(500);
+        assertThat(Objects.requireNonNull(core.get()).isSurelyBad("new")).isTrue();
+    }
+}
