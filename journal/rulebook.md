@@ -29,6 +29,9 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 5. A tick publishes the indicative price, or else the best limits, if anything has changed and a second has passed. Reserves don't count in it.
 6. A call lasts its minimum and a drawn extra, and ends at the first tick after that. The operator names its kind and the state that follows. The price stays as that kind's *official price*.
 7. Only an open instrument uncrosses, and reopening starts the time again. A price outside the band holds the call until the band is widened.
+8. A call of another kind cancels the `auction` orders of the one that it takes over. A closing call lapses with its day: the next tick, call, uncross or state cancels them,
+   closes an open instrument unless it is that state, and leaves a crossed book in a reopening call.
+9. A call that equals the one that opened or closed the instrument is declined, until it stops or reopens, or ends a day open. An uncross of the venue spares a call that a corridor began.
 
 ### V. Volatility interruptions
 

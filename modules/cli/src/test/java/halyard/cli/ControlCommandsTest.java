@@ -434,7 +434,13 @@ class ControlCommandsTest {
             run("desk cancel Gone " + account + " b").failsWith("has no open order");
             run("instrument delist Gone").failsWith("halt Gone first");
             run("instrument halt Gone").succeeds();
+            run("auction call Gone I0200 --kind closing --seconds 600").succeeds();
             run("instrument delist Gone").succeeds();
+            run("auction uncross --all").succeeds();
+            assertThat(run("auction call I0200 --kind closing --seconds 600").succeeds())
+                    .containsPattern("cancel-only +continuous")
+                    .contains("I0200 has had this call already");
+            run("auction call Gone --kind opening --seconds 1").failsWith("Gone is delisted");
             assertThat(cancellations.take().cause()).isEqualTo(CancelCause.DELISTING);
             run("instrument open Gone").failsWith("halted for good");
             assertThat(run("instrument open --all").succeeds()).doesNotContain("Gone");

@@ -65,6 +65,10 @@ class OperatorCommandsTest {
     void theShardsInReachObeyThoughAnotherIsDown() throws IOException {
         Path file = copyOfVenueFile("shard 1 down.toml", OperatorCommandsTest::withShardOneOutOfReach);
 
+        run("auction corridors --all --seconds 60", file).failsWith("1 of 2 shards failed, and the others obey");
+        run("auction call --all --kind reopening --seconds 600", file)
+                .failsWith("1 of 2 shards failed, and the others obey");
+        run("auction uncross --all", file).failsWith("1 of 2 shards failed, and the others obey");
         run("instrument halt --all", file).failsWith("1 of 2 shards failed, and the others obey");
         run("instrument cancel-only I0003 I0004", file).failsWith("1 of 2 shards failed, and the others obey");
         run("instrument limits ELSEWHERE I0007 --max-quantity 77", file).failsWith("the instruments shown obey");

@@ -13,6 +13,7 @@ public sealed interface Control
                 MarketControl,
                 Notice,
                 FirmRequest,
+                CommandStep,
                 Control.StartMassCancel,
                 Control.Disconnect,
                 Control.Signature,

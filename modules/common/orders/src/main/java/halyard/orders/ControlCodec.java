@@ -40,6 +40,7 @@ final class ControlCodec {
     private static final int MARKET = 0x70;
     private static final int NOTICE = 0x71;
     private static final int FIRM_REQUEST = 0x72;
+    private static final int COMMAND_STEP = 0x76;
 
     private static final TradingState[] STATES = TradingState.values();
 
@@ -83,6 +84,11 @@ final class ControlCodec {
             write(out, FIRM_REQUEST, request.firm());
             request.id().write(out);
             MarketControlCodec.write(request.control(), out);
+        } else if (control instanceof CommandStep step) {
+            out.writeByte(COMMAND_STEP);
+            out.writeWord(step.command(), Long.BYTES);
+            out.writeVarLong(step.index());
+            MarketControlCodec.write(step.control(), out);
         } else if (control instanceof Notice notice) {
             out.writeByte(NOTICE);
             NoticeCodec.write(notice, out);
@@ -98,6 +104,8 @@ final class ControlCodec {
                 case MARKET -> MarketControlCodec.read(in);
                 case NOTICE -> NoticeCodec.read(in);
                 case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
+                case COMMAND_STEP ->
+                    new CommandStep(in.readWord(Long.BYTES), in.readVarInt(), MarketControlCodec.read(in));
                 case LISTING -> readListing(in);
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);

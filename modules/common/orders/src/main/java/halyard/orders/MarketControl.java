@@ -43,8 +43,16 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** Ends a call now, whatever the corridors say. */
-    record Uncross(int instrument) implements OfInstrument {
+    /**
+     * Ends a call now, whatever the corridors say.
+     *
+     * @param forVenue spares an interruption of continuous trading; it needs {@link FeatureLevel#IDENTIFIED_CALLS}
+     */
+    record Uncross(int instrument, boolean forVenue) implements OfInstrument {
+        public Uncross(int instrument) {
+            this(instrument, false);
+        }
+
         public Uncross {
             requireInstrument(instrument);
         }

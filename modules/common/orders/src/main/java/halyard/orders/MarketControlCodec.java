@@ -11,6 +11,7 @@ final class MarketControlCodec {
     private static final int ANNOUNCE_STATE = 2;
     private static final int START_CALL = 3;
     private static final int UNCROSS = 4;
+    private static final int UNCROSS_FOR_VENUE = 24;
     private static final int SET_CORRIDOR = 5;
     private static final int SET_LAST_PRICE = 6;
     private static final int SET_STATIC_REFERENCE = 7;
@@ -43,7 +44,7 @@ final class MarketControlCodec {
                     call.after().ordinal(),
                     call.forVenue() ? 1 : 0);
         } else if (control instanceof MarketControl.Uncross uncross) {
-            ControlCodec.write(out, UNCROSS, uncross.instrument());
+            ControlCodec.write(out, uncross.forVenue() ? UNCROSS_FOR_VENUE : UNCROSS, uncross.instrument());
         } else if (control instanceof MarketControl.SetCorridor width) {
             ControlCodec.write(
                     out, SET_CORRIDOR, width.instrument(), width.corridor().ordinal(), width.basisPoints());
@@ -111,7 +112,7 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         readConstant(TradingState.values(), in),
                         in.readVarInt() != 0);
-            case UNCROSS -> new MarketControl.Uncross(in.readVarInt());
+            case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE);
             case SET_CORRIDOR ->
                 new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
             case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());

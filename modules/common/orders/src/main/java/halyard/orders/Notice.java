@@ -42,6 +42,8 @@ public sealed interface Notice extends Control {
         PRICE_OUTSIDE_BAND,
         DELISTED,
         /** The shard has all the risk limits or protections that it takes. */
-        TOO_MANY
+        TOO_MANY,
+        /** The same call has already opened or closed the instrument. */
+        REPEATED_CALL
     }
 }

@@ -4,10 +4,8 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
-import halyard.orders.CancelCause;
 import halyard.orders.Corridor;
 import halyard.orders.FeatureLevel;
-import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -17,8 +15,6 @@ import halyard.orders.StepKind;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import java.util.concurrent.TimeUnit;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntHashSet;
 
 /** Ends calls: extends or holds one whose price is out of bounds, and otherwise uncrosses its book. Meanwhile it publishes that price. */
 final class Auctions {
@@ -49,6 +45,7 @@ final class Auctions {
     }
 
     void tick(Market market, long book) {
+        phases.closeIfLapsed(market, book);
         if (phases.isEndDue(market, markets.nowMicros())) {
             end(market, book);
         }
@@ -82,8 +79,9 @@ final class Auctions {
     }
 
     /** It passes the corridors, but not the band or a halt. */
-    void force(Market market, long book) {
-        if (!market.isInCall()) {
+    void force(Market market, long book, boolean sparesInterruption) {
+        phases.closeIfLapsed(market, book);
+        if (!market.isInCall() || (sparesInterruption && market.isInterrupted())) {
             return;
         }
         auction.find(book);
@@ -121,7 +119,7 @@ final class Auctions {
             resting.setLastPrice(market.instrument, book, price);
             resting.setStaticReference(market.instrument, book, price);
         }
-        cancelLeftovers(market, book);
+        phases.cancelAuctionOrders(market, book);
         if (Book.lastPrice(book) != 0) {
             var official = new Notice.OfficialPrice(
                     market.instrument,
@@ -133,12 +131,7 @@ final class Auctions {
             market.officialPrices.put(official.kind(), official);
             steps.listener.onNotice(official);
         }
-        MarketControl.StartCall request = market.request;
-        if (request != null && request.after() != TradingState.OPEN) {
-            phases.restrict(market, request.after(), request.forVenue());
-        }
-        phases.enter(market, book, TradingPhase.CONTINUOUS);
-        market.request = null;
+        phases.finish(market, book);
         if (price != 0) {
             consequences.noteTrades(market, price, price);
             consequences.run(market, book);
@@ -195,18 +188,6 @@ final class Auctions {
         }
         result.outcome = isOpen ? Outcome.RESTED : Outcome.TRADED;
         steps.end(StepKind.UNCROSS);
-    }
-
-    private void cancelLeftovers(Market market, long book) {
-        if (market.auctionOnly.isEmpty()) {
-            return;
-        }
-        var leftovers = new IntArrayList();
-        market.auctionOnly.forEachInt(leftovers::addInt);
-        market.auctionOnly = new IntHashSet();
-        for (int order : OrderSort.sorted(leftovers.toIntArray(), orders, Order::orderId)) {
-            steps.cancel(book, order, CancelCause.END_OF_AUCTION);
-        }
     }
 
     private long bestLimit(long ladder) {

@@ -6,6 +6,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
@@ -52,6 +53,7 @@ public final class Books {
     private final Desk desk;
     private final DueEntries dueEntries;
     private final ObeyedRequests obeyed = new ObeyedRequests();
+    private final ObeyedCommands commands = new ObeyedCommands();
 
     /** The seed keeps clients from choosing IDs that collide. It affects neither results nor the state hash. */
     public Books(long hashSeed) {
@@ -177,9 +179,10 @@ public final class Books {
         parts.protections().onClockMovedFrom(earlierMicros);
     }
 
-    /** Each last price becomes the static reference, and bought and sold count from this position. */
+    /** Each last price becomes the static reference, closing calls lapse, and bought and sold count from this position. */
     public void endDay(long position) {
         resting.exposures().endDay(position);
+        parts.phases().endDay();
         for (int instrument = 1; instrument < resting.instrumentLimit(); instrument++) {
             long book = resting.existingBook(instrument);
             if (Book.lastPrice(book) != 0) {
@@ -237,6 +240,10 @@ public final class Books {
                 ? parts.protections().hasRoomFor(setting, owner)
                 : parts.refusals().hasRoomFor(request.control());
         return fits ? FirmRequest.Verdict.DONE : FirmRequest.Verdict.NO_ROOM;
+    }
+
+    public ObeyedCommands obeyedCommands() {
+        return commands;
     }
 
     public ObeyedRequests obeyedRequests() {
@@ -394,6 +401,7 @@ public final class Books {
                 + parts.refusals().hash()
                 + parts.protections().hash()
                 + obeyed.hash()
+                + commands.hash()
                 + busts.hash();
     }
 
@@ -411,7 +419,9 @@ public final class Books {
         out.writeByte(0);
         EncodedLists.writeCounted(markets.all(), Markets::write, out);
         EncodedLists.writeCounted(
-                Stream.<Control>concat(parts.refusals().limitsAndBlocks().stream(), obeyed.all())
+                Stream.<Control>concat(
+                                parts.refusals().limitsAndBlocks().stream(),
+                                Stream.concat(obeyed.all(), commands.all()))
                         .toList(),
                 Control::write,
                 out);
@@ -434,6 +444,8 @@ public final class Books {
         for (Control kept : EncodedLists.readCounted(in, Control::read)) {
             if (kept instanceof FirmRequest request) {
                 obeyed.add(request);
+            } else if (kept instanceof CommandStep step) {
+                commands.advanceTo(step);
             } else if (kept instanceof MarketControl row) {
                 parts.refusals().set(row);
             } else {

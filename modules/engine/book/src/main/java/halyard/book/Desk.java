@@ -56,7 +56,7 @@ final class Desk {
     /** Returns whether it changed anything. */
     boolean apply(Setting setting) {
         if (!(setting instanceof Setting.Trading || setting instanceof Setting.Limits)
-                || !resting.markets().of(setting.subject()).isInCall()) {
+                || resting.markets().of(setting.subject()).isPlain()) {
             return rules.apply(setting);
         }
         int instrument = setting.subject();
@@ -65,14 +65,14 @@ final class Desk {
         Setting.Limits before = bandOf(instrument);
         boolean changed = rules.apply(setting);
         Setting.Limits after = bandOf(instrument);
-        if (!wasOpen && rules.stateOf(instrument) == TradingState.OPEN) {
-            phases.startTime(market, market.minimumMicros); // Nobody could enter orders meanwhile.
+        if (setting instanceof Setting.Trading) {
+            phases.onStateSet(market, resting.book(instrument), wasOpen);
         } else if (market.isHeldByBand
                 && (after.minPrice() < before.minPrice() || after.maxPrice() > before.maxPrice())) {
             phases.enter(market, resting.book(instrument), market.phase);
             market.owesStateChange = true;
         }
-        if (setting instanceof Setting.Trading) {
+        if (setting instanceof Setting.Trading && market.isInCall()) {
             tellState(market); // By itself, the setting would say that trading is continuous.
         }
         return changed;
@@ -85,8 +85,8 @@ final class Desk {
             Phases.onDraw(market, draw);
         } else if (control instanceof MarketControl.StartCall call) {
             phases.start(market, book, call);
-        } else if (control instanceof MarketControl.Uncross) {
-            auctions.force(market, book);
+        } else if (control instanceof MarketControl.Uncross uncross) {
+            auctions.force(market, book, uncross.forVenue());
         } else if (control instanceof MarketControl.Cancel cancel) {
             cancel(book, cancel);
         } else if (control instanceof MarketControl.Bust bust) {

@@ -13,9 +13,10 @@ import halyard.orders.Notice;
 import halyard.orders.TradingPhase;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,11 @@ final class Market {
 
     private static final long BASIS_POINTS = 10_000;
 
+    // What a checkpoint has of calls. Before level 7, only the first.
+    private static final int HAS_REQUEST = 1;
+    private static final int HAS_FINISHED = 2;
+    private static final int HAS_LAPSED = 4;
+
     /** 0 in the one that stands for every plain instrument, and never changes. */
     final int instrument;
 
@@ -38,6 +44,12 @@ final class Market {
 
     /** Null unless the call under way is an operator's. */
     MarketControl.@Nullable StartCall request;
+
+    /** The opening or closing call that has left the instrument as it is. An equal one is a command that was run again. */
+    MarketControl.@Nullable StartCall finished;
+
+    /** The call under way was to close a day that has ended. */
+    boolean hasLapsed;
 
     /** Counts the times that a call's time has begun. */
     long draw;
@@ -75,6 +87,11 @@ final class Market {
 
     boolean isInCall() {
         return phase != TradingPhase.CONTINUOUS;
+    }
+
+    /** Whether a corridor, and no operator, began the call under way. */
+    boolean isInterrupted() {
+        return request == null && isInCall() && phase != TradingPhase.CALL;
     }
 
     TradingPhase shownPhase() {
@@ -125,6 +142,8 @@ final class Market {
     long hash() {
         long hash = instrument
                 + Arrays.hashCode(widths)
+                + (finished == null ? 0 : Hashing.hash(finished))
+                + (hasLapsed ? HAS_LAPSED : 0)
                 + (request == null
                         ? 0
                         : Hashing.hash(
@@ -145,7 +164,10 @@ final class Market {
         for (long width : widths) {
             out.writeVarLong(width);
         }
-        EncodedLists.<Control>writeCounted(request == null ? List.of() : List.of(request), Control::write, out);
+        out.writeVarLong((request == null ? 0 : HAS_REQUEST)
+                | (finished == null ? 0 : HAS_FINISHED)
+                | (hasLapsed ? HAS_LAPSED : 0));
+        Stream.of(request, finished).filter(Objects::nonNull).forEach(call -> call.write(out));
         EncodedLists.writeCounted(officialPrices.values(), Control::write, out);
     }
 
@@ -164,7 +186,10 @@ final class Market {
         owesStateChange = in.readVarInt() != 0;
         lastPriority = in.readVarLong();
         Arrays.setAll(widths, corridor -> in.readVarLong());
-        request = in.readVarInt() == 0 ? null : Control.read(in, MarketControl.StartCall.class);
+        int calls = in.readVarInt();
+        request = (calls & HAS_REQUEST) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
+        finished = (calls & HAS_FINISHED) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
+        hasLapsed = (calls & HAS_LAPSED) != 0;
         EncodedLists.readCounted(in, from -> Control.read(from, Notice.OfficialPrice.class))
                 .forEach(price -> officialPrices.put(price.kind(), price));
     }

@@ -21,7 +21,7 @@ record Parts(
         var fills = new Fills(resting, steps, protections);
         var match = new Match(resting, steps, fills);
         var matcher = new Matcher(resting, rules, refusals, steps, match);
-        var phases = new Phases(resting.markets(), rules, steps);
+        var phases = new Phases(resting, rules, steps);
         return new Parts(resting, rules, steps, protections, refusals, fills, match, matcher, phases);
     }
 }

@@ -1,20 +1,27 @@
 package halyard.book;
 
+import halyard.orders.CallKind;
+import halyard.orders.CancelCause;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
+import org.agrona.collections.IntArrayList;
+import org.agrona.collections.IntHashSet;
 
-/** Begins calls, keeps their time, and announces each change of an instrument's phase. */
+/** Begins and leaves calls, keeps their time, and announces each change of an instrument's phase. */
 final class Phases {
+    private final RestingOrders resting;
     private final Markets markets;
     private final Rules rules;
     private final Steps steps;
 
-    Phases(Markets markets, Rules rules, Steps steps) {
-        this.markets = markets;
+    Phases(RestingOrders resting, Rules rules, Steps steps) {
+        this.resting = resting;
+        markets = resting.markets();
         this.rules = rules;
         this.steps = steps;
     }
@@ -23,10 +30,69 @@ final class Phases {
     void start(Market market, long book, MarketControl.StartCall call) {
         if (market.isDelisted) {
             steps.decline(market.instrument, Notice.Reason.DELISTED);
+            return;
+        }
+        closeIfLapsed(market, book);
+        if (call.equals(market.finished)) {
+            steps.decline(market.instrument, Notice.Reason.REPEATED_CALL);
         } else if (!call.equals(market.request)) {
+            if (identifiesCalls() && call.kind() != market.callKind()) {
+                cancelAuctionOrders(market, book);
+            }
+            market.finished = null;
             market.request = call;
             startTime(market, call.minimumMicros());
             enter(market, book, TradingPhase.CALL);
+        }
+    }
+
+    /** Follows an uncross. */
+    void finish(Market market, long book) {
+        restrictAsRequested(market);
+        enter(market, book, TradingPhase.CONTINUOUS);
+        if (identifiesCalls() && market.callKind() != CallKind.REOPENING) {
+            market.finished = market.request;
+        }
+        market.request = null;
+    }
+
+    /** A position has one change of status at most, so each closing call is left by a later entry of its own. */
+    void endDay() {
+        for (Market market : markets.all()) {
+            market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
+            if (isOpen(market)) {
+                market.finished = null;
+            }
+        }
+    }
+
+    void closeIfLapsed(Market market, long book) {
+        if (market.hasLapsed) {
+            restrictAsRequested(market);
+            abandon(market, book);
+        }
+    }
+
+    void onStateSet(Market market, long book, boolean wasOpen) {
+        if (wasOpen != isOpen(market)) {
+            market.finished = null;
+        }
+        if (market.hasLapsed) {
+            abandon(market, book);
+        } else if (!wasOpen && isOpen(market) && market.isInCall()) {
+            startTime(market, market.minimumMicros); // Nobody could enter orders meanwhile.
+        }
+    }
+
+    void cancelAuctionOrders(Market market, long book) {
+        if (market.auctionOnly.isEmpty()) {
+            return;
+        }
+        var leftovers = new IntArrayList();
+        market.auctionOnly.forEachInt(leftovers::addInt);
+        market.auctionOnly = new IntHashSet();
+        for (int order : OrderSort.sorted(leftovers.toIntArray(), resting.table(), Order::orderId)) {
+            steps.cancel(book, order, CancelCause.END_OF_AUCTION);
         }
     }
 
@@ -52,10 +118,7 @@ final class Phases {
 
     boolean isEndDue(Market market, long nowMicros) {
         boolean runs = market.isInCall() && market.shownPhase() != TradingPhase.HELD;
-        return runs
-                && market.isDrawn
-                && nowMicros >= market.endMicros
-                && rules.stateOf(market.instrument) == TradingState.OPEN;
+        return market.hasLapsed || (runs && market.isDrawn && nowMicros >= market.endMicros && isOpen(market));
     }
 
     void enter(Market market, long book, TradingPhase phase) {
@@ -78,6 +141,37 @@ final class Phases {
             rules.apply(new Setting.AskedState(subject, state));
         }
         rules.apply(new Setting.Trading(market.instrument, state));
+    }
+
+    /** Leaves a call without an uncross. A book that is still crossed waits in a reopening call. */
+    private void abandon(Market market, long book) {
+        cancelAuctionOrders(market, book);
+        market.finished = isOpen(market) ? null : market.request;
+        market.request = null;
+        market.hasLapsed = false;
+        var auction = new AuctionPrice(resting.ladders(), level -> 0);
+        auction.find(book);
+        if (auction.price == 0) {
+            enter(market, book, TradingPhase.CONTINUOUS);
+        } else {
+            startTime(market, market.interruptionMicros);
+            enter(market, book, TradingPhase.CALL);
+        }
+    }
+
+    private void restrictAsRequested(Market market) {
+        MarketControl.StartCall request = market.request;
+        if (request != null && request.after() != TradingState.OPEN && isOpen(market)) {
+            restrict(market, request.after(), request.forVenue());
+        }
+    }
+
+    private boolean isOpen(Market market) {
+        return rules.stateOf(market.instrument) == TradingState.OPEN;
+    }
+
+    private boolean identifiesCalls() {
+        return rules.featureLevel() >= FeatureLevel.IDENTIFIED_CALLS;
     }
 
     private void announce(Market market, long book) {

@@ -214,8 +214,8 @@ final class ComparedShard {
     private Control controlOf(int instrument, Input input) {
         if (input instanceof Input.StartCall call) {
             return new MarketControl.StartCall(instrument, call.kind(), call.minimumMicros(), call.after(), false);
-        } else if (input instanceof Input.ForceUncross) {
-            return new MarketControl.Uncross(instrument);
+        } else if (input instanceof Input.ForceUncross uncross) {
+            return new MarketControl.Uncross(instrument, uncross.forVenue());
         } else if (input instanceof Input.SetCorridor width) {
             return new MarketControl.SetCorridor(instrument, width.corridor(), width.basisPoints());
         } else if (input instanceof Input.SetLastPrice last) {

@@ -11,7 +11,9 @@ import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
+import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Notice;
@@ -142,6 +144,37 @@ class ReplicatedMarketTest {
                 .contains(
                         new Setting.Trading(1, TradingState.CANCEL_ONLY),
                         new Setting.AskedState(1, TradingState.CANCEL_ONLY));
+    }
+
+    @Test
+    void aCommandThatIsSentAgainAfterATakeoverGoesOnWhereItStopped() {
+        link.change(List.of(
+                new MarketControl.SetCorridor(1, Corridor.DYNAMIC, 200),
+                new MarketControl.StartCall(1, CallKind.OPENING, 600 * SECOND_MICROS, TradingState.OPEN, true)));
+        Action stop = with(order(4, "stop", Side.SELL, 10, Action.MARKET_PRICE), terms -> terms.stopPrice = 100);
+        send(
+                order(1, "buy", Side.BUY, 10, 100),
+                order(2, "sell", Side.SELL, 10, 100),
+                order(3, "low", Side.BUY, 10, 50),
+                stop);
+        var uncross = new CommandStep(-7, 0, new MarketControl.Uncross(1));
+        link.change(List.of(uncross));
+        link.idle(2);
+        List<Action> untilACheckpoint = IntStream.range(0, 6000)
+                .mapToObj(i -> order(9, "filler-" + i, Side.BUY, 1, 1))
+                .toList();
+        untilACheckpoint.forEach(filler -> filler.instrument = 3);
+        shard.trade(untilACheckpoint);
+        killPrimaryAndRestartIt();
+
+        link.change(List.of(uncross, new CommandStep(-7, 1, new MarketControl.Delist(2))));
+
+        assertThat(statusOf(stop)).isEqualTo("OPEN 0");
+        assertThat(link.rules()).contains(new Setting.Trading(2, TradingState.HALTED));
+        link.change(List.of(new CommandStep(8, 0, uncross.control())));
+        assertThat(statusOf(stop)).isEqualTo("FILLED 10");
+        link.idle(1);
+        shard.assertSameState();
     }
 
     @Test

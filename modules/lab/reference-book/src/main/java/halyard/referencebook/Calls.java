@@ -22,6 +22,10 @@ final class Calls {
     private boolean heldByBand;
     /** Null unless the call under way is an operator's. */
     private Input.@Nullable StartCall request;
+    /** The opening or closing call that has left the instrument as it is (A9). */
+    private Input.@Nullable StartCall finished;
+    /** The call under way was to close a day that has ended (A8). */
+    private boolean hasLapsed;
 
     Calls(Market market) {
         this.market = market;
@@ -33,7 +37,14 @@ final class Calls {
 
     /** It takes over any other call, so that a close can't be lost to an interruption. A repeat does nothing. */
     void start(Input.StartCall call) {
-        if (!call.equals(request)) {
+        closeIfLapsed();
+        if (call.equals(finished)) {
+            market.decline(Step.Reason.REPEATED_CALL);
+        } else if (!call.equals(request)) {
+            if (call.kind() != kind()) {
+                Uncross.cancelLeftovers(market);
+            }
+            finished = null;
             request = call;
             timer.start(market.nowMicros(), call.minimumMicros());
             enter(TradingPhase.CALL);
@@ -45,10 +56,21 @@ final class Calls {
         enter(TradingPhase.VOLATILITY);
     }
 
-    /** Nobody could enter orders meanwhile, so a call has its whole time again. */
-    void onReopened() {
-        if (market.isInCall()) {
-            timer.restart(market.nowMicros());
+    void onStateSet(boolean wasOpen) {
+        if (wasOpen != isOpen()) {
+            finished = null;
+        }
+        if (hasLapsed) {
+            abandon();
+        } else if (!wasOpen && isOpen() && market.isInCall()) {
+            timer.restart(market.nowMicros()); // Nobody could enter orders meanwhile.
+        }
+    }
+
+    void endDay() {
+        hasLapsed = kind() == CallKind.CLOSING;
+        if (isOpen()) {
+            finished = null;
         }
     }
 
@@ -60,10 +82,11 @@ final class Calls {
 
     boolean isDue() {
         boolean runs = phase() == TradingPhase.CALL || phase() == TradingPhase.VOLATILITY;
-        return runs && market.state() == TradingState.OPEN && timer.isUp(market.nowMicros());
+        return hasLapsed || (runs && isOpen() && timer.isUp(market.nowMicros()));
     }
 
     void endIfDue() {
+        closeIfLapsed();
         if (!isDue()) {
             return;
         }
@@ -80,8 +103,9 @@ final class Calls {
         }
     }
 
-    void force() {
-        if (!market.isInCall()) {
+    void force(boolean forVenue) {
+        closeIfLapsed();
+        if (!market.isInCall() || (forVenue && request == null && phase != TradingPhase.CALL)) {
             return;
         }
         AuctionPrice auction = market.auctionPrice();
@@ -106,9 +130,38 @@ final class Calls {
             market.shard.settings.set(new Setting.Trading(market.instrument, request.after()));
         }
         enter(TradingPhase.CONTINUOUS);
+        if (kind() != CallKind.REOPENING) {
+            finished = request;
+        }
         request = null;
         market.consequences.noteTrades(trades);
         market.consequences.run();
+    }
+
+    private void closeIfLapsed() {
+        if (hasLapsed) {
+            if (request != null && isOpen()) {
+                market.shard.settings.set(new Setting.Trading(market.instrument, request.after()));
+            }
+            abandon();
+        }
+    }
+
+    private void abandon() {
+        Uncross.cancelLeftovers(market);
+        finished = isOpen() ? null : request;
+        request = null;
+        hasLapsed = false;
+        if (market.auctionPrice() == null) {
+            enter(TradingPhase.CONTINUOUS);
+        } else {
+            timer.start(market.nowMicros(), interruptionMicros);
+            enter(TradingPhase.CALL);
+        }
+    }
+
+    private boolean isOpen() {
+        return market.state() == TradingState.OPEN;
     }
 
     private void fixOfficialPrice(@Nullable AuctionPrice auction) {

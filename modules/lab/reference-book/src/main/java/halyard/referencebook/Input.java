@@ -112,8 +112,12 @@ public sealed interface Input {
         }
     }
 
-    /** Ends a call now, whatever the corridors say. */
-    record ForceUncross(int instrument) implements OfInstrument {}
+    /** Ends a call now, whatever the corridors say. One for the whole venue spares an interruption of continuous trading. */
+    record ForceUncross(int instrument, boolean forVenue) implements OfInstrument {
+        public ForceUncross(int instrument) {
+            this(instrument, false);
+        }
+    }
 
     /** A width of 0 turns the corridor off. */
     record SetCorridor(int instrument, Corridor corridor, long basisPoints) implements OfInstrument {

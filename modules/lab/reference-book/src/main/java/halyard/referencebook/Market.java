@@ -100,8 +100,8 @@ public final class Market {
             desk.startCall(call);
         } else if (input instanceof Input.DrawEnd draw) {
             calls.timer.onDraw(draw);
-        } else if (input instanceof Input.ForceUncross) {
-            calls.force();
+        } else if (input instanceof Input.ForceUncross uncross) {
+            calls.force(uncross.forVenue());
         } else if (input instanceof Input.Cancel cancel) {
             desk.cancel(cancel);
         } else if (input instanceof Input.Bust bust) {

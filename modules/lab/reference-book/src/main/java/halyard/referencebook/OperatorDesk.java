@@ -47,7 +47,7 @@ final class OperatorDesk {
 
     void delist() {
         if (!delisted) {
-            setState(new Setting.Trading(market.instrument, TradingState.HALTED));
+            market.shard.settings.set(new Setting.Trading(market.instrument, TradingState.HALTED));
             delisted = true;
             market.sweeps.start(Cause.DELISTING, order -> true);
             market.publish(new Step.Delisting(market.instrument, market.sequence()));
@@ -69,9 +69,7 @@ final class OperatorDesk {
         }
         boolean wasOpen = market.state() == TradingState.OPEN;
         market.shard.settings.set(trading);
-        if (!wasOpen && market.state() == TradingState.OPEN) {
-            market.calls.onReopened();
-        }
+        market.calls.onStateSet(wasOpen);
     }
 
     void setLimits(Setting.Limits limits) {

@@ -116,6 +116,7 @@ public final class ReferenceBooks {
         for (Market market : markets.values()) {
             market.trades.endDay(market.sequence());
             market.prices.endDay();
+            market.calls.endDay();
         }
         sweep(Cause.END_OF_DAY, order -> order.instructions().forTheDay());
     }

@@ -52,6 +52,7 @@ public sealed interface Step {
         NO_SUCH_TRADE,
         NOT_OPEN,
         PRICE_OUTSIDE_BAND,
-        DELISTED
+        DELISTED,
+        REPEATED_CALL
     }
 }

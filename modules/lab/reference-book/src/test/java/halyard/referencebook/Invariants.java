@@ -2,6 +2,7 @@ package halyard.referencebook;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.Setting;
 import halyard.orders.Side;
@@ -28,6 +29,8 @@ final class Invariants {
     private Setting.Limits limits;
     private TradingPhase phase = TradingPhase.CONTINUOUS;
     private TradingState state = TradingState.OPEN;
+    private boolean isClosing;
+    private boolean hasCloseLapsed;
     private long last;
     private long staticReference;
 
@@ -39,6 +42,7 @@ final class Invariants {
 
     void check(long nowMicros, Input input, List<Step> steps) {
         noteSetting(input);
+        hasCloseLapsed |= isClosing && input instanceof Input.EndOfDay;
         var auctionTrades = new ArrayList<Execution>();
         List<RestingOrder> beforeUncross = List.copyOf(follower.open.values());
         for (Step step :
@@ -53,7 +57,13 @@ final class Invariants {
             } else if (step instanceof Step.PhaseChange change) {
                 phase = change.phase();
                 state = change.state();
-                if (phase == TradingPhase.CONTINUOUS) {
+                isClosing = phase != TradingPhase.CONTINUOUS && change.kind() == CallKind.CLOSING;
+                if (hasCloseLapsed) {
+                    assertThat(auctionTrades)
+                            .as("the trades of a close after its day")
+                            .isEmpty();
+                    hasCloseLapsed = isClosing;
+                } else if (phase == TradingPhase.CONTINUOUS) {
                     checkUncross(beforeUncross, auctionTrades);
                 }
             }

@@ -175,8 +175,8 @@ final class StepAudit {
             return new Input.DrawEnd(instrument, draw.draw(), draw.extraMicros());
         } else if (control instanceof MarketControl.StartCall call) {
             return new Input.StartCall(instrument, call.kind(), call.minimumMicros(), call.after());
-        } else if (control instanceof MarketControl.Uncross) {
-            return new Input.ForceUncross(instrument);
+        } else if (control instanceof MarketControl.Uncross uncross) {
+            return new Input.ForceUncross(instrument, uncross.forVenue());
         } else if (control instanceof MarketControl.SetCorridor width) {
             return new Input.SetCorridor(instrument, width.corridor(), width.basisPoints());
         } else if (control instanceof MarketControl.SetInterruption length) {

@@ -7,11 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Era;
+import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
+import halyard.orders.Outcome;
 import halyard.orders.Reopening;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.orders.TradingState;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -21,10 +26,12 @@ import org.junit.jupiter.api.Test;
 /** North and South are lost with ten acks that West never had, and the shard goes on with an empty stand-in for North. */
 final class RecoverFromWestTest extends Scenario {
     private Action resting = new Action();
+    private Action inCall = new Action();
     private long lastSurvivor;
 
     @BeforeEach
     void loseBothAndRecover() {
+        startACallThatEndsInTheOutage();
         resting = order();
         resting.side = Side.BUY;
         resting.price = 1;
@@ -64,15 +71,16 @@ final class RecoverFromWestTest extends Scenario {
     @Test
     void aCancelAndAResubmissionAreAnsweredMeanwhile() {
         awaitPair();
-        var cancel = new Action();
-        cancel.kind = ActionKind.CANCEL;
-        cancel.account = resting.account;
-        cancel.instrument = resting.instrument;
-        cancel.clientId.set(ClientId.of("cancel"));
-        cancel.refId.set(resting.clientId);
 
-        assertThat(Era.of(ack(west, cancel).epoch())).isEqualTo(1);
+        assertThat(Era.of(ack(west, cancelling(resting)).epoch())).isEqualTo(1);
         assertThat(ack(west, resting).position()).isEqualTo(lastSurvivor);
+    }
+
+    @Test
+    void aCallWhoseTimeHasRunOutWaitsForTheOpening() {
+        awaitPair();
+
+        assertThat(ack(west, cancelling(inCall)).outcome()).isEqualTo(Outcome.CANCELLED);
     }
 
     @Test
@@ -87,6 +95,30 @@ final class RecoverFromWestTest extends Scenario {
         open(2);
 
         assertNoAckFor(send(west, 1), 3 * SECOND);
+    }
+
+    private void startACallThatEndsInTheOutage() {
+        inCall = order();
+        inCall.instrument += venue.venue.shardCount();
+        var terms = new OrderTerms();
+        terms.auctionOnly = true;
+        inCall.setTerms(terms);
+        var call =
+                new MarketControl.StartCall(inCall.instrument, CallKind.OPENING, 1_500_000, TradingState.OPEN, false);
+        var answers = new ArrayList<String>();
+        Operator.changeRules(venue, north, List.of(call), answers::add);
+        runUntil("the call", SECOND, () -> answers.contains(""));
+        ack(west, inCall);
+    }
+
+    private static Action cancelling(Action order) {
+        var cancel = new Action();
+        cancel.kind = ActionKind.CANCEL;
+        cancel.account = order.account;
+        cancel.instrument = order.instrument;
+        cancel.clientId.set(ClientId.of("cancel"));
+        cancel.refId.set(order.clientId);
+        return cancel;
     }
 
     private void awaitPair() {

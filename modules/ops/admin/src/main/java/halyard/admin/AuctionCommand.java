@@ -1,10 +1,12 @@
 package halyard.admin;
 
+import halyard.events.EventKind;
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.OfInstrument;
 import halyard.orders.MarketStatus;
+import halyard.orders.Notice;
 import halyard.orders.Rules;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
@@ -13,10 +15,14 @@ import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -35,8 +41,9 @@ import picocli.CommandLine.Parameters;
         })
 public final class AuctionCommand {
     private static final int MAX_SECONDS = 86_400;
+    private static final int MAX_REMARKS = 10;
 
-    /** Gives some instruments, or all, their controls. All are made before the first is sent. */
+    /** Gives some instruments, or all, their controls. Each shard is changed by itself, so that those in reach obey at once. */
     abstract static class Change extends RulesCommand {
         @Parameters(paramLabel = "SYMBOL", description = "In any letter case.")
         List<String> symbols = new ArrayList<>();
@@ -44,30 +51,84 @@ public final class AuctionCommand {
         @Option(names = "--all", description = "Every instrument.")
         boolean all;
 
+        // By symbol, why an instrument was left as it was: rightly, or against the command.
+        final Map<String, String> spared = new ConcurrentSkipListMap<>();
+        final Map<String, String> failed = new ConcurrentSkipListMap<>();
+
         abstract List<OfInstrument> controlsFor(Instrument instrument);
 
-        void prepare(VenueOperator operator) {}
+        /** Throws if the options don't suit one of the instruments (null for all), before any shard obeys. */
+        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {}
 
-        /** Throws if the shards have declined some. */
-        void requireDone(List<Instrument> instruments, VenueOperator operator) {}
+        /** Changes one shard's instruments. */
+        void change(List<Instrument> instruments, ShardRules shard, VenueOperator operator) {
+            shard.journal(instruments.stream()
+                    .flatMap(each -> controlsFor(each).stream())
+                    .toList());
+        }
+
+        String adviceOnRerun() {
+            return VenueOperator.SAFE_TO_RERUN;
+        }
 
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             if (all != symbols.isEmpty()) {
                 throw new ParameterException(spec.commandLine(), "give either symbols or --all");
             }
-            List<Instrument> instruments = beforeAnyChange(() -> chosen(symbols, operator));
-            List<OfInstrument> controls = instruments.stream()
-                    .flatMap(each -> controlsFor(each).stream())
-                    .toList();
-            prepare(operator);
-            operator.journal(controls);
-            requireDone(instruments, operator);
-            if (all) {
-                out.println("Instruments changed: " + instruments.size() + ".");
-            } else {
-                afterChange(() -> MarketTable.print(instruments, operator, out));
+            var unknown = new ArrayList<ClusterException>();
+            List<Instrument> named = beforeAnyChange(() -> {
+                List<Instrument> found = operator.instruments(symbols, unknown::add);
+                requireSuited(all ? null : found, operator);
+                return found.stream().distinct().toList();
+            });
+            int given = changeShards(named, operator);
+            if (!unknown.isEmpty()) {
+                throw new ClusterException(
+                        unknown.get(0).getMessage() + " (any other instruments obey; " + adviceOnRerun() + ")");
             }
+            if (!failed.isEmpty()) {
+                throw new ClusterException(remarks(failed));
+            }
+            if (all) {
+                out.println("Instruments changed: " + (given - spared.size()) + ".");
+            } else {
+                afterChange(() -> MarketTable.print(named, operator, out));
+            }
+            if (!spared.isEmpty()) {
+                out.println(remarks(spared) + ".");
+            }
+        }
+
+        /** Returns how many instruments were given their controls. */
+        private int changeShards(List<Instrument> named, VenueOperator operator) {
+            Map<Integer, List<Instrument>> byShard =
+                    named.stream().collect(Collectors.groupingBy(each -> operator.shardOf(each.id())));
+            var given = new AtomicInteger();
+            operator.changeShards(all ? operator.shards() : byShard.keySet(), adviceOnRerun(), shard -> {
+                List<Instrument> chosen = byShard.getOrDefault(
+                        shard, operator.instrumentsOf(shard).toList());
+                Map<Integer, MarketStatus> markets = operator.markets(chosen);
+                var listed = new ArrayList<Instrument>();
+                for (Instrument each : chosen) {
+                    if (!Objects.requireNonNull(markets.get(each.id())).isDelisted()) {
+                        listed.add(each);
+                    } else if (!all) {
+                        failed.put(each.symbol(), "is delisted");
+                    }
+                }
+                change(listed, operator.shard(shard), operator);
+                given.addAndGet(listed.size());
+            });
+            return given.get();
+        }
+
+        private static String remarks(Map<String, String> bySymbol) {
+            String rest = bySymbol.size() > MAX_REMARKS ? "; and " + (bySymbol.size() - MAX_REMARKS) + " more" : "";
+            return bySymbol.entrySet().stream()
+                    .limit(MAX_REMARKS)
+                    .map(remark -> remark.getKey() + " " + remark.getValue())
+                    .collect(Collectors.joining("; ", "", rest));
         }
 
         long micros(String option, int seconds) {
@@ -104,41 +165,84 @@ public final class AuctionCommand {
                     new MarketControl.StartCall(instrument.id(), kind, micros("--seconds", seconds), after, all));
         }
 
-        /** The close will record the venue's state, which would hide what an earlier release halted by name. */
         @Override
-        void prepare(VenueOperator operator) {
+        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {
+            micros("--seconds", seconds);
+        }
+
+        @Override
+        String adviceOnRerun() {
+            return kind == CallKind.REOPENING
+                    ? "don't give it again to those that obey, or they may get a second call"
+                    : super.adviceOnRerun();
+        }
+
+        @Override
+        void change(List<Instrument> instruments, ShardRules shard, VenueOperator operator) {
             if (all && kind == CallKind.CLOSING) {
-                operator.changeAll(VenueState::beforeNaming);
+                // The close will record the venue's state, which would hide what an earlier release halted by name.
+                shard.change(rules -> VenueState.beforeNaming(operator.listedOn(shard.shard(), rules), rules));
             }
+            var history = new ShardHistory(shard);
+            long before = history.end();
+            super.change(instruments, shard, operator);
+            var repeated = new HashSet<Integer>();
+            history.find(before + 1, history.end(), event -> {
+                if (event.kind == EventKind.CONTROL
+                        && event.control instanceof Notice.Declined declined
+                        && declined.reason() == Notice.Reason.REPEATED_CALL) {
+                    repeated.add(declined.instrument());
+                }
+                return null;
+            });
+            instruments.stream()
+                    .filter(each -> repeated.contains(each.id()))
+                    .forEach(each -> spared.put(each.symbol(), "has had this call already"));
         }
     }
 
-    @Command(name = "uncross", description = "Ends any call now at its price, whatever the corridors say.")
+    @Command(
+            name = "uncross",
+            description =
+                    "Ends a call now at its price, whatever the corridors say. An interruption of trading ends only by name.")
     static final class Uncross extends Change {
         @Override
         List<OfInstrument> controlsFor(Instrument instrument) {
-            return List.of(new MarketControl.Uncross(instrument.id()));
+            return List.of(new MarketControl.Uncross(instrument.id(), all));
         }
 
         @Override
-        void requireDone(List<Instrument> instruments, VenueOperator operator) {
+        String adviceOnRerun() {
+            return all
+                    ? super.adviceOnRerun()
+                    : "don't name again those that have uncrossed, or it ends their interruptions";
+        }
+
+        @Override
+        void change(List<Instrument> instruments, ShardRules shard, VenueOperator operator) {
+            if (operator.rules(shard.shard()).definitions().cuts().barring() != null) {
+                throw new ClusterException(
+                        "nothing trades on shard " + shard.shard() + " before 'halyard recover --open'");
+            }
+            super.change(instruments, shard, operator);
             Map<Integer, MarketStatus> markets = operator.markets(instruments);
-            var left = new ArrayList<String>();
+            Rules rules = shard.read();
             for (Instrument each : instruments) {
                 MarketStatus market = Objects.requireNonNull(markets.get(each.id()));
-                Rules rules = operator.rules(operator.shardOf(each.id()));
+                TradingState state = rules.stateOf(each.id());
                 long price = market.indicative().price();
-                if (market.phase() != TradingPhase.CONTINUOUS && rules.stateOf(each.id()) != TradingState.OPEN) {
-                    left.add(each.symbol() + " stays in its call, since it is "
-                            + rules.stateOf(each.id()).word());
-                } else if (price != 0 && !rules.allowsTradeAt(each.id(), price)) {
-                    left.add(each.symbol() + " stays in its call, since its price "
-                            + each.tick().format(price) + " is outside its band");
+                if (market.phase() == TradingPhase.CONTINUOUS) {
+                    continue;
                 }
-            }
-            if (!left.isEmpty()) {
-                throw new ClusterException(
-                        left.get(0) + (left.size() == 1 ? "" : "; so do " + (left.size() - 1) + " more"));
+                if (state != TradingState.OPEN) {
+                    failed.put(each.symbol(), "stays in its call, since it is " + state.word());
+                } else if (price != 0 && !rules.allowsTradeAt(each.id(), price)) {
+                    failed.put(
+                            each.symbol(),
+                            "stays in its call, since its price " + each.tick().format(price) + " is outside its band");
+                } else {
+                    spared.put(each.symbol(), "is in an interruption");
+                }
             }
         }
     }
@@ -202,6 +306,15 @@ public final class AuctionCommand {
                         spec.commandLine(), "give --dynamic, --static, --wide, --seconds or --reference");
             }
             return controls;
+        }
+
+        @Override
+        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {
+            if (instruments == null) {
+                operator.rehearse(null, (each, rules) -> controlsFor(each));
+            } else {
+                instruments.forEach(this::controlsFor);
+            }
         }
 
         private static void addWidth(

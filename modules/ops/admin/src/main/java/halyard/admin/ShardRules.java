@@ -3,13 +3,17 @@ package halyard.admin;
 import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
+import halyard.orders.CommandStep;
+import halyard.orders.Control;
 import halyard.orders.Era;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.venue.Venue;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +22,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Reads and changes one shard's rules at its primary, and waits out a takeover. Failures are {@link ClusterException}s. */
 record ShardRules(Venue venue, int shard, Effects effects) {
@@ -82,10 +87,13 @@ record ShardRules(Venue venue, int shard, Effects effects) {
         return settings;
     }
 
-    /** Returns once they are final. After a takeover it gives them again, so each must be safe to repeat. */
-    void journal(List<MarketControl> controls) {
+    /** Returns once they are final. After a takeover it gives them again, and the shard skips those that it has had. */
+    void journal(List<? extends MarketControl> controls) {
+        long command = new SecureRandom().nextLong();
         for (int from = 0; from < controls.size(); from += SETTINGS_A_COMMAND) {
-            List<MarketControl> some = controls.subList(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND));
+            List<CommandStep> some = IntStream.range(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND))
+                    .mapToObj(index -> new CommandStep(command, index, controls.get(index)))
+                    .toList();
             ReplicaLink.Answer answer =
                     Wait.poll(PRIMARY_LIMIT, () -> tryToJournal(some), ReplicaLink.Answer::accepted);
             if (!answer.accepted()) {
@@ -133,12 +141,24 @@ record ShardRules(Venue venue, int shard, Effects effects) {
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
     }
 
-    private ReplicaLink.Answer tryToJournal(List<MarketControl> controls) {
+    private ReplicaLink.Answer tryToJournal(List<CommandStep> steps) {
         ShardState state = state();
         Site primary = state.primary();
-        return primary == null
-                ? ReplicaLink.Answer.refused(state.toString())
-                : effects.note(ReplicaLink.changeRules(venue, shard, primary, controls));
+        Optional<ReplicaLink.Levels> levels =
+                Optional.ofNullable(primary).flatMap(site -> ReplicaLink.askLevels(venue, shard, site));
+        if (primary == null || levels.isEmpty()) {
+            return ReplicaLink.Answer.refused(state.toString());
+        }
+        List<? extends Control> entries = levels.get().inForce() >= FeatureLevel.IDENTIFIED_CALLS
+                ? steps
+                : steps.stream().map(ShardRules::withoutIdentity).toList();
+        return effects.note(ReplicaLink.changeRules(venue, shard, primary, entries));
+    }
+
+    private static MarketControl withoutIdentity(CommandStep step) {
+        return step.control() instanceof MarketControl.Uncross uncross
+                ? new MarketControl.Uncross(uncross.instrument())
+                : step.control();
     }
 
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {

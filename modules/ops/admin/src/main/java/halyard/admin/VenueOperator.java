@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules of a running venue, on all its shards at once. Failures are {@link ClusterException}s. */
 public final class VenueOperator {
+    static final String SAFE_TO_RERUN = "the command is safe to run again";
+
     private final Venue venue;
     private final Map<Integer, Rules> rulesByShard = new ConcurrentHashMap<>();
     private final Effects effects = new Effects();
@@ -330,14 +332,18 @@ public final class VenueOperator {
     }
 
     private void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
+        changeShards(shards, SAFE_TO_RERUN, change);
+    }
+
+    /** Those in reach obey at once. If any fails, it throws with the advice. */
+    void changeShards(Collection<Integer> shards, String advice, Consumer<Integer> change) {
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
             change.accept(shard);
             rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
             String others = failures.size() < shards.size() ? ", and the others obey" : "";
-            String extent = " (%d of %d shards failed%s; the command is safe to run again)"
-                    .formatted(failures.size(), shards.size(), others);
+            String extent = " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, advice);
             throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
     }
@@ -382,7 +388,7 @@ public final class VenueOperator {
         return id;
     }
 
-    private Stream<Instrument> instrumentsOf(int shard) {
+    Stream<Instrument> instrumentsOf(int shard) {
         return instrumentsOf(shard, rules(shard));
     }
 

@@ -3,6 +3,7 @@ package halyard.inspect;
 import de.siegmar.fastcsv.writer.CsvWriter;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.Definitions;
 import halyard.orders.DirectoryChange;
@@ -98,6 +99,8 @@ public final class ControlExport {
             if (wanted && !isOtherSide) {
                 waitingRow = row(who, new MarketChanges(names).describe(market), shard);
             }
+        } else if (control instanceof CommandStep) {
+            takeSignature(); // It was sent again, and changed nothing.
         } else if (control instanceof Notice.Declined && event.position != lastControlPosition) {
             takeSignature(); // It stands in place of a setting.
         } else if (control instanceof Notice.Declined || control instanceof Notice.RepeatedBust) {

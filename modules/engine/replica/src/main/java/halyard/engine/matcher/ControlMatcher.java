@@ -4,6 +4,7 @@ import halyard.book.Books;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.FirmRequest;
 import halyard.orders.LevelRaise;
@@ -50,6 +51,9 @@ final class ControlMatcher {
                 && state.books.verdictOn(request) == FirmRequest.Verdict.DONE) {
             state.books.obeyedRequests().add(request);
             apply(request.control(), state, epoch, timeMicros);
+        } else if (control instanceof CommandStep step
+                && state.books.obeyedCommands().advanceTo(step)) {
+            apply(step.control(), state, epoch, timeMicros);
         } else if (control instanceof Setting setting && state.books.declines(setting)) {
             events.control(new Notice.Declined(
                     setting.subject(), state.books.sequence(setting.subject()), Notice.Reason.DELISTED));

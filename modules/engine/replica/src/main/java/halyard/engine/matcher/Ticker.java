@@ -13,7 +13,7 @@ final class Ticker {
     private final ShardMatcher matcher;
     private final AgreedClock clock;
     private final Sweeper sweeper;
-    private boolean leads;
+    private int epoch;
 
     private long nextLookNs;
 
@@ -25,8 +25,8 @@ final class Ticker {
     }
 
     /** Starts afresh for an epoch, or with 0 rests. */
-    void lead(int epoch) {
-        leads = epoch != 0;
+    void lead(int ledEpoch) {
+        epoch = ledEpoch;
         matcher.state().ticksInFlight = 0;
         nextLookNs = loop.nanoTime();
     }
@@ -34,7 +34,8 @@ final class Ticker {
     /** Returns the next deadline. */
     long work(long nowNs) {
         MatchedState state = matcher.state();
-        // Nothing may trade in a recovered era until an operator has opened it.
+        // Nothing may trade in a recovered era until an operator has opened it. The bar comes with the epoch's start.
+        boolean leads = epoch != 0 && state.journalEpoch == epoch;
         boolean isBarred = state.books.rules().definitions().cuts().barring() != null;
         if (!leads || isBarred || !state.books.needsTicks() || state.ticksInFlight > 0) {
             return Long.MAX_VALUE;

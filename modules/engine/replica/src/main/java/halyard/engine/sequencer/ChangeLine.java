@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
 import halyard.orders.LevelRaise;
@@ -18,7 +19,8 @@ final class ChangeLine {
 
     static String of(String operator, List<? extends Control> controls) {
         Map<String, StringJoiner> subjects = new LinkedHashMap<>();
-        for (Control control : controls) {
+        for (Control entry : controls) {
+            Control control = entry instanceof CommandStep step ? step.control() : entry;
             if (!(control instanceof Setting setting)) {
                 String kind = control.getClass().getSimpleName();
                 if (control instanceof MarketControl.OfInstrument named) {

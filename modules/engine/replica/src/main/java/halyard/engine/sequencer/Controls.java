@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.DirectoryChange;
 import halyard.orders.FirmRequest;
@@ -229,7 +230,7 @@ public final class Controls {
                 command.line = "";
             }
             while (budget-- > 0 && !command.left.isEmpty() && hasRoomFor(command.left.getFirst())) {
-                command.lastBatch = sequencer.append(command.left.removeFirst(), MarketControl.MAX_ENCODED_LENGTH);
+                command.lastBatch = sequencer.append(command.left.removeFirst(), CommandStep.MAX_ENCODED_LENGTH);
                 rulesEnd = sequencer.end();
             }
             if (!command.left.isEmpty()) {
@@ -260,7 +261,7 @@ public final class Controls {
     }
 
     private boolean hasRoomFor(Control entry) {
-        return sequencer.hasRoom(true, MarketControl.MAX_ENCODED_LENGTH)
+        return sequencer.hasRoom(true, CommandStep.MAX_ENCODED_LENGTH)
                 && sequencer.sweepRoom().admits(entry)
                 && sequencer.hasRoomForUncross();
     }
@@ -268,6 +269,8 @@ public final class Controls {
     private void requireValid(Control control) {
         if (control instanceof Setting setting) {
             requireValidSetting(setting);
+        } else if (control instanceof CommandStep step) {
+            requireValid(step.control());
         } else if (!(control instanceof MarketControl) || control instanceof MarketControl.ByPrimary) {
             throw new IllegalArgumentException("a command holds only settings and an operator's market controls");
         } else if (control instanceof MarketControl.OfInstrument named) {

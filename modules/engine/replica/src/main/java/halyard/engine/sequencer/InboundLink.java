@@ -2,9 +2,12 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.engine.Request;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -270,15 +273,24 @@ public final class InboundLink implements LinkHandler {
 
     private void onCommand(List<Control> controls, OptionalLong rulesHash) {
         for (Control control : controls) {
-            String objection = control instanceof LevelRaise raise
-                    ? desk.replication.levels().objectionTo(raise.level())
-                    : null;
+            String objection = objectionTo(control);
             if (objection != null) {
                 replies.commandResult(objection);
                 return;
             }
         }
         desk.controls.onCommand(link.memberName(), controls, rulesHash, replies);
+    }
+
+    private @Nullable String objectionTo(Control control) {
+        if (control instanceof LevelRaise raise) {
+            return desk.replication.levels().objectionTo(raise.level());
+        }
+        boolean isIdentified = control instanceof CommandStep
+                || (control instanceof MarketControl.Uncross uncross && uncross.forVenue());
+        return isIdentified && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
+                ? "the command needs feature level " + FeatureLevel.IDENTIFIED_CALLS
+                : null;
     }
 
     private void greet(DirectBuffer frame, int templateId) {

@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
@@ -42,6 +43,8 @@ final class SweepRoom {
             add(batchOffset, block.firm());
         } else if (control instanceof MarketControl.BlockAccount block) {
             add(batchOffset, block.firm());
+        } else if (control instanceof CommandStep step) {
+            note(step.control(), batchOffset);
         } else if (control instanceof FirmRequest request) {
             note(request.control(), batchOffset);
         } else if (control instanceof MarketControl.Delist) {
@@ -61,6 +64,9 @@ final class SweepRoom {
 
     /** For an operator's entry, which may start a sweep. */
     boolean admits(Control entry) {
+        if (entry instanceof CommandStep step) {
+            return admits(step.control());
+        }
         boolean sweeps = entry instanceof Setting.Block
                 || entry instanceof MarketControl.BlockAccount
                 || entry instanceof MarketControl.Delist;

@@ -4,6 +4,7 @@ import halyard.book.BookWeight;
 import halyard.engine.Census;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.MarketControl;
 import halyard.orders.OrderTerms;
@@ -140,7 +141,9 @@ final class WorkRoom {
     }
 
     void count(Control control) {
-        if (control instanceof MarketControl.Uncross uncross) {
+        if (control instanceof CommandStep step) {
+            count(step.control());
+        } else if (control instanceof MarketControl.Uncross uncross) {
             weigh(uncross.instrument());
             long charge = Math.max(LEAST_WORK_OF_AN_UNCROSS, book.workOfAll());
             sinceMark.work += charge;

@@ -67,7 +67,7 @@ final class RandomOperator {
 
     private Input auction(int instrument) {
         if (draw.oneIn(2)) {
-            return new Input.ForceUncross(instrument);
+            return new Input.ForceUncross(instrument, instrument == 1);
         }
         CallKind kind = draw.oneOf(CallKind.values());
         TradingState after = kind == CallKind.CLOSING ? draw.oneOf(NOT_OPEN) : TradingState.OPEN;
