@@ -29,7 +29,7 @@ Firms are given the last position that is not in doubt, and not the last that wa
 | question | choice |
 | --- | --- |
 | Should the libraries move the cursor and go on? | No. A program that ignores the cut would keep void fills. They stop, and hand over the new cursors. |
-| Where in FIX? | A News after the Logon. An engine with the older dictionary would refuse a Logon with new tags, on the worst day. |
+| Where in FIX? | A News after the Logon. An engine with the older dictionary would refuse a Logon with new tags, on the worst day. Without ExactCodes, it is [the Text of a BusinessMessageReject](bugs/plain-fix-session-loses-bust-and-cut.md). |
 | Where in the binary protocol? | A message before `Close`, since a group in it would move the text. |
 
 We had assumed that a firm would hear of all cuts at once. In the drill's first run the two shards came back 0.4 s apart, the client had logged on in between, and it was stopped twice.

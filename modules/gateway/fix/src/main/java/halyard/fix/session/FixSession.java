@@ -90,7 +90,7 @@ public final class FixSession implements Sequencing.Listener {
                 new SessionContext(server, connection, core, login, logon, this::stir),
                 this::tick,
                 this::responsiveForNs);
-        cutNews = new CutNews(core, orderEntry.marks);
+        cutNews = new CutNews(core, logon, orderEntry.marks);
         stir();
     }
 

@@ -21,8 +21,7 @@ final class ReleasedForm {
 
     /** Whether it is of a later type, and the client has not asked for it. */
     static boolean withholds(FIXMessage message, char type) {
-        return type == MsgType.NEWS
-                || (type == MsgType.MASS_QUOTE_ACK && has(message, Tag.QUOTE_STATUS, REMOVED_FROM_MARKET));
+        return type == MsgType.MASS_QUOTE_ACK && has(message, Tag.QUOTE_STATUS, REMOVED_FROM_MARKET);
     }
 
     /** The result is good until the next call. */
