@@ -3,6 +3,8 @@
 import time
 from collections.abc import Callable
 
+from .errors import Refused
+
 # Heartbeats move the cursors too. Saving that only shortens the search after a restart.
 _IDLE_INTERVAL_S = 10.0
 _LONGEST_RUN_S = 0.02
@@ -10,7 +12,7 @@ _LONGEST_RUN_S = 0.02
 
 class SavePoints:
     def __init__(self) -> None:
-        self.on_save: Callable[[], object] = lambda: None
+        self.on_save: Callable[[], object] | None = None
         self._is_due = self._has_ended = False
         self._saved_at = self._run_began_at = time.monotonic()
 
@@ -18,9 +20,18 @@ class SavePoints:
         self._is_due |= not is_idle or time.monotonic() - self._saved_at >= _IDLE_INTERVAL_S
 
     def save_if_due(self) -> None:
-        if self._is_due and not self._has_ended:
+        if self.on_save and self._is_due and not self._has_ended:
             self._is_due, self._saved_at = False, time.monotonic()
-            self.on_save()
+            try:
+                self.on_save()
+            except BaseException:
+                self.end()
+                raise
+
+    def require_saved(self) -> None:
+        """For a call that has its answer. It runs again only after the save that covers it, or after that has failed."""
+        if self.on_save and self._has_ended:
+            raise Refused("the client stopped before it had saved the answer")
 
     def end(self) -> None:
         self._has_ended = True

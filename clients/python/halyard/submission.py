@@ -45,6 +45,7 @@ class Submission:
             ack = await self._get_ack(shard)
         finally:
             self._session.resends.leave(self._place.serial)
+        self._session.save_points.require_saved()
         repeat = ack.repeat if ack.attempt_tag is None else ack.attempt_tag != self._tag
         return ack if ack.repeat == repeat else replace(ack, repeat=repeat)
 
@@ -137,6 +138,7 @@ async def mass_quote(session: Session, request: Json, patience_s: float) -> list
         session.overtaking.on_sent(place)
         outcome = await session.attempt(socket, request | session.deadline_fields(_deadline_ns(patience_s)))
     if isinstance(outcome, list):
+        session.save_points.require_saved()
         return outcome
     raise Unanswered(f"it may have been sequenced ({session.last_problem})", place.client_id)
 
@@ -150,6 +152,7 @@ async def mass_cancel(session: Session, request: Json) -> list[Json]:
             overtaking.on_sent(place)
             outcome = await session.attempt(socket, request)
             if isinstance(outcome, list):
+                session.save_points.require_saved()
                 return outcome
             assert isinstance(outcome, Setback)
             overtaking.set_delayed(place, True)

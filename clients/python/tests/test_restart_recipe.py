@@ -7,8 +7,10 @@ import random
 import time
 import unittest
 from collections.abc import Callable
+from unittest import mock
 
 from halyard import Bust, Client, Fill, HistoryChanged, Refused
+from halyard.messages import Json
 
 from .cluster import ROOT
 from .scripted import Peer, ScriptedGateway, until
@@ -91,6 +93,28 @@ class RestartRecipeTest(unittest.IsolatedAsyncioTestCase):
             ack = await client.new(1, "X", "buy", 1, 1)
 
             self.assertEqual(json.loads(saved[-1])["cursors"][0]["seen"], ack.position)
+
+    async def test_an_ack_whose_save_failed_is_not_returned(self) -> None:
+        def save(cursors: str) -> None:
+            if any(cursor["report_number"] for cursor in json.loads(cursors)["cursors"]):
+                raise OSError("the database is away")
+
+        self.gateway.on_request = lambda request: self.gateway.ack(request["client_id"])
+        async with Client([self.gateway.url], "key", 1, on_save=save, silence_s=9, patience_s=9) as client:
+            with self.assertRaises(Refused):
+                await client.new(1, "X", "buy", 1, 1)
+
+    async def test_an_ack_whose_save_a_later_listener_prevented_is_not_returned(self) -> None:
+        def answer(request: Json) -> None:
+            self.gateway.ack(request["client_id"])
+            self.gateway.report("fill", maker=True)
+
+        self.gateway.on_request = answer
+        client = Client([self.gateway.url], "key", 1, on_save=len, on_report=lambda _: 1 / 0, silence_s=9, patience_s=9)
+        with mock.patch("halyard.saves._LONGEST_RUN_S", 99):
+            async with client:
+                with self.assertRaises(Refused):
+                    await client.new(1, "X", "buy", 1, 1)
 
     async def test_a_report_whose_listener_raised_is_not_saved(self) -> None:
         saved: list[str] = []
