@@ -85,10 +85,17 @@ public record RiskChange(
                         by, firm, account, instrument, new MarketControl.RiskLimit(maxLong, maxShort));
             case REMOVE_LIMIT -> new MarketControl.LimitRisk(by, firm, account, instrument, null);
             case BLOCK, UNBLOCK -> new MarketControl.BlockAccount(by, firm, account, kind == Kind.BLOCK);
-            case PROTECT ->
-                new MarketControl.Protect(instrument, account, windowMs * 1000L, maxVolume, maxNet, freezeMs * 1000L);
-
+            case PROTECT -> toProtection();
             case UNFREEZE -> new MarketControl.Unfreeze(instrument, account);
         };
+    }
+
+    /** The control itself allows an empty window, since journals of 0.3.0 may have one. */
+    private MarketControl.Protect toProtection() {
+        var set = new MarketControl.Protect(instrument, account, windowMs * 1000L, maxVolume, maxNet, freezeMs * 1000L);
+        if (windowMs == 0 && set.hasALimit()) {
+            throw new IllegalArgumentException("a protection with a limit needs a window of at least 1 ms");
+        }
+        return set;
     }
 }

@@ -97,11 +97,10 @@ final class Consequences {
     int pullQuotes(int account, int instrument, CancelCause cause) {
         OrderIndex index = resting.index();
         int count = 0;
-        for (Market market : resting.markets().all()) {
-            if ((instrument == MarketControl.EVERY || instrument == market.instrument)
-                    && (index.findQuote(account, market.instrument, Side.BUY) != NONE
-                            || index.findQuote(account, market.instrument, Side.SELL) != NONE)) {
-                long book = resting.book(market.instrument);
+        for (int each : instrument == MarketControl.EVERY ? index.quotedBy(account) : new int[] {instrument}) {
+            if (index.findQuote(account, each, Side.BUY) != NONE || index.findQuote(account, each, Side.SELL) != NONE) {
+                Market market = resting.markets().of(each);
+                long book = resting.book(each);
                 expire(market, book);
                 count += pullSides(market, book, account, cause);
             }

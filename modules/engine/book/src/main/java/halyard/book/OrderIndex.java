@@ -20,6 +20,7 @@ final class OrderIndex {
     private final OrderTable orders;
     private final long seed;
     private final ClientId name = new ClientId();
+    private final QuotedBooks quotedBooks = new QuotedBooks();
     // Two buckets to a word. One-word records have consecutive numbers.
     private final Slab buckets;
     private final int firstWord;
@@ -101,7 +102,15 @@ final class OrderIndex {
         return NONE;
     }
 
+    /** See {@link QuotedBooks#instrumentsOf}. */
+    int[] quotedBy(int account) {
+        return quotedBooks.instrumentsOf(account);
+    }
+
     void add(int order, long at) {
+        if (Order.has(at, Order.QUOTE)) {
+            quotedBooks.add(at);
+        }
         found = NONE;
         push(order, at);
         makeRoomFor(++size);
@@ -117,6 +126,9 @@ final class OrderIndex {
     }
 
     void remove(int order, long at) {
+        if (Order.has(at, Order.QUOTE)) {
+            quotedBooks.remove(at);
+        }
         long link = order == found ? foundLink : bucketOf(at);
         while (head(link) != order) {
             link = Order.chainLink(orders.at(head(link)));
