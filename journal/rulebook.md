@@ -65,7 +65,8 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 
 1. An operator busts a whole trade, named by sequence number and fill index. A repeat gives the first answer.
 2. Nothing returns to the book. Each order's filled and total quantities fall.
-3. Today's bought and sold are corrected. Stops, protection totals and prices stay.
+3. Today's bought and sold are corrected. Stops and protection totals stay.
+4. The books keep no trades, so the bust's sender corrects the prices that it gave, from the history. A correction applies only while the price is still the wrong one.
 
 ### Q. Quotes
 

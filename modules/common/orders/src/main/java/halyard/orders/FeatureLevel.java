@@ -31,6 +31,9 @@ public final class FeatureLevel {
     /** A published indicative price leaves out what icebergs hide. */
     public static final int SHOWN_INDICATIVES = 7;
 
+    /** An operator's commands put a book's prices right from the history. */
+    public static final int CORRECTED_PRICES = 7;
+
     /** When the books' clock steps back, their timers move with it. */
     public static final int SHIFTED_TIMERS = 7;
 

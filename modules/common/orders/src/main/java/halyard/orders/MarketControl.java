@@ -82,6 +82,17 @@ public sealed interface MarketControl extends Control {
         }
     }
 
+    /**
+     * Replaces a price if it is still the wrong one, from {@link FeatureLevel#CORRECTED_PRICES}. A price of 0 is none. It triggers no stop.
+     * An official price is published again, with no volume.
+     */
+    record CorrectPrice(int instrument, KeptPrice kept, long wrong, long right) implements OfInstrument {
+        public CorrectPrice {
+            requireInstrument(instrument);
+            require(right >= 0 && right <= Action.MAX_PRICE, "a price must be 0 to 10^15 ticks");
+        }
+    }
+
     /** The least that later interruptions last. */
     record SetInterruption(int instrument, long minimumMicros) implements OfInstrument {
         public SetInterruption {

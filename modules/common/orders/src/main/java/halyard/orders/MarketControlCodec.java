@@ -11,7 +11,6 @@ final class MarketControlCodec {
     private static final int ANNOUNCE_STATE = 2;
     private static final int START_CALL = 3;
     private static final int UNCROSS = 4;
-    private static final int UNCROSS_FOR_VENUE = 24;
     private static final int SET_CORRIDOR = 5;
     private static final int SET_LAST_PRICE = 6;
     private static final int SET_STATIC_REFERENCE = 7;
@@ -24,6 +23,8 @@ final class MarketControlCodec {
     private static final int PULL_QUOTES = 14;
     private static final int LIMIT_RISK = 15;
     private static final int BLOCK_ACCOUNT = 16;
+    private static final int UNCROSS_FOR_VENUE = 24;
+    private static final int CORRECT_PRICE = 25;
 
     private MarketControlCodec() {}
 
@@ -52,6 +53,9 @@ final class MarketControlCodec {
             ControlCodec.write(out, SET_LAST_PRICE, last.instrument(), last.price());
         } else if (control instanceof MarketControl.SetStaticReference reference) {
             ControlCodec.write(out, SET_STATIC_REFERENCE, reference.instrument(), reference.price());
+        } else if (control instanceof MarketControl.CorrectPrice price) {
+            ControlCodec.write(
+                    out, CORRECT_PRICE, price.instrument(), price.kept().ordinal(), price.wrong(), price.right());
         } else if (control instanceof MarketControl.SetInterruption length) {
             ControlCodec.write(out, SET_INTERRUPTION, length.instrument(), length.minimumMicros());
         } else if (control instanceof MarketControl.Cancel cancel) {
@@ -117,6 +121,9 @@ final class MarketControlCodec {
                 new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
             case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());
             case SET_STATIC_REFERENCE -> new MarketControl.SetStaticReference(in.readVarInt(), in.readVarLong());
+            case CORRECT_PRICE ->
+                new MarketControl.CorrectPrice(
+                        in.readVarInt(), readConstant(KeptPrice.values(), in), in.readVarLong(), in.readVarLong());
             case SET_INTERRUPTION -> new MarketControl.SetInterruption(in.readVarInt(), in.readVarLong());
             case CANCEL ->
                 new MarketControl.Cancel(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());

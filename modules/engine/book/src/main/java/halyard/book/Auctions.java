@@ -4,6 +4,7 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
+import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Notice;
@@ -94,6 +95,16 @@ final class Auctions {
         }
     }
 
+    /** With a price of 0 there is none to publish. */
+    void publishOfficial(Market market, long book, CallKind kind, long price, long volume) {
+        if (price != 0) {
+            var official = new Notice.OfficialPrice(
+                    market.instrument, Book.sequence(book), kind, price, volume, markets.nowMicros());
+            market.officialPrices.put(kind, official);
+            steps.listener.onNotice(official);
+        }
+    }
+
     private void end(Market market, long book) {
         auction.find(book);
         long price = auction.price;
@@ -120,17 +131,7 @@ final class Auctions {
             resting.setStaticReference(market.instrument, book, price);
         }
         phases.cancelAuctionOrders(market, book);
-        if (Book.lastPrice(book) != 0) {
-            var official = new Notice.OfficialPrice(
-                    market.instrument,
-                    Book.sequence(book),
-                    market.callKind(),
-                    Book.lastPrice(book),
-                    auction.volume(),
-                    markets.nowMicros());
-            market.officialPrices.put(official.kind(), official);
-            steps.listener.onNotice(official);
-        }
+        publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume());
         phases.finish(market, book);
         if (price != 0) {
             consequences.noteTrades(market, price, price);

@@ -9,6 +9,7 @@ import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 
 /** Hands each control to the rule that it concerns. */
 final class Desk {
@@ -105,6 +106,8 @@ final class Desk {
             resting.setLastPrice(market.instrument, book, last.price());
         } else if (control instanceof MarketControl.SetStaticReference reference) {
             resting.setStaticReference(market.instrument, book, reference.price());
+        } else if (control instanceof MarketControl.CorrectPrice price) {
+            correct(market, book, price);
         } else if (control instanceof MarketControl.SetInterruption length) {
             market.interruptionMicros = length.minimumMicros();
         } else if (control instanceof MarketControl.Unfreeze reset) {
@@ -113,6 +116,23 @@ final class Desk {
                 && !parts.protections()
                         .set(setting, rules.definitions().directory().firmOf(setting.account()))) {
             steps.decline(market.instrument, Notice.Reason.TOO_MANY);
+        }
+    }
+
+    private void correct(Market market, long book, MarketControl.CorrectPrice price) {
+        LongUnaryOperator corrected = kept -> kept == price.wrong() ? price.right() : kept;
+        switch (price.kept()) {
+            case LAST -> resting.setLastPrice(market.instrument, book, corrected.applyAsLong(Book.lastPrice(book)));
+            case STATIC ->
+                resting.setStaticReference(market.instrument, book, corrected.applyAsLong(Book.staticReference(book)));
+            default -> {
+                Notice.OfficialPrice official =
+                        market.officialPrices.get(price.kept().callKind());
+                if (official != null && official.price() == price.wrong()) {
+                    market.officialPrices.remove(official.kind());
+                    auctions.publishOfficial(market, book, official.kind(), price.right(), 0);
+                }
+            }
         }
     }
 

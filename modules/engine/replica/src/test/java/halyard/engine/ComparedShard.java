@@ -222,6 +222,8 @@ final class ComparedShard {
             return new MarketControl.SetLastPrice(instrument, last.price());
         } else if (input instanceof Input.SetStaticReference price) {
             return new MarketControl.SetStaticReference(instrument, price.price());
+        } else if (input instanceof Input.CorrectPrice price) {
+            return new MarketControl.CorrectPrice(instrument, price.kept(), price.wrong(), price.right());
         } else if (input instanceof Input.SetInterruption length) {
             return new MarketControl.SetInterruption(instrument, length.minimumMicros());
         } else if (input instanceof Input.Protect set) {

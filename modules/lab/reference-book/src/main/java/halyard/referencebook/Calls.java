@@ -166,11 +166,14 @@ final class Calls {
 
     private void fixOfficialPrice(@Nullable AuctionPrice auction) {
         long price = auction == null ? market.prices.last : auction.price();
+        publishOfficial(kind(), price, auction == null ? BigInteger.ZERO : auction.volume());
+    }
+
+    void publishOfficial(CallKind kind, long price, BigInteger volume) {
         if (price != ReferencePrices.NONE) {
-            BigInteger volume = auction == null ? BigInteger.ZERO : auction.volume();
             var official = new Step.OfficialPrice(
-                    market.instrument, market.sequence(), kind(), price, volume, market.nowMicros());
-            officialPrices.put(kind(), official);
+                    market.instrument, market.sequence(), kind, price, volume, market.nowMicros());
+            officialPrices.put(kind, official);
             market.publish(official);
         }
     }

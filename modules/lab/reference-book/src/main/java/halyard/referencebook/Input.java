@@ -3,6 +3,7 @@ package halyard.referencebook;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
+import halyard.orders.KeptPrice;
 import halyard.orders.OrderTerms;
 import halyard.orders.Setting;
 import halyard.orders.Side;
@@ -139,6 +140,9 @@ public sealed interface Input {
             requirePrice(price);
         }
     }
+
+    /** Replaces a price if it is still the wrong one (B4). A price of 0 is none. */
+    record CorrectPrice(int instrument, KeptPrice kept, long wrong, long right) implements OfInstrument {}
 
     /** The least that later interruptions last. */
     record SetInterruption(int instrument, long minimumMicros) implements OfInstrument {

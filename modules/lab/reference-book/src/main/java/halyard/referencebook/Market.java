@@ -120,6 +120,8 @@ public final class Market {
             prices.last = last.price();
         } else if (input instanceof Input.SetStaticReference reference) {
             prices.staticReference = reference.price();
+        } else if (input instanceof Input.CorrectPrice price) {
+            desk.correct(price);
         } else if (input instanceof Input.SetInterruption interruption) {
             calls.interruptionMicros = interruption.minimumMicros();
         } else if (input instanceof Input.Protect setting) {

@@ -1,7 +1,9 @@
 package halyard.referencebook;
 
+import halyard.orders.KeptPrice;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
+import java.math.BigInteger;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,20 @@ final class OperatorDesk {
             }
             market.trades.takeOutOfPositions(trade);
             busts.put(request, market.takeBust(trade));
+        }
+    }
+
+    void correct(Input.CorrectPrice price) {
+        if (price.kept() == KeptPrice.LAST && market.prices.last == price.wrong()) {
+            market.prices.last = price.right();
+        } else if (price.kept() == KeptPrice.STATIC && market.prices.staticReference == price.wrong()) {
+            market.prices.staticReference = price.right();
+        } else if (market.calls
+                .officialPrices
+                .values()
+                .removeIf(official ->
+                        KeptPrice.officialOf(official.kind()) == price.kept() && official.price() == price.wrong())) {
+            market.calls.publishOfficial(price.kept().callKind(), price.right(), BigInteger.ZERO);
         }
     }
 

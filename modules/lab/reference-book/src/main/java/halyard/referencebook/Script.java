@@ -7,6 +7,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.Corridor;
+import halyard.orders.KeptPrice;
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.SessionKey;
@@ -160,6 +161,8 @@ public final class Script {
             case "remove" -> new Input.Cancel(instrument, number(1), Cause.OPERATOR);
             case "bust" ->
                 words.size() == 2 ? trades.get(integer(1) - 1) : new Input.Bust(instrument, number(1), integer(2));
+            case "correct" ->
+                new Input.CorrectPrice(instrument, constant(KeptPrice.class, words.get(1)), number(2), number(3));
             case "delist" -> new Input.Delist(instrument);
             case "day" -> new Input.EndOfDay();
             default -> throw new IllegalArgumentException("unknown line " + words);

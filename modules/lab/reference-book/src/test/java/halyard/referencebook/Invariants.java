@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
+import halyard.orders.KeptPrice;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
@@ -83,8 +84,13 @@ final class Invariants {
             last = reference.price();
         } else if (input instanceof Input.SetStaticReference reference) {
             staticReference = reference.price();
-        } else if (input instanceof Input.EndOfDay && last != 0) {
-            staticReference = last;
+        } else if (input instanceof Input.CorrectPrice price) {
+            last = price.kept() == KeptPrice.LAST && last == price.wrong() ? price.right() : last;
+            staticReference = price.kept() == KeptPrice.STATIC && staticReference == price.wrong()
+                    ? price.right()
+                    : staticReference;
+        } else if (input instanceof Input.EndOfDay) {
+            staticReference = last == 0 ? staticReference : last;
             follower.tradesOfToday.clear();
         } else if (input instanceof Input.Configure set
                 && set.setting() instanceof Setting.Limits band

@@ -187,13 +187,12 @@ public final class AuctionCommand {
             long before = history.end();
             super.change(instruments, shard, operator);
             var repeated = new HashSet<Integer>();
-            history.find(before + 1, history.end(), event -> {
+            history.forEach(before + 1, history.end(), event -> {
                 if (event.kind == EventKind.CONTROL
                         && event.control instanceof Notice.Declined declined
                         && declined.reason() == Notice.Reason.REPEATED_CALL) {
                     repeated.add(declined.instrument());
                 }
-                return null;
             });
             instruments.stream()
                     .filter(each -> repeated.contains(each.id()))

@@ -4,6 +4,7 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import java.util.List;
@@ -38,8 +39,12 @@ public record MarketDesk(VenueOperator operator) {
         ShardHistory history = historyOf(instrument);
         MarketControl.Bust trade = history.findTrade(instrument, sequence, index)
                 .orElseThrow(() -> new ClusterException("there is no such trade; 'halyard journal trades' lists them"));
-        return history.journalAndRead(trade, event -> outcomeOf(trade, event))
+        Busted busted = history.journalAndRead(trade, event -> outcomeOf(trade, event))
                 .orElseThrow(() -> new ClusterException("the shard declined the bust"));
+        if (history.shard().featureLevel() >= FeatureLevel.CORRECTED_PRICES) {
+            new LastPrices(history).correctForBusts(instrument);
+        }
+        return busted;
     }
 
     /** Halts it for good. The cancels of its orders follow. */

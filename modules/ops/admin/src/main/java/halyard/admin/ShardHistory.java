@@ -7,6 +7,7 @@ import halyard.orders.MarketControl;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.MutableLong;
@@ -46,6 +47,13 @@ record ShardHistory(ShardRules shard) {
                         offset.set(page.offset() + blocks.capacity());
                     }
                 });
+    }
+
+    void forEach(long first, long last, Consumer<EventReader> reader) {
+        find(first, last, event -> {
+            reader.accept(event);
+            return null;
+        });
     }
 
     /** Journals a control, and gives the reader the events of its group. */

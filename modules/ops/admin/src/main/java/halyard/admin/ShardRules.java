@@ -50,6 +50,16 @@ record ShardRules(Venue venue, int shard, Effects effects) {
         return Era.of(state().epoch());
     }
 
+    int featureLevel() {
+        return Wait.poll(
+                        PRIMARY_LIMIT,
+                        () -> Optional.ofNullable(state().primary())
+                                .flatMap(site -> ReplicaLink.askLevels(venue, shard, site)),
+                        Optional::isPresent)
+                .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()))
+                .inForce();
+    }
+
     boolean hasPrimary() {
         return probe().primary() != null;
     }

@@ -61,6 +61,10 @@ public final class UpgradeCommand extends RulesCommand {
             new ShardRules(venue, shard, operator.effects())
                     .change(rules -> List.of(new LevelRaise(FeatureLevel.CURRENT)));
         }
+        operator.changeShards(
+                operator.shards(),
+                VenueOperator.SAFE_TO_RERUN,
+                shard -> new LastPrices(new ShardHistory(operator.shard(shard))).restore());
         out.println("Every shard has " + level + ".");
     }
 

@@ -46,6 +46,9 @@ record MarketChanges(Names names) {
             return "reference last=" + instrument.tick().format(last.price());
         } else if (control instanceof MarketControl.SetStaticReference reference) {
             return "reference static=" + instrument.tick().format(reference.price());
+        } else if (control instanceof MarketControl.CorrectPrice price) {
+            return "price_corrected " + Cells.word(price.kept()) + "="
+                    + (price.right() == 0 ? "none" : instrument.tick().format(price.right()));
         } else if (control instanceof MarketControl.SetInterruption length) {
             return "interruption seconds=" + seconds(length.minimumMicros());
         } else if (control instanceof MarketControl.Cancel cancel) {

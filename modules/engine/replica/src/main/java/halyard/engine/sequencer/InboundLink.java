@@ -286,9 +286,10 @@ public final class InboundLink implements LinkHandler {
         if (control instanceof LevelRaise raise) {
             return desk.replication.levels().objectionTo(raise.level());
         }
-        boolean isIdentified = control instanceof CommandStep
+        boolean isNew = control instanceof CommandStep
+                || control instanceof MarketControl.CorrectPrice
                 || (control instanceof MarketControl.Uncross uncross && uncross.forVenue());
-        return isIdentified && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
+        return isNew && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
                 ? "the command needs feature level " + FeatureLevel.IDENTIFIED_CALLS
                 : null;
     }

@@ -30,8 +30,9 @@ public final class Trades {
 
     public static JsonOut ticker(JsonOut out, Instrument instrument, TradeSummary summary, long sinceMicros) {
         Candle day = summary.day();
+        List<TapeEntry> last = summary.latestTrades(1);
         out.wide("since_micros", sinceMicros)
-                .text("last_price", Notices.price(instrument, day == null ? 0 : day.close()));
+                .text("last_price", Notices.price(instrument, last.isEmpty() ? 0 : last.get(0).price));
         for (CallKind kind : CallKind.values()) {
             out.text(
                     Names.of(kind) + "_price",

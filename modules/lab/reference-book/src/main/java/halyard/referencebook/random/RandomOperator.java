@@ -3,6 +3,7 @@ package halyard.referencebook.random;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
+import halyard.orders.KeptPrice;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
 import halyard.referencebook.Cause;
@@ -29,7 +30,7 @@ final class RandomOperator {
         return switch (feature) {
             case CONTROLS -> control(instrument);
             case AUCTIONS -> auction(instrument);
-            case CORRIDORS -> corridor(instrument);
+            case CORRIDORS -> corridor(instrument, market.lastPrice());
             case RISK_LIMITS -> riskLimit(instrument);
             case DESK -> desk(instrument, market.sequence());
             case QUOTES -> protection(instrument);
@@ -74,11 +75,14 @@ final class RandomOperator {
         return new Input.StartCall(instrument, kind, draw.micros(40), after);
     }
 
-    private Input corridor(int instrument) {
-        return switch (draw.below(6)) {
+    private Input corridor(int instrument, long lastPrice) {
+        return switch (draw.below(7)) {
             case 0 -> new Input.SetLastPrice(instrument, draw.price());
             case 1 -> new Input.SetStaticReference(instrument, draw.price());
             case 2 -> new Input.SetInterruption(instrument, draw.micros(15));
+            case 3 ->
+                new Input.CorrectPrice(
+                        instrument, draw.oneOf(KeptPrice.values()), lastPrice, draw.oneIn(4) ? 0 : draw.price());
             default -> new Input.SetCorridor(instrument, draw.oneOf(Corridor.values()), 200L * draw.below(8));
         };
     }
