@@ -324,7 +324,8 @@ public final class Journal {
         if (!notesWait && dataDevice.needsProbe()) {
             state.repeatNote();
         }
-        if (!notesWait && logDevice.needsProbe()) {
+        // A written log tells NodeFolder that its node has been in use.
+        if (!notesWait && state.promised() > 0 && logDevice.needsProbe()) {
             lane.probe();
         }
     }

@@ -24,6 +24,7 @@ class DeviceProbeTest {
         var failures = new ArrayList<Throwable>();
         own.loop.onFailure(failures::add);
         own.atLeisure = true;
+        own.journal.state().promise(1);
         own.grow(1000);
         own.settle();
 
@@ -34,8 +35,17 @@ class DeviceProbeTest {
     }
 
     @Test
+    void aNodeThatOnlyWaitsForItsPeersStaysUnused() {
+        own.settle();
+        world.runFor(10_000 * MS);
+
+        assertThat(CommitLog.wasWrittenOn(logDevice)).isFalse();
+    }
+
+    @Test
     void probesThatGoRoundTheLogLoseNothing() {
         own.journal.state().setIncomplete(false);
+        own.journal.state().promise(1);
         own.settle();
         own.grow(1000);
         Anchor end = own.anchorAtEnd();
