@@ -31,6 +31,8 @@ final class InstrumentView {
     private final @Nullable Object[] contents = new Object[CHANNELS];
 
     private @Nullable TradeMessages burst;
+    /** A burst may take longer to send than the tape holds the trades that follow it. */
+    private @Nullable TradeMessages behindBurst;
 
     InstrumentView(FeedHub hub, Instrument instrument, Watch watch) {
         this.hub = hub;
@@ -63,7 +65,12 @@ final class InstrumentView {
     }
 
     boolean isAmidBurst() {
-        return burst != null;
+        return burst != null || behindBurst != null;
+    }
+
+    /** They are then sent only if the tape still has them. */
+    void dropTradesBehindBurst() {
+        behindBurst = null;
     }
 
     void close() {
@@ -95,7 +102,10 @@ final class InstrumentView {
     }
 
     private byte @Nullable [] nextTrades(TradeSummary summary) {
-        TradeMessages messages = burst;
+        if (isAmidBurst()) {
+            holdBehindBurst(summary, sequences[Channel.TRADES.ordinal()]);
+        }
+        TradeMessages messages = burst != null ? burst : takeTradesBehindBurst();
         if (messages == null) {
             long first = advance(Channel.TRADES, summary.sequence(), null);
             if (first == 0) {
@@ -106,6 +116,23 @@ final class InstrumentView {
         byte[] message = messages.next();
         burst = messages.hasNext() ? messages : null;
         return message;
+    }
+
+    private void holdBehindBurst(TradeSummary summary, long burstEnd) {
+        if (behindBurst != null) {
+            behindBurst.extendTo(summary, hub.settings.freshTrades());
+        } else if (summary.sequence() > burstEnd) {
+            behindBurst = new TradeMessages(instrument, summary, burstEnd + 1);
+        }
+    }
+
+    private @Nullable TradeMessages takeTradesBehindBurst() {
+        TradeMessages taken = behindBurst;
+        behindBurst = null;
+        if (taken != null) {
+            advance(Channel.TRADES, taken.sequence(), null);
+        }
+        return taken;
     }
 
     private byte @Nullable [] nextOfTrades(Channel channel, TradeSummary summary) {

@@ -4,12 +4,17 @@ import halyard.gateway.core.feed.FeedHub;
 import halyard.web.socket.Closing;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** One connection's streams. While it doesn't read it is sent nothing, and its next messages then cover what it missed. */
 public final class Viewer {
     private static final int MAX_BACKLOG = 16 << 10;
     private static final int HEARTBEAT_TICKS = 10;
+    /** As long as the tape may hold a trade. After that, a viewer that doesn't read has no more held for it. */
+    private static final int STALLED_AFTER_TICKS = 30;
+
+    private static final List<Channel> ONLY_TRADES = List.of(Channel.TRADES);
 
     /** The connection. */
     public interface Output {
@@ -28,7 +33,11 @@ public final class Viewer {
     private final InstrumentView[] views;
     private long dueTick;
     private long heartbeatTick;
+    private long servedTick;
     private int nextView;
+    /** How many, from the next on, have yet to take this interval's turn. */
+    private int dueViews;
+
     private boolean isClosed;
 
     Viewer(FeedHub hub, Watch watch, Output output, BooleanSupplier isAllowed, long tick) {
@@ -62,9 +71,13 @@ public final class Viewer {
     /** Returns how many messages it sent. */
     int serve(long tick, BitSet currentShards) {
         if (output.backlog() > MAX_BACKLOG) {
+            if (tick - servedTick > STALLED_AFTER_TICKS) {
+                Arrays.stream(views).forEach(InstrumentView::dropTradesBehindBurst);
+            }
             return 0;
         }
-        int sent = tick >= dueTick ? sendNews(tick) : 0;
+        servedTick = tick;
+        int sent = sendNews(tick);
         if (tick >= heartbeatTick) {
             heartbeatTick = tick + HEARTBEAT_TICKS;
             boolean isCurrent = isCurrent(currentShards);
@@ -76,22 +89,34 @@ public final class Viewer {
     }
 
     private int sendNews(long tick) {
-        int sent = 0;
-        int left = views.length;
-        boolean isAmidBurst = false;
-        for (; left > 0 && output.backlog() <= MAX_BACKLOG; left--) {
-            for (int i = 0; i < watch.channels().size(); i++) {
-                byte[] message = views[nextView].next(watch.channels().get(i), watch.levels());
-                if (message != null) {
-                    output.send(message);
-                    sent++;
-                }
-            }
-            isAmidBurst |= views[nextView].isAmidBurst();
-            nextView = (nextView + 1) % views.length;
+        if (tick >= dueTick) {
+            dueViews = views.length;
         }
-        if (left == 0 && sent > 0 && !isAmidBurst) {
+        int sent = 0;
+        for (int left = views.length; left > 0 && (sent == 0 || output.backlog() <= MAX_BACKLOG); left--) {
+            InstrumentView view = views[nextView];
+            nextView = (nextView + 1) % views.length;
+            if (dueViews > 0) {
+                dueViews--;
+                sent += send(view, watch.channels());
+            } else if (view.isAmidBurst()) {
+                sent += send(view, ONLY_TRADES);
+            }
+        }
+        if (sent > 0) {
             dueTick = (tick / watch.intervalTicks() + 1) * watch.intervalTicks();
+        }
+        return sent;
+    }
+
+    private int send(InstrumentView view, List<Channel> channels) {
+        int sent = 0;
+        for (int i = 0; i < channels.size(); i++) {
+            byte[] message = view.next(channels.get(i), watch.levels());
+            if (message != null) {
+                output.send(message);
+                sent++;
+            }
         }
         return sent;
     }
