@@ -32,6 +32,13 @@ public final class BookWeight {
     private long sellStop;
     private long buyStop = ABOVE_ALL_PRICES;
 
+    // The lots that must go before a trade can reach the nearest stop. They mean nothing while there is no such stop.
+    private long aheadOfSellStop;
+    private long aheadOfBuyStop;
+
+    private int orders;
+    private long lots;
+
     // Only for BookWeights, and no part of a sum.
     int expiring;
     long firstExpiryMicros;
@@ -48,6 +55,10 @@ public final class BookWeight {
         stopQuantity = 0;
         sellStop = 0;
         buyStop = ABOVE_ALL_PRICES;
+        aheadOfSellStop = 0;
+        aheadOfBuyStop = 0;
+        orders = 0;
+        lots = 0;
     }
 
     public void add(BookWeight other) {
@@ -60,8 +71,10 @@ public final class BookWeight {
         stops += other.stops;
         cuttingStops += other.cuttingStops;
         stopQuantity += other.stopQuantity;
-        sellStop = Math.max(sellStop, other.sellStop);
-        buyStop = Math.min(buyStop, other.buyStop);
+        addNearestStop(Side.SELL, other.sellStop, other.aheadOfSellStop);
+        addNearestStop(Side.BUY, other.buyStop, other.aheadOfBuyStop);
+        orders += other.orders;
+        lots += other.lots;
     }
 
     /** Adds an order that is on its way to the book. */
@@ -69,8 +82,7 @@ public final class BookWeight {
         boolean cuts = terms.selfTrade == SelfTradeMode.CANCEL_RESTING;
         if (terms.hasStop()) {
             countStop(quantity, cuts, 1);
-            setNearestStop(
-                    side, side == Side.BUY ? Math.min(buyStop, terms.stopPrice) : Math.max(sellStop, terms.stopPrice));
+            addNearestStop(side, terms.stopPrice, 0);
         } else {
             countOrder(quantity, Peaks.firstReserve(quantity, terms.peak), terms.peak, cuts, 1);
             setBest(
@@ -91,11 +103,20 @@ public final class BookWeight {
         return side == Side.BUY ? furthest(side, limit) >= offer : furthest(side, limit) <= bid;
     }
 
-    /** Of an order that meets the book. */
-    public boolean hasStopWithinReachOf(Side side, long limit) {
-        long lowest = side == Side.BUY ? offer : furthest(side, limit);
-        long highest = side == Side.BUY ? furthest(side, limit) : bid;
-        return lowest <= sellStop || highest >= buyStop;
+    /** Whether a trade at this price would trigger nothing. */
+    public boolean isBetweenStops(long price) {
+        return price > sellStop && price < buyStop;
+    }
+
+    /** Of an order that meets the book, if it and those before it take so many lots, and so many orders of average size leave. */
+    public boolean hasStopWithinReachOf(Side side, long limit, double taken, long leavingOrders) {
+        if (!hasStops()) {
+            return false;
+        }
+        double gone = taken + (double) leavingOrders * (double) Math.abs(lots) / Math.max(1, orders);
+        return side == Side.BUY
+                ? !isBetweenStops(offer) || (furthest(side, limit) >= buyStop && gone > (double) aheadOfBuyStop)
+                : !isBetweenStops(bid) || (furthest(side, limit) <= sellStop && gone > (double) aheadOfSellStop);
     }
 
     /** The most that incoming orders can set off if they have this quantity in all, and cancel so many of their own. */
@@ -112,6 +133,8 @@ public final class BookWeight {
     }
 
     void countOrder(long open, long reserve, long peak, boolean cuts, int sign) {
+        orders += sign;
+        lots += sign * open;
         pieces += sign;
         fineness += sign * finenessOf(open - reserve);
         cutters += cuts ? sign : 0;
@@ -136,11 +159,35 @@ public final class BookWeight {
         }
     }
 
-    void setNearestStop(Side side, long price) {
+    boolean hasStops() {
+        return stops > 0;
+    }
+
+    long nearestStop(Side side) {
+        return side == Side.BUY ? buyStop : sellStop;
+    }
+
+    void setNearestStop(Side side, long price, long lotsAhead) {
         if (side == Side.BUY) {
             buyStop = price;
+            aheadOfBuyStop = lotsAhead;
         } else {
             sellStop = price;
+            aheadOfSellStop = lotsAhead;
+        }
+    }
+
+    void countIfAheadOfStops(Side side, long price, long change) {
+        if (side == Side.BUY && price > sellStop) {
+            aheadOfSellStop += change;
+        } else if (side == Side.SELL && price < buyStop) {
+            aheadOfBuyStop += change;
+        }
+    }
+
+    private void addNearestStop(Side side, long price, long lotsAhead) {
+        if (side == Side.BUY ? price < buyStop : price > sellStop) {
+            setNearestStop(side, price, lotsAhead);
         }
     }
 

@@ -2,6 +2,7 @@ package halyard.book;
 
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
+import halyard.orders.Side;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ public final class BookWeights {
     private static final int MOST_SPANS = 32;
 
     private final TermsTable terms;
+    private final Ladders ladders;
     /** Orders by a hash of their account and instrument. */
     private final int[] byOwner = new int[1 << INDEX_BITS];
 
@@ -24,8 +26,14 @@ public final class BookWeights {
 
     private volatile @Nullable BookWeight[] byInstrument = {};
 
-    BookWeights(TermsTable terms) {
+    BookWeights(TermsTable terms, Ladders ladders) {
         this.terms = terms;
+        this.ladders = ladders;
+    }
+
+    public boolean hasStops(int instrument) {
+        BookWeight weight = find(instrument);
+        return weight != null && weight.hasStops();
     }
 
     public void addTo(BookWeight sum, int instrument) {
@@ -68,24 +76,28 @@ public final class BookWeights {
     }
 
     /** Counts an order as it is now, or with -1 takes it out. */
-    void count(long at, int sign) {
+    void count(long at, long price, int sign) {
         BookWeight weight = of(Order.instrument(at));
         boolean cuts = terms.selfTrade(at) == SelfTradeMode.CANCEL_RESTING;
         if (terms.isParked(at)) {
             weight.countStop(Order.openQuantity(at), cuts, sign);
         } else {
             weight.countOrder(Order.openQuantity(at), terms.reserve(at), terms.peak(at), cuts, sign);
+            weight.countIfAheadOfStops(Order.side(at), price, sign * Order.openQuantity(at));
         }
         byOwner[indexOf(Order.account(at), Order.instrument(at))] += sign;
     }
 
     /** Follows an order's coming to a ladder, or its leaving. */
-    void noteFront(long ladder, long at) {
+    void noteFront(long book, long ladder, long at) {
         long price = Ladder.rankOf(ladder, Math.min(Ladder.bestRank(ladder), Ladder.WORST_RANK - 1));
-        if (terms.isParked(at)) {
-            of(Order.instrument(at)).setNearestStop(Order.side(at), price);
-        } else {
-            of(Order.instrument(at)).setBest(Order.side(at), price);
+        BookWeight weight = of(Order.instrument(at));
+        Side side = Order.side(at);
+        if (!terms.isParked(at)) {
+            weight.setBest(side, price);
+        } else if (price != weight.nearestStop(side)) {
+            long makers = Book.ladder(book, side.opposite());
+            weight.setNearestStop(side, price, ladders.quantityThrough(makers, Ladder.rankOf(makers, price) - 1));
         }
     }
 

@@ -51,7 +51,7 @@ final class RestingOrders {
         trails = new Trails(annexes);
         terms = new TermsTable(extras, annexes, markets);
         surveys = new Surveys(terms);
-        weights = new BookWeights(terms);
+        weights = new BookWeights(terms, ladders);
         exposures = new Exposures(orders, owners.byFirm(), new CountedFirms(rules), hashSeed, pages);
         index = new OrderIndex(orders, hashSeed, pages);
     }
@@ -269,8 +269,8 @@ final class RestingOrders {
         reserves.add(level, terms.reserve(at));
         ladders.addQuantity(ladder, levelAt, open);
         exposures.addOpen(at, open);
-        weights.count(at, 1);
-        weights.noteFront(ladder, at);
+        weights.count(at, price, 1);
+        weights.noteFront(existingBook(Order.instrument(at)), ladder, at);
         stateHash += digest(at, price);
         return levelAt;
     }
@@ -293,16 +293,16 @@ final class RestingOrders {
     void resize(long ladder, int order, long at, long open, long filled, long reserve) {
         views.beforeChange(order);
         surveys.beforeResize(order, at, open, reserve);
-        weights.count(at, -1);
         long level = levelOf(at);
         long price = Ladder.price(ladder, level);
+        weights.count(at, price, -1);
         stateHash -= digest(at, price);
         exposures.addOpen(at, open - Order.openQuantity(at));
         ladders.addQuantity(ladder, level, open - Order.openQuantity(at));
         reserves.add(Order.level(at), reserve - terms.reserve(at));
         Order.setQuantities(at, open, filled);
         terms.setReserve(at, reserve);
-        weights.count(at, 1);
+        weights.count(at, price, 1);
         stateHash += digest(at, price);
     }
 
@@ -310,9 +310,10 @@ final class RestingOrders {
     void withdraw(long ladder, int order, long at) {
         views.beforeChange(order);
         surveys.beforeWithdrawal(order, at);
-        weights.count(at, -1);
         long level = levelOf(at);
-        stateHash -= digest(at, Ladder.price(ladder, level));
+        long price = Ladder.price(ladder, level);
+        weights.count(at, price, -1);
+        stateHash -= digest(at, price);
         exposures.addOpen(at, -Order.openQuantity(at));
         ladders.addQuantity(ladder, level, -Order.openQuantity(at));
         reserves.add(Order.level(at), -terms.reserve(at));
@@ -320,7 +321,7 @@ final class RestingOrders {
         int next = Order.next(at);
         if ((previous | next) == NONE) {
             ladders.remove(ladder, Order.level(at));
-            weights.noteFront(ladder, at);
+            weights.noteFront(existingBook(Order.instrument(at)), ladder, at);
             return;
         }
         if (previous == NONE) {

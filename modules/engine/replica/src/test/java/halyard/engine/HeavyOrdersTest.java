@@ -35,12 +35,14 @@ class HeavyOrdersTest {
     private static final int MAKER = 1;
     private static final int TAKER = 2;
     private static final int OTHER = 3;
+    private static final long HOUR_MICROS = 3_600_000_000L;
 
     private final FakeWorld world = new FakeWorld(1);
     private final TestShard shard =
             new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.of(new Tuning(120, 0, 128, 64, 0)));
     private final ShardLink link = shard.connect(shard.primary());
     private int ids;
+    private long expiresMicros = OrderTerms.NEVER;
 
     HeavyOrdersTest() {
         link.resubmits = false;
@@ -86,6 +88,21 @@ class HeavyOrdersTest {
         assertMatchedAs(sent, sent);
     }
 
+    @Test
+    void aFastClockOnThePrimaryChargesNoExpiries() {
+        expiresMicros = shard.loops.get(0).wallMicros() + HOUR_MICROS;
+        for (int book = 1; book <= 2; book++) {
+            rest(MAKER, book, WORK, 1, OrderTerms.NO_PEAK, OrderTerms.NO_STOP);
+        }
+        shard.await(() -> link.matched.size() == ids);
+        shard.loops.get(shard.primary().ordinal()).jumpWallClock(2 * HOUR_MICROS);
+        world.runFor(200 * TestShard.MS);
+        stallMatcher();
+
+        List<Action> sent = List.of(order(TAKER, 1, Side.BUY, 1, 1), order(TAKER, 2, Side.BUY, 1, 1), cancel());
+        assertMatchedAs(sent, sent);
+    }
+
     /** Fills a book, and returns the action that sets it all off. */
     private Action prepare(Weight weight, int book) {
         switch (weight) {
@@ -118,6 +135,7 @@ class HeavyOrdersTest {
         var terms = new OrderTerms();
         terms.peak = peak;
         terms.stopPrice = stopPrice;
+        terms.expiresMicros = expiresMicros;
         for (int i = 1; i <= count; i++) {
             Action order = order(firm, book, Side.SELL, quantity, 100);
             order.setTerms(terms);

@@ -343,7 +343,7 @@ public final class Sequencer {
     }
 
     private void followMatcher() {
-        room.work().setClock(loop.wallMicros());
+        room.work().setClock(replication.clock().microsAt(loop.nanoTime()));
         unmatched.advance(journal.knownFinal(), matcher.offset());
         ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
     }

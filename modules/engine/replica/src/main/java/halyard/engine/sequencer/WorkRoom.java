@@ -34,6 +34,9 @@ final class WorkRoom {
         long round;
         double quantity;
         long cuts;
+        /** Orders that it takes from between the stops, less those that it puts there. */
+        long withdrawn;
+
         boolean reachesStops;
         long charged;
     }
@@ -52,6 +55,7 @@ final class WorkRoom {
                 sent.mayRest.clear();
                 sent.quantity = 0;
                 sent.cuts = 0;
+                sent.withdrawn = 0;
                 sent.reachesStops = false;
                 sent.charged = 0;
             }
@@ -77,6 +81,8 @@ final class WorkRoom {
 
     // The book that was weighed last, and what this round would have sent to it with that action.
     private final BookWeight book = new BookWeight();
+    private Sent sentBeforeMark = new Sent();
+    private long withdrawn;
     private double quantity;
     private long cuts;
     private boolean reachesStops;
@@ -119,6 +125,14 @@ final class WorkRoom {
     }
 
     void count(Action action) {
+        charge(action);
+        if (census.weights().hasStops(action.instrument)) {
+            Sent sent = weigh(action.instrument);
+            sent.withdrawn += ordersWithdrawnBy(action);
+        }
+    }
+
+    private void charge(Action action) {
         if (setsOffNothing(action)) {
             return;
         }
@@ -164,7 +178,8 @@ final class WorkRoom {
         Sent sent = sinceMark.sentTo(instrument);
         book.clear();
         census.weights().addTo(book, instrument);
-        book.add(beforeMark.sentTo(instrument).mayRest);
+        sentBeforeMark = beforeMark.sentTo(instrument);
+        book.add(sentBeforeMark.mayRest);
         book.add(sent.mayRest);
         return sent;
     }
@@ -174,7 +189,9 @@ final class WorkRoom {
         quantity = sent.quantity;
         cuts = sent.cuts;
         reachesStops = sent.reachesStops;
-        long work = census.weights().mostExpiredAt(action.instrument, nowMicros);
+        long expired = census.weights().mostExpiredAt(action.instrument, nowMicros);
+        withdrawn = expired + Math.max(0, sentBeforeMark.withdrawn + sent.withdrawn);
+        long work = expired;
         if (action.hasPrice() && !action.terms().hasStop()) {
             work += workOfTrades(action);
         }
@@ -184,6 +201,10 @@ final class WorkRoom {
     private long workOfTrades(Action action) {
         // A replace says neither its order's side nor its terms.
         boolean isReplace = action.kind == ActionKind.REPLACE;
+        long cutsBefore = cuts;
+        if (isReplace ? book.hasCutters() : action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING) {
+            cuts += census.weights().mostOrdersOf(action.account, action.instrument);
+        }
         boolean meets = meet(action.side, action.price, action.quantity);
         if (isReplace) {
             meets |= meet(action.side.opposite(), action.price, action.quantity);
@@ -191,10 +212,8 @@ final class WorkRoom {
             meets |= meet(Side.SELL, action.terms().offerPrice, action.terms().offerQuantity);
         }
         if (!meets) {
+            cuts = cutsBefore;
             return 0;
-        }
-        if (isReplace ? book.hasCutters() : action.terms().selfTrade == SelfTradeMode.CANCEL_RESTING) {
-            cuts += census.weights().mostOrdersOf(action.account, action.instrument);
         }
         return book.workOf(quantity, cuts, reachesStops);
     }
@@ -204,8 +223,25 @@ final class WorkRoom {
             return false;
         }
         quantity += (double) lots;
-        reachesStops |= book.hasStopWithinReachOf(side, limit);
+        reachesStops |= book.hasStopWithinReachOf(
+                side, limit, sentBeforeMark.quantity + quantity, sentBeforeMark.cuts + cuts + withdrawn);
         return true;
+    }
+
+    private int ordersWithdrawnBy(Action action) {
+        if (action.isQuote()) {
+            return (restsBetweenStops(action.price, action.quantity) ? 0 : 1)
+                    + (restsBetweenStops(action.terms().offerPrice, action.terms().offerQuantity) ? 0 : 1);
+        }
+        boolean rests = action.hasPrice() && restsBetweenStops(action.price, action.quantity);
+        if (action.kind == ActionKind.NEW) {
+            return rests && action.mayStayOpen() && !action.terms().hasStop() ? -1 : 0;
+        }
+        return rests ? 0 : 1;
+    }
+
+    private boolean restsBetweenStops(long price, long lots) {
+        return lots > 0 && book.isBetweenStops(price);
     }
 
     private void addWhatMayRest(Action action, BookWeight weight) {

@@ -14,6 +14,8 @@ import halyard.orders.Result;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WorkRoomTest {
     private static final long NOON_MICROS = 43_200_000_000L;
@@ -61,6 +63,81 @@ class WorkRoomTest {
         assertThat(room.hasRoomFor(cancel(2))).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void marketOrdersPayForStopsOnlyOnceTheyCouldTakeAllThatIsAheadOfThem(boolean stopsComeFirst) {
+        for (Side side : Side.values()) {
+            int instrument = 2 + side.ordinal();
+            if (stopsComeFirst) {
+                parkFarStops(instrument, side);
+            }
+            restTenLotsAhead(instrument, side.opposite());
+            if (!stopsComeFirst) {
+                parkFarStops(instrument, side);
+            }
+            apply(order(instrument, side, 2, Action.MARKET_PRICE));
+
+            room.count(order(instrument, side, 4, Action.MARKET_PRICE));
+            room.refresh(state.journalOffset + 1);
+            room.count(order(instrument, side, 4, Action.MARKET_PRICE));
+            assertThat(isWithinBudget()).isTrue();
+            room.count(order(instrument, side, 1, Action.MARKET_PRICE));
+            assertThat(isWithinBudget()).isFalse();
+            matchAll();
+        }
+    }
+
+    @Test
+    void unmatchedCancelsClearTheWayToStops() {
+        restTenLotsAhead(2, Side.BUY);
+        parkFarStops(2, Side.SELL);
+
+        room.count(cancel(2));
+        room.count(order(2, Side.SELL, 1, Action.MARKET_PRICE));
+        assertThat(isWithinBudget()).isTrue();
+        for (int i = 0; i < 9; i++) {
+            room.count(cancel(2));
+        }
+        room.count(order(2, Side.SELL, 1, Action.MARKET_PRICE));
+        assertThat(isWithinBudget()).isFalse();
+    }
+
+    /** Whether an order that is over its firm's share may go. */
+    private boolean isWithinBudget() {
+        terms.peak = 1;
+        rest(1, 500);
+        return room.hasRoomFor(order(1, Side.BUY, 50_000, 100));
+    }
+
+    private void parkFarStops(int instrument, Side side) {
+        var stop = new OrderTerms();
+        stop.stopPrice = side == Side.SELL ? 50 : 150;
+        for (int i = 0; i < WorkRoom.BUDGET / 2; i++) {
+            Action order = order(instrument, side, 1, Action.MARKET_PRICE);
+            order.setTerms(stop);
+            apply(order);
+        }
+    }
+
+    /** An eleventh is at the stops' price. */
+    private void restTenLotsAhead(int instrument, Side side) {
+        for (int i = 0; i < 10; i++) {
+            apply(order(instrument, side, 1, 95 + i));
+        }
+        apply(order(instrument, side, 1, side == Side.BUY ? 50 : 150));
+    }
+
+    private Action order(int instrument, Side side, long quantity, long price) {
+        ids++;
+        Action order = TestShard.order(1 + ids, "o" + ids, side, quantity, price);
+        order.instrument = instrument;
+        return order;
+    }
+
+    private void apply(Action order) {
+        state.books.apply(order, new Result(), fill -> {});
+    }
+
     private void matchAll() {
         state.journalOffset++;
         census.publish(state);
@@ -72,7 +149,7 @@ class WorkRoomTest {
             Action order = TestShard.order(1, "o" + ++ids, Side.SELL, 100, 100);
             order.instrument = instrument;
             order.setTerms(terms);
-            state.books.apply(order, new Result(), fill -> {});
+            apply(order);
         }
     }
 
