@@ -44,7 +44,7 @@ So two programs are in order if any one shard heard of both, and no clock is rea
 | Who puts it in force? | The gateway | Only for FIX, before the Logon's answer. Later, a connection that was left would outrank its successor. |
 | | The client, by sending it back | Taken. An abandoned logon's rank is never used. |
 
-A refused library stops. It asks for a new rank only if some shard had no part in its own, it has not acted on the shard that refuses it, and the other program is not connected there.
+A refused library stops. It asks for a new rank only if some shard had no part in its own, it has not acted on the shard that refuses it, and the other program is neither connected there nor known to be the later.
 Only then can the other be an earlier one that has ended.
 
 A program with saved cursors now waits one round trip for its first logon's answer, as one without them did. If no shard answers, it acts without a generation until one does.
@@ -71,8 +71,8 @@ The numbers decide, unless the bounds prove them the wrong way round:
 | [Rank 0 for a late offer](bugs/late-offer-ousts-later.md) | Built first. It needed 1 s of slack to tell a program's own tries from a rival's, and missed invented numbers. |
 | The start as the rank | No. Shards' clocks differ, and an invented number still wins. |
 | One estimate of the start | No. A logon that a paused gateway reads late would overrule ranks that are right. We also thought that no program could then be later than itself, [wrongly](bugs/program-is-its-own-rival.md). |
-| Journal the start with the generation | No. It would be compared with the next primary's clock. |
-| Bounds in the primary's memory | Taken. Gateways name their sessions to a new primary anyway. It forgets only a program that has ended, and the earlier one then goes on. |
+| Bounds in the primary's memory | Taken. Gateways name their sessions to a new primary anyway. |
+| Journal the start with the generation | [Added](bugs/replaced-program-outlives-successor.md) for programs that have ended, once primaries had an agreed clock. |
 
 A suspended machine's monotonic clock stands still, so its program would seem young. A library whose wall clock has gained 1 s on that clock gives no age.
 
@@ -80,6 +80,8 @@ A suspended machine's monotonic clock stands still, so its program would seem yo
 
 A gateway core tells each primary of arrivals and departures, and all of its sessions on a new link or in a new epoch. An empty message renews its lease. A lease that is silent for 300 ms lapses, which starts its sessions' timers.
 It keeps its members, so a gateway that was only paused need not name them again, which would cost it a round trip of the grace.
+
+A departure [has its own time](bugs/woken-gateway-restarts-grace.md), and a request for a guard [outlives its connection](bugs/option-at-logon-never-armed.md). The primary [ends each member](bugs/replaced-program-trades-on.md) that a higher generation has passed.
 
 Naming everybody all the time had healed every lost guard by itself. Now the primary says when the journal lacks a guard that a member wants, and the gateway asks again.
 Of two connections that want different periods, the later one's stays. They used to replace each other's, 20 to 50 times a second.

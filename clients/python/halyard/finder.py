@@ -125,6 +125,10 @@ class Moving(ConnectionError):
     """The client has found a better gateway."""
 
 
+class Taken(ConnectionError):
+    """Another client that shares the session has this gateway."""
+
+
 def _close_loser(dialling: asyncio.Task[WebSocket]) -> None:
     if not dialling.cancelled() and not dialling.exception():
         dialling.result().close()

@@ -1,4 +1,4 @@
-"""Watches other gateways, over connections with no session, for one that reaches more shards."""
+"""Watches other gateways, over connections with no session, for one that reaches more of the shards that count."""
 
 import asyncio
 import contextlib
@@ -12,6 +12,7 @@ from dataclasses import dataclass
 
 from .finder import dial
 from .messages import Json
+from .stakes import Stakes
 from .websocket import Endpoint
 
 # Longer than a takeover, which no other gateway would get through sooner.
@@ -20,11 +21,13 @@ _TROUBLE_S = 0.5
 _SKEW_S = 0.05
 _FRESH_S = 0.3
 _PING_INTERVAL_S = 1
+# How long a gateway that a sharing client has taken is left alone. Only a logon there can show that it is free again.
+_TAKEN_S = 5
 
 
 @dataclass
 class _Sighting:
-    reach: int = 0
+    reached: frozenset[int] = frozenset()
     heard_at: float = -math.inf
     better_since: float = math.inf
 
@@ -32,7 +35,8 @@ class _Sighting:
 class Scout:
     """With cancel-on-disconnect it always watches a gateway in each other site: waking an idle one takes too long."""
 
-    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext, logon: Json) -> None:
+    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext, logon: Json, stakes: Stakes) -> None:
+        self._stakes = stakes
         self._gateways = gateways
         self._tls = tls
         self._key = logon["key"]
@@ -42,6 +46,7 @@ class Scout:
         self._sites: dict[Endpoint, str] = {}
         self._watches: dict[Endpoint, asyncio.Task[None]] = {}
         self._sightings: dict[Endpoint, _Sighting] = {}
+        self._taken_until: dict[Endpoint, float] = {}
         self._short_since = math.inf
         self._suggested = self._troubled = False
 
@@ -54,9 +59,13 @@ class Scout:
     def on_other_site_suggested(self) -> None:
         self._suggested = True
 
+    def on_taken(self, gateway: Endpoint) -> None:
+        self._taken_until[gateway] = time.monotonic() + _TAKEN_S
+
     def judge(self, shards: list[Json]) -> Endpoint | None:
         """Takes each heartbeat of the current gateway. Returns the gateway to move to, if it is time."""
-        now, reach = time.monotonic(), _reach(shards)
+        now, reached = time.monotonic(), _reached(shards)
+        reach = len(reached)
         if reach >= self._accepted.get("shard_count", len(shards)):
             self._short_since, self._suggested = math.inf, False
         else:
@@ -67,7 +76,7 @@ class Scout:
             if gateway not in self._watches and self._is_wanted(gateway):
                 self._watches[gateway] = asyncio.create_task(self._watch(gateway))
         for sighting in self._sightings.values():
-            is_better = self._troubled and sighting.reach > reach
+            is_better = self._troubled and self._stakes.worth_of(sighting.reached) > self._stakes.worth_of(reached)
             sighting.better_since = min(sighting.better_since, now) if is_better else math.inf
         for gateway in self.live_gateways():
             # Each has spoken since it could have learned what the other knew.
@@ -77,11 +86,12 @@ class Scout:
         return None
 
     def live_gateways(self) -> list[Endpoint]:
-        """Those that reach most come first, and among equals the nearest."""
-        fresh_from = time.monotonic() - _FRESH_S
-        reaches = {other: seen.reach for other, seen in self._sightings.items() if seen.heard_at > fresh_from}
-        live = [gateway for gateway in self._gateways if reaches.get(gateway) and gateway != self._current]
-        return sorted(live, key=lambda gateway: -reaches[gateway])
+        """The best come first, and among equals the nearest."""
+        now = time.monotonic()
+        reached = {other: seen.reached for other, seen in self._sightings.items() if seen.heard_at > now - _FRESH_S}
+        free = [gateway for gateway in self._gateways if self._taken_until.get(gateway, now) <= now]
+        live = [gateway for gateway in free if reached.get(gateway) and gateway != self._current]
+        return sorted(live, key=lambda gateway: self._stakes.worth_of(reached[gateway]), reverse=True)
 
     def close(self) -> None:
         for watch in self._watches.values():
@@ -114,7 +124,7 @@ class Scout:
             while self._is_wanted(gateway):
                 message = json.loads(await socket.receive())
                 if message["type"] == "heartbeat":
-                    sighting.reach, sighting.heard_at = _reach(message["shards"]), time.monotonic()
+                    sighting.reached, sighting.heard_at = _reached(message["shards"]), time.monotonic()
                 if time.monotonic() - pinged_at > _PING_INTERVAL_S:
                     pinged_at = time.monotonic()
                     socket.send('{"type":"ping"}')
@@ -123,5 +133,5 @@ class Scout:
             socket.close()
 
 
-def _reach(shards: list[Json]) -> int:
-    return sum(shard["reachable"] for shard in shards)
+def _reached(shards: list[Json]) -> frozenset[int]:
+    return frozenset(shard["shard"] for shard in shards if shard["reachable"])

@@ -15,13 +15,14 @@ from typing import Any
 
 from . import pings
 from .errors import Cut, HistoryChanged, Invalid, Refused
-from .finder import Finder, Moving, log
+from .finder import Finder, Moving, Taken, log
 from .generations import Generations
 from .messages import Ack, Fill, Json
 from .overtaking import Overtaking
 from .resends import Resends
 from .saves import SavePoints
 from .scout import Scout
+from .stakes import Stakes
 from .streams import DRIFT_PARTS, Feed, Reports
 from .websocket import Endpoint, WebSocket, require_sendable
 
@@ -97,7 +98,9 @@ class Session:
         self._finder = Finder(gateways, tls)
         self._generations = Generations()
         self._sends_generations = bool(logon["session"]) and not is_shared
-        self._scout = Scout(gateways, tls, logon)
+        self._is_shared = is_shared
+        self._stakes = Stakes(self.reports.cursors, bool(logon.get("cancel_on_disconnect_ms")))
+        self._scout = Scout(gateways, tls, logon, self._stakes)
         self._dialled_at = self._lost_at = time.monotonic()
         # What the report stream brings before the program has its client, which on_report needs for the cursors.
         self._held: deque[Json] | None = deque()
@@ -140,6 +143,8 @@ class Session:
                 except OSError as problem:
                     if isinstance(problem, TimeoutError):
                         self._pings.on_silent_gateway()
+                    elif isinstance(problem, Taken):
+                        self._scout.on_taken(gateway)
                     self._finder.on_left(gateway, problem, self._scout.live_gateways())
                 if time.monotonic() - self._dialled_at < _LONGEST_PAUSE_S:
                     await asyncio.sleep(random.uniform(0.02, 0.06))
@@ -331,6 +336,7 @@ class Session:
         match message["type"]:
             case "ack" | "fill" | "restated" | "bust":
                 self._generations.on_report(message)
+                self._stakes.on_report(message)
                 self._take_report(message)
             case "heartbeat":
                 self._take_report(message)
@@ -357,6 +363,8 @@ class Session:
                 if not self._generations.start_again(message):
                     raise Refused("another client has taken the session over")
                 raise ConnectionError("an earlier client of the session had a higher generation")
+            case "close" if self._is_shared and message["cause"] == "superseded":
+                raise Taken(message["reason"])
             case "close":
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
@@ -412,7 +420,7 @@ class Session:
         if not all(shard["reachable"] for shard in shards):
             self._pings.on_busy()
         if better := self._scout.judge(shards):
-            raise Moving(f"{better} reaches more shards")
+            raise Moving(f"{better} reaches more of the shards that it needs")
         if any(shard["reachable"] for shard in shards):
             self._reached_at = time.monotonic()
         elif time.monotonic() - self._reached_at > _CUT_OFF_LIMIT_S:

@@ -83,7 +83,7 @@ class ScriptedGateway:
     def send(self, message: Json) -> None:
         self.sessions[-1].send(message)
 
-    def report(self, kind: str, **fields: object) -> None:
+    def report(self, kind: str, /, **fields: object) -> None:
         self._reports += 1
         place: Json = {"shard": 0, "era": 0, "position": self._reports, "report_number": self._reports}
         self.send(place | {"type": kind, "account": 1, "instrument": "X", "repeat": False} | fields)

@@ -175,6 +175,25 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual([len(gateway.sessions) for gateway in self.gateways], [1, 0, 0, 0, 1])
 
+    async def test_it_goes_where_its_open_orders_are_reached(self) -> None:
+        await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000)
+        rested = {"kind": "new", "client_id": "a", "order_id": "1", "open_quantity": "5", "fill_count": 0}
+        for shard in 0, 1:
+            self.north.report("ack", shard=shard, **rested)
+        self.north.report("fill", order_id="1", open_quantity="0.0", maker=True)
+
+        self.north.reachable, self.south.reachable = [True, False], [False, True]
+
+        await until(lambda: self.south.sessions)
+
+    async def test_one_that_shares_its_session_leaves_a_gateway_to_the_other(self) -> None:
+        await self.connect([self.north.url, self.south.url, self.west.url], share_session=True)
+        self.south.on_logon = lambda peer: self.south.accept(peer) if peer.is_probe else peer.send(SUPERSEDED)
+
+        self.north.reachable[0] = False
+
+        await until(lambda: self.west.sessions)
+
     async def test_a_slow_message_is_no_silence(self) -> None:
         client = await self.connect()
         asked = asyncio.ensure_future(client.trades("X"))

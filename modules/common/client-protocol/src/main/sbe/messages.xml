@@ -329,7 +329,7 @@
   <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard, or a client that started later has a lower one. Close follows.">
     <field name="generation" id="1" type="int64"/>
     <field name="shard" id="2" type="uint16"/>
-    <field name="isConnected" id="3" type="Bool" description="Whether that one's client is known to be logged on."/>
+    <field name="isConnected" id="3" type="Bool" description="Whether that one's client is known to be logged on, or to have started later."/>
     <field name="startedEarlier" id="4" type="Bool" description="That client is known to have started before this one, which should ask for a new offer."/>
   </sbe:message>
   <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if no shard had answered by then, once one has. It counts when it is sent back in a Generation.">

@@ -140,6 +140,7 @@
   <sbe:message name="Presence" id="16" description="To the primary: the sessions that have come, changed or gone, ahead of their attempts. It renews the lease of all the others, for which it is sent every 40 ms.">
     <field name="fencesSeen" id="2" type="int64" description="As in Submits."/>
     <field name="startsAnew" id="3" type="Bool" description="Voids the earlier ones. It is set on the first for each link and epoch."/>
+    <field name="asOfNs" id="4" type="int64" sinceVersion="7" description="When it became true, by the sender's clock. A departure's grace period counts from then."/>
     <data name="changes" id="1" type="Bytes" description="PresenceEntry.write, up to 1,024 times"/>
   </sbe:message>
   <sbe:message name="ChangeRules" id="17" description="An operator asks the primary to journal settings or market controls. Answered by CommandResult, once they are final.">
@@ -335,7 +336,7 @@
   <sbe:message name="LaterGeneration" id="176" description="A connection has been passed by another. It comes before the Reject of such an attempt, and when one is present with a grace period.">
     <field name="session" id="1" type="int32"/>
     <field name="generation" id="2" type="int64"/>
-    <field name="isConnected" id="3" type="Bool" description="Some gateway has that connection's program, or another that passes this one."/>
+    <field name="isConnected" id="3" type="Bool" description="Some gateway has that connection's program, or another that passes this one. It is also set if that program is known to have started later."/>
     <field name="startedEarlier" id="4" type="Bool" description="That program is known to have started before this one."/>
     <field name="passed" id="5" type="int64" description="The generation that is over."/>
   </sbe:message>

@@ -73,7 +73,7 @@ public final class ClientCore implements Duty {
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck, savePoints);
         queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(() -> --lastRequest);
-        finder = new GatewayFinder(loop, settings, reports::cursors, new Session());
+        finder = new GatewayFinder(loop, settings, reports::cursors, reports.stakes, new Session());
     }
 
     /**
@@ -141,6 +141,7 @@ public final class ClientCore implements Duty {
         onNews.run();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
         this.graceMs = (int) graceMs;
+        reports.stakes.startCounting();
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
         requestGuard();
     }
@@ -148,6 +149,7 @@ public final class ClientCore implements Duty {
     /** Sends no generations, so that other connections of the session may be in use too. Call it before the first turn. */
     public void shareSession() {
         sharesSession = true;
+        finder.shareSession();
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {

@@ -15,6 +15,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -123,6 +124,7 @@ final class Connection implements LinkHandler {
     private final GatewayClock clock;
     private final Pings pings;
     private final List<byte[]> listingParts = new ArrayList<>();
+    private final BitSet reached = new BitSet();
     private ListedInstruments instruments;
     private boolean answersPolls;
     private Owner owner;
@@ -174,6 +176,11 @@ final class Connection implements LinkHandler {
     /** How many shards the gateway can send to, as of its last heartbeat, or -1 before the first. */
     int reach() {
         return reach;
+    }
+
+    /** Which those are. */
+    BitSet reached() {
+        return reached;
     }
 
     /** Whether the last heartbeat called a shard unreachable, rather than leaving it out. */
@@ -446,15 +453,16 @@ final class Connection implements LinkHandler {
     }
 
     private void readHeartbeat(DirectBuffer frame) {
-        reach = 0;
+        reached.clear();
         cutOff = false;
         heartbeatNs = loop.nanoTime();
         unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
         clock.read(heartbeat.clockNs());
         for (var shard : heartbeat.shards()) {
-            reach += shard.reachableRaw() != 0 ? 1 : 0;
+            reached.set(shard.shard(), shard.reachableRaw() != 0);
             cutOff |= shard.reachableRaw() == 0;
         }
+        reach = reached.cardinality();
         if (!reachesAll()) {
             pings.onTrouble(heartbeatNs);
         }

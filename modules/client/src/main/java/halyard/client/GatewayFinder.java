@@ -44,16 +44,18 @@ final class GatewayFinder implements Connection.Owner {
     private @Nullable Site leftSite;
     private long leftSilentNs;
     private int silentInARow;
+    private boolean sharesSession;
     private String lastProblem = "no gateway has answered yet";
 
-    GatewayFinder(Loop loop, ClientSettings settings, Supplier<Cursors> cursors, Connection.Owner session) {
+    GatewayFinder(
+            Loop loop, ClientSettings settings, Supplier<Cursors> cursors, Stakes stakes, Connection.Owner session) {
         this.loop = loop;
         this.settings = settings;
         this.cursors = cursors;
         this.session = session;
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
-        scout = new Scout(loop, settings, preferred, this);
+        scout = new Scout(loop, settings, preferred, stakes, this);
         strays = new StrayLogons(loop);
         startedMicros = loop.wallMicros();
     }
@@ -82,6 +84,11 @@ final class GatewayFinder implements Connection.Owner {
     /** The session's orders are cancelled if it stays long at a gateway that is cut off. */
     void hurry(long graceNs) {
         scout.hurry(graceNs);
+    }
+
+    /** A gateway has one connection of a session, so this client then makes way for another, and goes elsewhere. */
+    void shareSession() {
+        sharesSession = true;
     }
 
     long work(long nowNs) {
@@ -181,6 +188,11 @@ final class GatewayFinder implements Connection.Owner {
 
     @Override
     public boolean isFinal(Connection connection, int closeCode) {
+        if (sharesSession && closeCode == CloseCode.SUPERSEDED.value()) {
+            scout.onTaken(connection.gateway);
+            return false;
+        }
+
         boolean badKey = closeCode == CloseCode.BAD_KEY.value();
         if (connection.equals(current)) {
             return badKey

@@ -20,6 +20,8 @@ import org.agrona.DirectBuffer;
 final class ReportStream {
     private static final long NONE = -1;
 
+    final Stakes stakes = new Stakes();
+
     private final Cursors start;
     private final ClientListener listener;
     private final AttemptObserver observer;
@@ -69,6 +71,9 @@ final class ReportStream {
             shards[cursor.shard()].received = cursor.number();
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
+            if (cursor.number() != 0) {
+                stakes.onUsed(cursor.shard());
+            }
         }
     }
 
@@ -216,8 +221,7 @@ final class ReportStream {
         }
         // Whatever the clocks say, this client's own attempt came after the change.
         long timeMicros = ack.request == AckDecoder.requestNullValue() ? ack.timeMicros : Long.MAX_VALUE;
-        return start.haveUndone(
-                Sharding.shardOf(ack.instrument, shards.length), ack.position, Era.of(ack.epoch), timeMicros);
+        return start.haveUndone(indexOf(ack.instrument), ack.position, Era.of(ack.epoch), timeMicros);
     }
 
     private void deliver(Shard shard, Ack whole) {
@@ -240,21 +244,28 @@ final class ReportStream {
 
     private void report(Shard shard, Ack ack) {
         pass(shard, ack.position, ack.reportNumber, ack.epoch);
+        stakes.onAck(indexOf(ack.instrument), ack);
         listener.onReport(ack);
     }
 
     private void report(Shard shard, FillReport report) {
         pass(shard, report.position, report.reportNumber, report.epoch);
+        stakes.onFill(indexOf(report.instrument), report);
         listener.onFill(report);
     }
 
     private void reportCut(Shard shard, Ack report) {
         pass(shard, report.position, report.reportNumber, report.epoch);
+        stakes.onAck(indexOf(report.instrument), report);
         listener.onCut(report);
     }
 
     private Shard shardOf(int instrument) {
-        return Wire.ofShard(shards, Sharding.shardOf(instrument, shards.length));
+        return Wire.ofShard(shards, indexOf(instrument));
+    }
+
+    private int indexOf(int instrument) {
+        return Sharding.shardOf(instrument, shards.length);
     }
 
     /** A stream that started from now may begin at any number. */

@@ -5,7 +5,9 @@ import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -31,10 +33,17 @@ final class Scout {
     private static final long MAX_TRIAL_NS = 8_000_000_000L;
     private static final long FORGIVEN_AFTER_NS = 30_000_000_000L;
 
+    // How long a gateway that a sharing client has taken is left alone. Only a logon there can show that it is free
+    // again.
+    private static final long TAKEN_NS = 60_000_000_000L;
+    private static final long TAKEN_IN_TROUBLE_NS = 5_000_000_000L;
+
     private final Loop loop;
     private final ClientSettings settings;
     private final List<GatewayAddress> preferred;
+    private final Stakes stakes;
     private final Connection.Owner finder;
+    private final Map<GatewayAddress, Long> takenNs = new HashMap<>();
     /** One for each site, the nearest first. */
     private final List<Probe> probes = new ArrayList<>();
 
@@ -56,7 +65,8 @@ final class Scout {
 
     private long lastReturnNs = -FORGIVEN_AFTER_NS;
 
-    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Connection.Owner finder) {
+    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Stakes stakes, Connection.Owner finder) {
+        this.stakes = stakes;
         this.finder = finder;
         this.loop = loop;
         this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
@@ -73,6 +83,10 @@ final class Scout {
     void hurry(long graceNs) {
         hurried = true;
         cutOffPatienceNs = Math.max(0, graceNs - MOVE_NS) / 2;
+    }
+
+    void onTaken(GatewayAddress gateway) {
+        takenNs.put(gateway, loop.nanoTime());
     }
 
     void reset() {
@@ -135,7 +149,7 @@ final class Scout {
 
     /** Among equals, the nearest wins. */
     private Comparator<Probe> preference() {
-        return Comparator.comparingInt(Probe::reach).thenComparing(probe -> probe.site == suggested);
+        return Comparator.comparingLong(Probe::worth).thenComparing(probe -> probe.site == suggested);
     }
 
     private boolean isTroubled(Connection current, long nowNs) {
@@ -151,11 +165,16 @@ final class Scout {
         return settings.rankOf(gateway.site()) < settings.rankOf(than.site());
     }
 
+    private boolean isTaken(GatewayAddress gateway, boolean troubled, long nowNs) {
+        Long sinceNs = takenNs.get(gateway);
+        return sinceNs != null && nowNs - sinceNs < (troubled ? TAKEN_IN_TROUBLE_NS : TAKEN_NS);
+    }
+
     private void planRound(GatewayAddress current, boolean troubled, long nowNs) {
         for (Probe probe : probes) {
             if (probe.connection == null && probe.round.isEmpty()) {
                 preferred.stream()
-                        .filter(gateway -> gateway.site() == probe.site)
+                        .filter(gateway -> gateway.site() == probe.site && !isTaken(gateway, troubled, nowNs))
                         .filter(gateway -> troubled ? !gateway.equals(current) : isNearer(gateway, current))
                         .forEach(probe.round::add);
             }
@@ -208,6 +227,10 @@ final class Scout {
             return connection == null ? -1 : connection.reach();
         }
 
+        private long worth() {
+            return connection == null ? -1 : stakes.worthOf(connection.reached());
+        }
+
         private long work(long nowNs) {
             if (connection != null && reach() < 0 && !round.isEmpty() && nowNs - connection.dialledNs > TROUBLE_NS) {
                 drop(); // One that is cut off must not keep the client from trying the next.
@@ -219,7 +242,7 @@ final class Scout {
         }
 
         private boolean rescues(Connection current, long nowNs) {
-            return isTroubled(current, nowNs) && reach() > current.reach();
+            return isTroubled(current, nowNs) && worth() > stakes.worthOf(current.reached());
         }
 
         /** Whether it has been better for long enough. Drops a gateway that is no better. */
@@ -229,7 +252,8 @@ final class Scout {
                 return false;
             }
             boolean rescues = rescues(current, nowNs);
-            boolean nearer = isNearer(other.gateway, current.gateway) && other.reach() >= Math.max(1, current.reach());
+            boolean nearer = isNearer(other.gateway, current.gateway)
+                    && worth() >= Math.max(1, stakes.worthOf(current.reached()));
             if ((!rescues && !nearer)
                     || other.listing().venueId() != current.listing().venueId()) {
                 betterSinceNs = NEVER;

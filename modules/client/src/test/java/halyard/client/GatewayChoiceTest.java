@@ -6,6 +6,7 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.orders.ActionKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -72,6 +73,26 @@ class GatewayChoiceTest {
         scene.run(3000);
 
         assertThat(scene.visits).containsExactly(NORTH, SOUTH, NORTH);
+    }
+
+    @Test
+    void withCancelOnDisconnectItGoesWhereItsOpenOrdersAreReached() {
+        scene.north.onAttempt = scene.north::ack;
+        scene.north.openQuantity = 5;
+        scene.start().client.cancelOnDisconnect(3000);
+        scene.order("filled");
+        scene.submit(Scene.action(ActionKind.NEW, 1, 2, "open"));
+        scene.run(100);
+        scene.north.fill("filled", 100, true, false);
+
+        scene.north.reachable[1] = false;
+        scene.south.reachable[0] = false;
+        scene.silence(WEST);
+        scene.run(2000);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+
+        scene.run(30_000);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
     }
 
     @Test

@@ -125,6 +125,7 @@ final class ScriptedGateway implements Duty {
 
     boolean confirmsSubscriptions = true;
     boolean holdsNextLogon;
+    long openQuantity;
     long subscribeRequest;
 
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
@@ -199,7 +200,7 @@ final class ScriptedGateway implements Duty {
                 .sequence(position)
                 .timeMicros(1)
                 .orderId(position)
-                .openQuantity(0)
+                .openQuantity(openQuantity)
                 .filledQuantity(fillCount)
                 .epoch(3)
                 .account(attempt.account)

@@ -122,6 +122,11 @@ public final class Action {
         return hasTerms && terms.quote;
     }
 
+    /** Whether it is a new order, or a quote that does more than remove both sides. */
+    public boolean entersAnOrder() {
+        return kind == ActionKind.NEW && quantity + terms().offerQuantity > 0;
+    }
+
     /** Whether this is a step that the venue made. It has no ID of its own, and is only ever seen in events. */
     public boolean isByVenue() {
         return clientId.isEmpty();

@@ -1,5 +1,6 @@
 package halyard.orders;
 
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +14,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         OWNER,
         FIX_MARK,
         DROP_COPY_MARK,
-        /** Its version is the greatest {@link Generation} that has acted, and it has no text. */
+        /** Its version is the greatest {@link Generation} that has acted, and its text any {@link #startMicros}. */
         GENERATION,
         /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
         RANK
@@ -21,6 +22,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
 
     private static final int MAX_TEXT_LENGTH = 96;
     private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
+    private static final Pattern START = Pattern.compile("[0-9a-z]{1,12}");
     private static final Slot[] SLOTS = Slot.values();
 
     public SessionValue {
@@ -34,6 +36,15 @@ public record SessionValue(int session, Slot slot, long version, String text) {
 
     public static SessionValue generation(int session, long generation) {
         return new SessionValue(session, Slot.GENERATION, generation, "");
+    }
+
+    public static SessionValue generation(int session, long generation, long startMicros) {
+        return new SessionValue(session, Slot.GENERATION, generation, Long.toString(startMicros, Character.MAX_RADIX));
+    }
+
+    /** Of a generation: its program started no earlier, by the shard's clock. It is 0 if that is not known. */
+    public long startMicros() {
+        return START.matcher(text).matches() ? Long.parseLong(text, Character.MAX_RADIX) : 0;
     }
 
     /** Raises the session's rank by one, or to {@code least} if that is more. */

@@ -27,6 +27,7 @@ public final class SessionRows {
         /** See {@link SessionBytes}. */
         BYTES,
         GENERATION,
+        PROGRAM_START,
         RANK
     }
 

@@ -91,10 +91,13 @@ class MoveTest extends SharedVenue {
                 thaw.complete(true);
             }
 
-            Received report = old.next();
-            (report.get(35).equals("j") ? report : old.next()).has("35=j|379=first|20020=OVERLOAD");
-            Received last = old.next();
-            (last.get(35).equals("5") ? last : old.next()).has("35=5|58=" + PASSED);
+            // The gateway may hear of the next connection before it reads the order.
+            Received message = old.next();
+            for (; !message.get(35).equals("5"); message = old.next()) {
+                message.has(message.get(35).equals("j") ? "379=first|20020=OVERLOAD" : "35=8|11=second");
+            }
+            message.has("58=" + PASSED);
+            next.ask(order("first", 1, symbol, "buy", "2", "5")).has("150=0|11=first|38=2.0");
         }
     }
 

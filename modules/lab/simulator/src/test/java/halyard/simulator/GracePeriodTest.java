@@ -45,6 +45,63 @@ final class GracePeriodTest extends PlainScenario {
         assertThat(client.heard).containsExactly("order1 RESTED");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {600, 2500})
+    void aGatewayThatWakesGivesAClosedConnectionNoNewPeriod(int pauseMs) {
+        PlainClient client = logOnWithOrder(Site.SOUTH);
+        client.cancelOnDisconnect(3000);
+        PlainClient watcher = logOn(Site.NORTH);
+        run(100);
+
+        client.stopPinging();
+        pauseSouth(pauseMs);
+        run(1); // A real socket gives a close that has waited only in the turn after its last bytes.
+        client.close();
+
+        assertCancelledAfter(watcher, 3000 - pauseMs);
+    }
+
+    @Test
+    void norASilentOne() {
+        PlainClient watcher = logOn(Site.NORTH);
+        PlainClient client = logOnWithOrder(Site.SOUTH);
+        client.cancelOnDisconnect(3000);
+        run(20);
+
+        network.block(client.zone, Site.SOUTH.ordinal());
+        pauseSouth(2000);
+
+        assertCancelledAfter(watcher, 1500 + 3000 - 2020);
+    }
+
+    @Test
+    void norDoesNewsThatTheNetworkHeldUp() {
+        PlainClient client = logOnWithOrder(Site.WEST);
+        client.cancelOnDisconnect(3000);
+        PlainClient watcher = logOn(Site.NORTH);
+        run(100);
+
+        network.block(WEST, NORTH);
+        run(100);
+        client.close();
+        run(600);
+        network.heal();
+
+        assertCancelledAfter(watcher, 3000 - 650);
+    }
+
+    @Test
+    void aConnectionThatOutlivesAPauseHasItsWholePeriod() {
+        PlainClient client = guarded(Site.SOUTH, 1);
+        PlainClient watcher = logOn(Site.NORTH);
+        pauseSouth(800);
+        run(400);
+
+        client.close();
+
+        assertCancelledAfter(watcher, GRACE_MS);
+    }
+
     @Test
     void afterALongerPauseTheOptionIsOnAgain() {
         PlainClient client = logOn(Site.SOUTH);
@@ -101,6 +158,13 @@ final class GracePeriodTest extends PlainScenario {
         assertThat(watchers).allMatch(watcher -> watcher.heard.stream().anyMatch(line -> line.endsWith("DISCONNECT")));
         // Each order's cancel, and the starts and ends of two sweeps.
         assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(before + count + 4);
+    }
+
+    private void assertCancelledAfter(PlainClient watcher, long ms) {
+        run(ms);
+        assertThat(watcher.heard).noneMatch(line -> line.endsWith("DISCONNECT"));
+        run(300);
+        assertThat(watcher.heard).anyMatch(line -> line.endsWith("DISCONNECT"));
     }
 
     private void pauseSouth(long ms) {

@@ -138,6 +138,10 @@ final class PlainClient implements LinkHandler {
         return this;
     }
 
+    void stopPinging() {
+        pingDueNs = Long.MAX_VALUE;
+    }
+
     boolean isOpen() {
         return link.isOpen();
     }

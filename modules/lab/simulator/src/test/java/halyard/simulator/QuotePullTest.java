@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.Reply;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
@@ -51,6 +52,22 @@ final class QuotePullTest extends MarketScenario {
         assertThat(cancelledOf(maker)).containsExactly("earlier", "earlier");
         assertThat(maker.reports).contains("later599 BID RESTED 500");
         assertThat(answers).containsExactly("2");
+    }
+
+    @Test
+    void aQuoteThatOnlyRemovesSidesLeavesCancelOnDisconnectOn() {
+        PlainClient dead = logOnWithOrder(Site.NORTH);
+        dead.cancelOnDisconnect(2000);
+        run(100);
+        dead.close();
+        var tool = new ReportLog(venue, Site.SOUTH, 1, Cursors.NONE);
+        Action removal = quote("removal", 1, 90);
+        removal.setQuote(0, 0, 0, 0);
+
+        tool.send(removal);
+        run(2500);
+
+        assertThat(cancelledOf(tool)).contains("order");
     }
 
     private ReportLog makerWithAQuote() {

@@ -10,6 +10,7 @@ import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
 import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.ArrayList;
@@ -48,6 +49,51 @@ final class RankedProgramsTest extends PlainScenario {
         run(2000);
         assertThat(older.refusals).hasSize(1);
         assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOlderStopsOnAShardThatTheNewerNeverUses(boolean isOlderCutOff) {
+        var older = new Program(Site.WEST, 0);
+        assertThat(older.buys(1)).isTrue();
+        var newer = new Program(Site.SOUTH, 0);
+        assertThat(older.buys(1)).as("while the newer only listens").isTrue();
+        if (isOlderCutOff) {
+            network.isolate(WEST);
+        }
+
+        assertThat(newer.buys(2)).isTrue();
+        heal();
+
+        assertThat(older.buys(1)).isFalse();
+        assertThat(older.refusals).hasSize(1);
+    }
+
+    @Test
+    void aNewPrimaryKnowsThatAnEndedProgramWasTheNewer() {
+        var newer = new Program(Site.NORTH, 0);
+        assertThat(newer.buys(1)).isTrue();
+        newer.loop.kill();
+        setShardRunning(0, false);
+        setShardRunning(0, true);
+
+        PlainClient older = plainClient(Site.SOUTH).inGeneration(9L << Integer.SIZE, HOUR_MICROS);
+        older.buy("a");
+        run(1000);
+
+        assertThat(older.heard).doesNotContain("a RESTED");
+        assertThat(older.isOpen()).isFalse();
+        assertThat(new Program(Site.NORTH, 0).buys(1)).isTrue();
+    }
+
+    @Test
+    @KnownBug("earlier-program-wins-close-start")
+    void startsThatAreCloserThanATripKeepTheirOrder() {
+        var older = new Program(Site.WEST, 0, 5);
+        var newer = new Program(Site.NORTH, 0);
+        older.buys(1);
+
+        assertOnlyTheNewerGoesOn(older, newer);
     }
 
     @Test
@@ -111,7 +157,6 @@ final class RankedProgramsTest extends PlainScenario {
         var older = new Program(Site.NORTH, 0, Site.SOUTH);
         assertThat(older.buys(1)).isTrue();
         var newer = new Program(Site.SOUTH, 0);
-        assertThat(newer.buys(1)).isTrue();
         assertThat(older.refusals).isEmpty();
 
         newer.loop.pause();
@@ -146,14 +191,14 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    void anOlderThatNoShardHeardOfGoesOnIfTheNewerHasEnded() {
+    void anOlderThatNoShardHeardOfStopsThoughTheNewerHasEnded() {
         Program older = startInCutOffWest();
         var newer = new Program(Site.NORTH, 0);
         assertThat(newer.buys(2)).isTrue();
         newer.loop.kill();
         heal();
 
-        assertThat(List.of(older.buys(1), older.buys(2))).containsOnly(true);
+        assertThat(List.of(older.buys(1), older.buys(2))).containsOnly(false);
     }
 
     @Test
@@ -198,7 +243,6 @@ final class RankedProgramsTest extends PlainScenario {
     void aNewerThatWasAwayGoesAboveAnOlderThatWasRankedLate() {
         Program older = startInCutOffWest();
         var newer = new Program(Site.NORTH, 0);
-        assertThat(newer.buys(2)).isTrue();
         venue.gateway(Site.NORTH).loop().kill();
         heal();
         assertThat(older.buys(1)).isTrue();

@@ -31,7 +31,7 @@ final class RivalClientsTest extends PlainScenario {
         SimulatedClient older = trading(Site.NORTH, "a");
         SimulatedClient newer = trading(Site.SOUTH, "b");
 
-        buy(older, "c");
+        assertThat(older.core().isClosed()).isTrue();
         buy(newer, "d");
 
         assertThat(older.refusals).containsExactly("another client has taken the session over");
@@ -49,6 +49,25 @@ final class RivalClientsTest extends PlainScenario {
         trading(Site.NORTH, "b");
 
         assertThat(watcher.heard).endsWith("b RESTED");
+    }
+
+    @Test
+    void twoThatShareTheSessionBothGoOnWhenTheyMeetAtAGateway() {
+        venue.acceptLoss();
+        int sharedSession = 2;
+        SimulatedClient south = venue.newClient(Site.SOUTH, sharedSession, Cursors.NONE);
+        run(500);
+        SimulatedClient north = venue.newClient(Site.NORTH, sharedSession, Cursors.NONE);
+        run(500);
+
+        venue.gateway(Site.NORTH).loop().kill();
+        run(3000);
+
+        for (int ms = 0; ms < 20_000; ms += 10) {
+            run(10);
+            assertThat(south.core().isReady()).isTrue();
+            assertThat(north.core().isReady()).isTrue();
+        }
     }
 
     private SimulatedClient trading(Site site, String id) {

@@ -22,7 +22,7 @@ final class RivalOnAnotherShardTest extends PlainScenario {
         SimulatedClient newer = start(Site.SOUTH);
         assertThat(buys(newer, 2, "b")).isTrue();
 
-        assertThat(buys(older, 2, "c")).isFalse();
+        assertThat(older.core().isClosed()).isTrue();
 
         assertThat(older.refusals).containsExactly("another client has taken the session over");
         assertThat(buys(newer, 2, "d")).isTrue();

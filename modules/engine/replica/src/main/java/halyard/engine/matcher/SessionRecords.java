@@ -98,8 +98,9 @@ public final class SessionRecords {
         SessionRecord.Stored last = values.put(value.slot(), stored);
         encodedValues.set(session, EncodedLists.encode(values.values(), SessionRecord.Stored::write));
         hash += hashOf(stored) - (last == null ? 0 : hashOf(last));
-        // The sequencer reads these two.
+        // The sequencer reads these.
         if (value.slot() == SessionValue.Slot.GENERATION) {
+            rows.set(session, Column.PROGRAM_START, value.startMicros());
             rows.set(session, Column.GENERATION, value.version());
         } else if (value.slot() == SessionValue.Slot.RANK) {
             rows.set(session, Column.RANK, value.version());

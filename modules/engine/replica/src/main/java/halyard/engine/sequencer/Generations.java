@@ -3,9 +3,12 @@ package halyard.engine.sequencer;
 import halyard.book.SessionRows;
 import halyard.engine.Replies;
 import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.SessionValue;
+import halyard.replication.AgreedClock;
 import halyard.shardprotocol.RivalProgram;
+import java.util.function.IntToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,14 +17,22 @@ import org.jspecify.annotations.Nullable;
  * reached the shards, so a higher number is also refused if a lower one's program is known to have started later.
  */
 final class Generations {
+    /** Well above what two primaries' agreed clocks differ by. */
+    private static final long SKEW_MICROS = 500_000;
+
     private final Members members;
+    private final AgreedClock clock;
     private final RisingNumbers bySession = new RisingNumbers();
     /** A rank may prove higher once it is matched. */
     private final RisingNumbers ranks = new RisingNumbers();
     /** The program that has acted last, if a gateway has named it to this primary. */
     private final Int2ObjectHashMap<Program> holders = new Int2ObjectHashMap<>();
 
-    Generations(Members members) {
+    private IntToLongFunction matchedStartMicros = session -> 0;
+    private long ledSinceNs;
+
+    Generations(Members members, AgreedClock clock) {
+        this.clock = clock;
         this.members = members;
     }
 
@@ -35,11 +46,22 @@ final class Generations {
         if (attempt.generation == Generation.NONE || attempt.generation == of(session)) {
             return false;
         }
-        Lease.Member member = attempt.lease().members.get(session);
-        Program program = member != null && member.program.owns(attempt.generation)
+        return tellIfPassed(attempt.from.direct, session, programOf(attempt));
+    }
+
+    /** What to journal ahead of a higher generation's first action. */
+    SessionValue valueOf(Attempt attempt, int featureLevel) {
+        long startMicros = clock.microsAt(programOf(attempt).earliestStartNs());
+        return featureLevel >= FeatureLevel.SESSION_HOLDERS && startMicros > 0
+                ? SessionValue.generation(attempt.action.session, attempt.generation, startMicros)
+                : SessionValue.generation(attempt.action.session, attempt.generation);
+    }
+
+    private static Program programOf(Attempt attempt) {
+        Lease.Member member = attempt.lease().members.get(attempt.action.session);
+        return member != null && member.program.owns(attempt.generation)
                 ? new Program(attempt.generation, member.program.start(), member.program.clock())
                 : Program.undated(attempt.generation);
-        return tellIfPassed(attempt.from.direct, session, program);
     }
 
     void onArrival(Lease.Member member) {
@@ -53,7 +75,9 @@ final class Generations {
         return Generation.rankOf(generation) <= ranks.of(session);
     }
 
-    void reset(SessionRows matched) {
+    void reset(SessionRows matched, long nowNs) {
+        ledSinceNs = nowNs;
+        matchedStartMicros = session -> matched.get(session, SessionRows.Column.PROGRAM_START);
         bySession.reset(session -> matched.get(session, SessionRows.Column.GENERATION));
         ranks.reset(session -> matched.get(session, SessionRows.Column.RANK));
         holders.clear();
@@ -66,10 +90,15 @@ final class Generations {
         }
     }
 
-    /** A connection that has been passed must not keep its session's guard alive, so its gateway is told to end it. */
+    /**
+     * A connection that has been passed must not trade on other shards or keep its session's guard alive, so its gateway is told
+     * to end it. Without a guard, it stays for as long as its rival only listens.
+     */
     boolean dismisses(Lease.Member member) {
-        return member.graceMs != 0
-                && member.program.generation() != Generation.NONE
+        return member.program.generation() != Generation.NONE
+                && (member.graceMs != 0
+                        || member.program.generation() < of(member.session)
+                        || hasLaterHolder(member.session, member.program))
                 && tellIfPassed(member.lease.replies, member.session, member.program);
     }
 
@@ -83,11 +112,11 @@ final class Generations {
     }
 
     private RivalProgram higherRival(int session, Program program) {
-        boolean isConnected = false;
+        boolean keepsSession = hasLaterHolder(session, program);
         for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
-            isConnected |= isContending(member);
+            keepsSession |= isContending(member);
         }
-        return new RivalProgram(of(session), isConnected, program.startedAfter(holderOf(session)));
+        return new RivalProgram(of(session), keepsSession, program.startedAfter(holderOf(session)));
     }
 
     private @Nullable RivalProgram laterRival(int session, Program program) {
@@ -97,9 +126,27 @@ final class Generations {
                 return new RivalProgram(other.generation(), true, false);
             }
         }
-        return of(session) < program.generation() && holderOf(session).startedAfter(program)
-                ? new RivalProgram(of(session), false, false)
-                : null;
+        return hasLaterHolder(session, program) ? new RivalProgram(of(session), true, false) : null;
+    }
+
+    /** Whether the program that has acted last started later. That one keeps the session even while it is away. */
+    private boolean hasLaterHolder(int session, Program program) {
+        if (program.owns(of(session))) {
+            return false;
+        }
+        return holders.containsKey(session)
+                ? holderOf(session).startedAfter(program)
+                : startedBeforeJournaled(session, program);
+    }
+
+    /** Whatever the clocks say, a program that has started under this primary is later than any that only an earlier one knew. */
+    private boolean startedBeforeJournaled(int session, Program program) {
+        SessionValue unmatched = bySession.unmatchedOf(session);
+        long holdersMicros =
+                (unmatched != null ? unmatched.startMicros() : matchedStartMicros.applyAsLong(session)) - SKEW_MICROS;
+        return holdersMicros > 0
+                && holdersMicros < clock.microsAt(ledSinceNs)
+                && holdersMicros > clock.microsAt(program.latestStartNs());
     }
 
     /** Whether it is connected, with a generation that no higher one has passed. */

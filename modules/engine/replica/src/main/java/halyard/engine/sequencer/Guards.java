@@ -14,7 +14,7 @@ import org.agrona.collections.Int2ObjectHashMap;
  */
 final class Guards {
     /** A gateway renews its lease this often at least, so it may have lived that long after it was last heard. */
-    private static final long RENEWAL_NS = 60_000_000;
+    static final long RENEWAL_NS = 60_000_000;
     /** Under the shortest grace period. */
     private static final long LAPSE_NS = 300_000_000;
     /** For the news of a session that is back at the last moment. */
@@ -76,11 +76,11 @@ final class Guards {
         }
     }
 
-    void setGrace(Lease.Member member, int graceMs, long nowNs) {
+    void setGrace(Lease.Member member, int graceMs, long sinceNs) {
         boolean leaves = member.isPresent() && graceMs == 0;
         member.graceMs = graceMs;
         if (leaves) {
-            onLeft(member.session, awakeAt(nowNs));
+            onLeft(member.session, awakeAt(sinceNs));
         }
     }
 

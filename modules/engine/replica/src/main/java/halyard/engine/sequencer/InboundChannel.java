@@ -201,6 +201,6 @@ final class InboundChannel {
         if (presence.startsAnew() == Bool.YES) {
             desk.controls().leases().end(lease, nowNs);
         }
-        desk.controls().leases().renew(lease, changes, presence.fencesSeen(), nowNs);
+        desk.controls().leases().renew(lease, changes, presence.fencesSeen(), presence.asOfNs(), nowNs);
     }
 }

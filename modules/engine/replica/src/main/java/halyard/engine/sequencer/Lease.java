@@ -65,6 +65,9 @@ final class Lease {
     /** On the clock of the {@link Guards}. */
     long renewedNs;
 
+    /** What it has said was still true then, by this replica's loop. */
+    long vouchedNs = Long.MIN_VALUE;
+
     /** Numbers the fences that it is told. */
     long fencesTold;
     /** The greatest of its members'. */

@@ -5,10 +5,14 @@ import halyard.orders.Generation;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.sbe.PresenceDecoder;
 import java.util.List;
 
 /** Takes the gateways' word on which sessions have come and gone, for the {@link Guards} and the {@link Fences}. */
 final class Leases {
+    /** Longer than any grace period. */
+    private static final long OLDEST_NEWS_NS = 4_000_000_000_000L;
+
     private final Sequencer sequencer;
     private final Admission admission;
     private final Members members;
@@ -22,12 +26,18 @@ final class Leases {
         guards = sequencer.guards();
     }
 
-    void renew(Lease lease, List<PresenceEntry> changes, long fencesSeen, long nowNs) {
+    /** {@code sendersNs} is the message's {@code asOfNs}, which release 0.3.0 leaves out. */
+    void renew(Lease lease, List<PresenceEntry> changes, long fencesSeen, long sendersNs, long nowNs) {
+        long asOfNs = sendersNs == PresenceDecoder.asOfNsNullValue()
+                ? nowNs
+                : Math.max(nowNs - OLDEST_NEWS_NS, Math.min(nowNs, lease.clock.mostAt(sendersNs)));
+        lease.vouchedNs = Math.max(lease.vouchedNs, asOfNs);
+
         for (PresenceEntry change : changes) {
             Lease.Member member = members.findOrAdd(lease, change.session());
-            guards.setGrace(member, change.graceMs(), nowNs);
+            guards.setGrace(member, change.graceMs(), asOfNs);
             if (change.kind() == PresenceEntry.Kind.GONE) {
-                remove(member, nowNs);
+                remove(member, asOfNs);
                 continue;
             }
             if (member.arrival == 0 || member.logonNs != change.logonNs()) {
@@ -56,12 +66,13 @@ final class Leases {
 
     /** For a link that has ended, and before a core names all its sessions anew. */
     void end(Lease lease, long nowNs) {
-        List.copyOf(lease.members.values()).forEach(member -> remove(member, nowNs));
+        long leftNs = Math.min(nowNs, lease.vouchedNs + Guards.RENEWAL_NS);
+        List.copyOf(lease.members.values()).forEach(member -> remove(member, leftNs));
         guards.end(lease);
     }
 
-    private void remove(Lease.Member member, long nowNs) {
-        guards.setGrace(member, 0, nowNs);
+    private void remove(Lease.Member member, long leftNs) {
+        guards.setGrace(member, 0, leftNs);
         members.remove(member);
     }
 

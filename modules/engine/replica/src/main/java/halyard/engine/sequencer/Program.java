@@ -17,8 +17,15 @@ record Program(long generation, ProgramStart start, TransitClock clock) {
 
     /** False unless that is certain. */
     boolean startedAfter(Program other) {
-        return !owns(other.generation)
-                && (start.isAfter(other.start)
-                        || clock.leastAt(start.earliestNs()) > other.clock.mostAt(other.start.latestNs()));
+        return !owns(other.generation) && (start.isAfter(other.start) || earliestStartNs() > other.latestStartNs());
+    }
+
+    /** Like the next, it is on this replica's clock. */
+    long earliestStartNs() {
+        return clock.leastAt(start.earliestNs());
+    }
+
+    long latestStartNs() {
+        return clock.mostAt(start.latestNs());
     }
 }

@@ -3,14 +3,15 @@ package halyard.engine.sequencer;
 import halyard.orders.SessionValue;
 import java.util.ArrayDeque;
 import java.util.function.IntToLongFunction;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A number for each session that only rises, as of the journal's end. It keeps only what the matcher may lack and reads the rest in
  * place, so neither its memory nor a takeover grows with the sessions that there have been.
  */
 final class RisingNumbers {
-    private final Long2LongHashMap unmatched = new Long2LongHashMap(0);
+    private final Int2ObjectHashMap<SessionValue> unmatched = new Int2ObjectHashMap<>();
     private final ArrayDeque<SessionValue> inOrder = new ArrayDeque<>();
     private IntToLongFunction matched = session -> 0;
 
@@ -21,7 +22,14 @@ final class RisingNumbers {
     }
 
     long of(int session) {
-        return Math.max(unmatched.get(session), matched.applyAsLong(session));
+        SessionValue value = unmatchedOf(session);
+        return Math.max(value == null ? 0 : value.version(), matched.applyAsLong(session));
+    }
+
+    /** The value that raised it last, if the matcher may lack that. */
+    @Nullable
+    SessionValue unmatchedOf(int session) {
+        return unmatched.get(session);
     }
 
     /** Raises its session's number to a value's version. Returns false if it was that high. */
@@ -30,7 +38,7 @@ final class RisingNumbers {
         if (value.version() <= of(value.session())) {
             return false;
         }
-        unmatched.put(value.session(), value.version());
+        unmatched.put(value.session(), value);
         inOrder.add(value);
         return true;
     }
@@ -40,7 +48,7 @@ final class RisingNumbers {
                 && inOrder.getFirst().version()
                         <= matched.applyAsLong(inOrder.getFirst().session())) {
             SessionValue value = inOrder.removeFirst();
-            unmatched.remove(value.session(), value.version());
+            unmatched.remove(value.session(), value);
         }
     }
 }

@@ -3,7 +3,6 @@ package halyard.engine.sequencer;
 import halyard.engine.Census;
 import halyard.journal.Journal;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.Era;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
@@ -119,9 +118,7 @@ public final class Room {
     }
 
     private static boolean mayRest(Action action) {
-        return action.kind == ActionKind.NEW
-                && action.mayStayOpen()
-                && action.quantity + action.terms().offerQuantity > 0;
+        return action.entersAnOrder() && action.mayStayOpen();
     }
 
     private static CancelRoom.Kind kindOf(Action action, boolean targetIsKnown) {

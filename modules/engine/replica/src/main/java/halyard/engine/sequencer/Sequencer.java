@@ -10,7 +10,6 @@ import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
-import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
@@ -21,7 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 public final class Sequencer {
     private static final int SHORTEST_ENTRY = 6;
     /** For the generation and the guard that may go ahead of an action. */
-    private static final int PREAMBLE_ROOM = 32;
+    private static final int PREAMBLE_ROOM = 48;
 
     /** No batch is stamped longer than this after its first entry was judged, however long the process stalls. */
     private static final long MAX_BATCH_AGE_NS = 20_000_000;
@@ -36,7 +35,7 @@ public final class Sequencer {
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Members members = new Members();
     private final Guards guards = new Guards(members);
-    private final Generations generations = new Generations(members);
+    private final Generations generations;
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
@@ -92,6 +91,7 @@ public final class Sequencer {
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
         inheritedNs = loop.nanoTime();
+        generations = new Generations(members, replication.clock());
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
@@ -180,7 +180,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
-            generations.reset(room.census().sessions());
+            generations.reset(room.census().sessions(), loop.nanoTime());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
             room.restart();
@@ -222,7 +222,8 @@ public final class Sequencer {
         Action action = attempt.action;
         if (attempt.generation != Generation.NONE && attempt.generation > generations.of(action.session)) {
             write(
-                    new Control.SetSessionValues(List.of(SessionValue.generation(action.session, attempt.generation))),
+                    new Control.SetSessionValues(
+                            List.of(generations.valueOf(attempt, room.census().featureLevel()))),
                     Action.MAX_ENCODED_LENGTH);
         }
         if (MassCancel.isStandIn(action)) {
@@ -299,7 +300,9 @@ public final class Sequencer {
     private boolean decidesGuard(Attempt attempt) {
         ActionKind kind = attempt.action.kind;
         return !attempt.isShared
-                && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : kind == ActionKind.NEW && !guards.isEmpty());
+                && (attempt.graceMs != 0
+                        ? kind != ActionKind.CANCEL
+                        : !guards.isEmpty() && attempt.action.entersAnOrder());
     }
 
     private void startBatch() {

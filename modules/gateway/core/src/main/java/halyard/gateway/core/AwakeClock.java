@@ -8,11 +8,18 @@ public final class AwakeClock {
     /** A client sits out a shorter pause, and still expects its answer in time. */
     private static final long LONGEST_COUNTED_PAUSE_NS = 400_000_000;
 
+    /** A primary then takes this gateway's sessions for disconnected. */
+    private static final long LONG_PAUSE_NS = 300_000_000;
+
     private final long timeoutNs;
     private long lastTurnNs;
     private long nowNs;
     private long busyNs;
     private long upToDateNs;
+
+    // The last long pause, on the loop's clock.
+    private long pausedNs = Long.MIN_VALUE;
+    private long wokeNs = Long.MIN_VALUE;
 
     public AwakeClock(long startNs, long timeoutNs) {
         this.lastTurnNs = startNs;
@@ -57,7 +64,19 @@ public final class AwakeClock {
         return nowNs < upToDateNs || loopNs - lastTurnNs > timeoutNs;
     }
 
+    /** The length of the last long pause, or 0 if that had ended by {@code sinceNs}. Both are times of the loop's clock. */
+    public long longPauseAfter(long sinceNs, long loopNs) {
+        if (loopNs - lastTurnNs > LONG_PAUSE_NS) {
+            return loopNs - Math.max(lastTurnNs, sinceNs);
+        }
+        return wokeNs > sinceNs ? wokeNs - Math.max(pausedNs, sinceNs) : 0;
+    }
+
     public void onTurn(long loopNs) {
+        if (loopNs - lastTurnNs > LONG_PAUSE_NS) {
+            pausedNs = lastTurnNs;
+            wokeNs = loopNs;
+        }
         if (loopNs - lastTurnNs > timeoutNs) {
             upToDateNs = nowNs + timeoutNs;
         }

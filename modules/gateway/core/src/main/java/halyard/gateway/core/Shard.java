@@ -15,6 +15,7 @@ import halyard.gateway.core.orders.SessionOrderQueue;
 import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.SessionRecords;
+import halyard.gateway.core.session.OwedGuards;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.ShardLease;
 import halyard.gateway.core.streams.CursorCheck;
@@ -26,6 +27,7 @@ import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaListener;
 import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.Control;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
@@ -49,6 +51,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final SessionRecords records;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
+    public final OwedGuards owedGuards;
     public final ShardLease lease;
     public final Router router;
     public final Lookups lookups;
@@ -91,7 +94,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
-        lease = new ShardLease(context.clock(), connectionFence);
+        owedGuards = new OwedGuards(context.clock(), eventFilter);
+        lease = new ShardLease(context, connectionFence, owedGuards);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -289,6 +293,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     @Override
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
+            if (event.control instanceof Control.Disconnect gone) {
+                gone.sessions().forEach(owedGuards::onDisconnected);
+            }
             massCancels.onEvent(event);
             onControl.accept(this, event);
             return;

@@ -26,6 +26,9 @@ public final class Presence {
         /** 0 unless it is open, responsive, and has asked for cancel-on-disconnect. */
         int graceMs;
 
+        /** When that last became 0, on the loop's clock. */
+        long leftNs = Long.MAX_VALUE;
+
         private boolean isWatched;
 
         private Entry(Session session, long logonNs) {
@@ -58,6 +61,11 @@ public final class Presence {
 
     void onGrace(Session session) {
         Entry entry = findOrAdd(session);
+        if (entry.graceMs != session.graceMs) {
+            for (Shard shard : shards) {
+                shard.lease.oweGuard(session);
+            }
+        }
         setGrace(entry, session.graceMs);
         if (!entry.isWatched) {
             entry.isWatched = true;
@@ -114,6 +122,7 @@ public final class Presence {
     private void setGrace(Entry entry, int graceMs) {
         if (entry.graceMs != graceMs) {
             entry.graceMs = graceMs;
+            entry.leftNs = graceMs == 0 ? entry.session.leftNs() : Long.MAX_VALUE;
             announce(entry);
         }
     }
@@ -127,9 +136,11 @@ public final class Presence {
     private Entry findOrAdd(Session session) {
         Entry entry = entries.get(session.key);
         if (entry == null || !entry.session.equals(session)) {
+            long leftNs = entry == null ? Long.MAX_VALUE : entry.leftNs;
             entry = new Entry(
                     session,
                     entry != null && hasMassCancel(session.key) ? entry.logonNs : session.livenessProof.logonNs());
+            entry.leftNs = leftNs;
             entries.put(session.key, entry);
         }
         return entry;

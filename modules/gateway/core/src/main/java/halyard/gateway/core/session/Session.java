@@ -118,6 +118,14 @@ public final class Session {
         }
     }
 
+    /** For one that has just been found closed or silent: since when it is away. A pause of this gateway may have hidden that. */
+    long leftNs() {
+        long nowNs = core.context.loop().nanoTime();
+        return open || core.hasJustPaused()
+                ? nowNs - core.context.clock().longPauseAfter(livenessProof.lastNs(), nowNs)
+                : nowNs;
+    }
+
     /** False while its number may yet turn out to be a FIX name's. */
     boolean hasItsNumber() {
         return claim == null;

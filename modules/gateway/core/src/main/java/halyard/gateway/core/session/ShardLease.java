@@ -1,10 +1,11 @@
 package halyard.gateway.core.session;
 
-import halyard.gateway.core.AwakeClock;
+import halyard.gateway.core.Context;
 import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayList;
 import org.agrona.collections.IntHashSet;
@@ -18,7 +19,8 @@ public final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
     private static final long RENEWAL_NS = 40_000_000;
 
-    private final AwakeClock clock;
+    private final Context context;
+    private final OwedGuards owedGuards;
 
     private final ConnectionFence connectionFence;
     private final Int2ObjectHashMap<Presence.Entry> entries = new Int2ObjectHashMap<>();
@@ -33,14 +35,29 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(AwakeClock clock, ConnectionFence connectionFence) {
-        this.clock = clock;
+    public ShardLease(Context context, ConnectionFence connectionFence, OwedGuards owedGuards) {
+        this.context = context;
+        this.owedGuards = owedGuards;
         this.connectionFence = connectionFence;
     }
 
+    void oweGuard(Session session) {
+        owedGuards.add(session.key, new OwedGuards.Guard(session.livenessProof, connectionFence.newsOf(session)));
+    }
+
     void put(Presence.Entry entry) {
-        entries.put(entry.session.key, entry);
-        markChanged(entry.session.key);
+        Session session = entry.session;
+        entries.put(session.key, entry);
+        markChanged(session.key);
+
+        OwedGuards.Guard owed = owedGuards.of(session.key);
+        if (owed != null && owed.isOf(session)) {
+            owed.request = entry.graceMs == 0 ? describe(entry, PresenceEntry.Kind.ARMS, session.graceMs) : null;
+            owed.leftNs = entry.leftNs;
+            if (owed.request != null && !session.hasItsNumber()) {
+                owedGuards.drop(session.key);
+            }
+        }
     }
 
     void remove(int session) {
@@ -49,7 +66,7 @@ public final class ShardLease {
     }
 
     public void onUnguarded(int session) {
-        if (entries.containsKey(session)) {
+        if (owedGuards.onUnheard(session) || entries.containsKey(session)) {
             unguarded.addInt(session);
         }
     }
@@ -58,14 +75,16 @@ public final class ShardLease {
         if (primary == null) {
             return;
         }
-        if (clock.turnNs() >= renewalNs && !entries.isEmpty()) {
-            renewalNs = clock.turnNs() + RENEWAL_NS;
+        long nowNs = context.clock().turnNs();
+        if (nowNs >= renewalNs && !(entries.isEmpty() && unguarded.isEmpty())) {
+            renewalNs = nowNs + RENEWAL_NS;
             unguarded.forEachInt(this::markChanged);
             unguarded.clear();
             send(primary);
         } else {
             sendChanges(primary);
         }
+        owedGuards.dropSettled();
     }
 
     public void sendChanges(ReplicaLink primary) {
@@ -91,18 +110,68 @@ public final class ShardLease {
             toldGeneration = primary.generation;
             toldEpoch = primary.epoch;
             entries.forEachInt((session, entry) -> markChanged(session));
+            owedGuards.oweAllAgain(this::markChanged);
         }
+        // Departures that are told late go first, with their own time.
+        long nowNs = context.loop().nanoTime();
+        long lateAsOfNs = Long.MIN_VALUE;
+        var late = new ArrayList<PresenceEntry>();
+        var fresh = new ArrayList<PresenceEntry>();
+        for (int i = 0; i < changed.size(); i++) {
+            int session = changed.getInt(i);
+            isChanged.remove(session);
+
+            long leftNs = leftNs(session);
+            boolean isLate = leftNs < nowNs - RENEWAL_NS;
+            lateAsOfNs = isLate ? Math.max(lateAsOfNs, leftNs) : lateAsOfNs;
+            addChanges(session, primary, isLate ? late : fresh);
+        }
+        changed.clear();
+
+        if (!late.isEmpty()) {
+            send(primary, late, startsAnew, lateAsOfNs);
+        }
+        send(primary, fresh, startsAnew && late.isEmpty(), nowNs);
+    }
+
+    private static void send(ReplicaLink primary, List<PresenceEntry> changes, boolean startsAnew, long asOfNs) {
         int next = 0;
         do {
-            var message = new ArrayList<PresenceEntry>();
-            for (; next < changed.size() && message.size() < PresenceEntry.MAX_IN_A_MESSAGE; next++) {
-                isChanged.remove(changed.getInt(next));
-                message.add(describe(changed.getInt(next), primary));
+            int end = Math.min(changes.size(), next + PresenceEntry.MAX_IN_A_MESSAGE);
+            primary.requests.presence(changes.subList(next, end), startsAnew && next == 0, asOfNs);
+            next = end;
+        } while (next < changes.size());
+    }
+
+    private long leftNs(int session) {
+        Presence.Entry entry = entries.get(session);
+        if (entry != null) {
+            return entry.leftNs;
+        }
+        OwedGuards.Guard owed = owedGuards.of(session);
+        return owed == null ? Long.MAX_VALUE : owed.leftNs;
+    }
+
+    private void addChanges(int session, ReplicaLink primary, List<PresenceEntry> changes) {
+        OwedGuards.Guard owed = owedGuards.of(session);
+        if (owed != null && owed.request != null) {
+            ConnectionFence.Verdict verdict = connectionFence.judge(owed.livenessProof, owed.news, primary);
+            if (verdict == ConnectionFence.Verdict.GO) {
+                add(owed.request, changes);
+            } else if (verdict == ConnectionFence.Verdict.REFUSE && owed.livenessProof.hasEnded()) {
+                owedGuards.drop(session);
+            } else {
+                unguarded.addInt(session);
             }
-            primary.requests.presence(message, startsAnew);
-            startsAnew = false;
-        } while (next < changed.size());
-        changed.clear();
+        }
+        add(describe(session, primary), changes);
+    }
+
+    private void add(PresenceEntry change, List<PresenceEntry> changes) {
+        changes.add(change);
+        if (change.kind() == PresenceEntry.Kind.ARMS) {
+            owedGuards.onSent(change.session());
+        }
     }
 
     /**
@@ -117,10 +186,14 @@ public final class ShardLease {
         boolean arms = entry.graceMs != 0
                 && entry.session.hasItsNumber()
                 && connectionFence.judge(entry.session, primary) == ConnectionFence.Verdict.GO;
+        return describe(entry, arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE, entry.graceMs);
+    }
+
+    private static PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs) {
         return new PresenceEntry(
-                session,
-                arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
-                entry.graceMs,
+                entry.session.key,
+                kind,
+                graceMs,
                 entry.logonNs,
                 entry.session.generations.own(),
                 entry.session.generations.start());

@@ -193,13 +193,14 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
-    public void presence(List<PresenceEntry> changes, boolean startsAnew) {
+    public void presence(List<PresenceEntry> changes, boolean startsAnew, long asOfNs) {
         byte[] bytes = EncodedLists.encode(changes, PresenceEntry::write);
 
         commit(new PresenceEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .fencesSeen(fencesSeen)
                 .startsAnew(startsAnew ? Bool.YES : Bool.NO)
+                .asOfNs(asOfNs)
                 .putChanges(bytes, 0, bytes.length)
                 .limit());
     }

@@ -1,0 +1,28 @@
+"""The orders that cancel-on-disconnect would take on each shard, as far as the session's reports have shown."""
+
+from collections import defaultdict
+from collections.abc import Set
+
+from .messages import Json
+from .streams import Cursors
+
+
+class Stakes:
+    def __init__(self, cursors: Cursors, is_counting: bool) -> None:
+        self._cursors = cursors
+        self._is_counting = is_counting
+        self._open_orders: defaultdict[int, set[tuple[str, str]]] = defaultdict(set)
+
+    def on_report(self, report: Json) -> None:
+        if not self._is_counting or report["repeat"] or "open_quantity" not in report:
+            return
+        orders, order = self._open_orders[report["shard"]], (report["instrument"], report["order_id"])
+        if not float(report["open_quantity"]):
+            orders.discard(order)
+        elif report.get("kind") == "new":  # An amendment may be of another session's order, whose end isn't told here.
+            orders.add(order)
+
+    def worth_of(self, reached: Set[int]) -> tuple[int, int, int]:
+        """Ranks a gateway by the shards that it reaches: those with open orders, then all, then those ever used."""
+        used = {shard for shard, cursor in self._cursors.items() if cursor.report_number and self._is_counting}
+        return sum(bool(self._open_orders[shard]) for shard in reached), len(reached), len(reached & used)

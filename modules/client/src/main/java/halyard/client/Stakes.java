@@ -1,0 +1,70 @@
+package halyard.client;
+
+import halyard.orders.ActionKind;
+import java.util.BitSet;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongHashSet;
+
+/** The orders that cancel-on-disconnect would take on each shard, as far as the session's reports have shown. */
+final class Stakes {
+    /** More than there are shards, or instruments. */
+    private static final long BASE = 1 << 24;
+
+    private final Int2ObjectHashMap<LongHashSet> openOrders = new Int2ObjectHashMap<>();
+
+    /** These may also have orders from before the counting began. */
+    private final BitSet used = new BitSet();
+
+    private boolean isCounting;
+
+    void startCounting() {
+        isCounting = true;
+    }
+
+    void onUsed(int shard) {
+        used.set(shard);
+    }
+
+    /** An amendment may be of another session's order, whose end this one would never hear of. */
+    void onAck(int shard, Ack ack) {
+        onUsed(shard);
+        if (ack.openQuantity == 0) {
+            remove(shard, ack.instrument, ack.orderId);
+        } else if (isCounting && ack.kind == ActionKind.NEW) {
+            ordersOn(shard).add(keyOf(ack.instrument, ack.orderId));
+        }
+    }
+
+    void onFill(int shard, FillReport fill) {
+        if (fill.openQuantity == 0) {
+            remove(shard, fill.instrument, fill.orderId);
+        }
+    }
+
+    /** Ranks a gateway by the shards that it reaches: first those with open orders, then all, then those that were used. */
+    long worthOf(BitSet reached) {
+        if (!isCounting) {
+            return reached.cardinality();
+        }
+
+        long worth = 0;
+        for (int shard = reached.nextSetBit(0); shard >= 0; shard = reached.nextSetBit(shard + 1)) {
+            worth += (ordersOn(shard).isEmpty() ? 0 : BASE * BASE) + BASE + (used.get(shard) ? 1 : 0);
+        }
+        return worth;
+    }
+
+    private void remove(int shard, int instrument, long orderId) {
+        if (isCounting) {
+            ordersOn(shard).remove(keyOf(instrument, orderId));
+        }
+    }
+
+    private LongHashSet ordersOn(int shard) {
+        return openOrders.computeIfAbsent(shard, (int absent) -> new LongHashSet());
+    }
+
+    private static long keyOf(int instrument, long orderId) {
+        return orderId * BASE + instrument;
+    }
+}

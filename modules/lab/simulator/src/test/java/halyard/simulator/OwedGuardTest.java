@@ -1,0 +1,59 @@
+package halyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.Site;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A connection asks for cancel-on-disconnect, and ends before the primary has heard of that. */
+final class OwedGuardTest extends PlainScenario {
+    @ParameterizedTest
+    @CsvSource({"0, false", "1000, false", "1000, true"})
+    void itsOrdersAreCancelledOnceTheCutHeals(int asksAfterMs, boolean withTakeover) {
+        askInACut(asksAfterMs);
+        PlainClient watcher = logOn(Site.SOUTH);
+
+        heal(withTakeover);
+
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void unlessTheNextConnectionHasSentAnOrderWithoutTheOption(boolean withTakeover) {
+        askInACut(1000);
+        PlainClient next = logOn(Site.SOUTH);
+        next.buy("new");
+        next.awaitAnswer("new");
+
+        heal(withTakeover);
+
+        assertThat(next.heard).containsExactly("new RESTED");
+    }
+
+    private void askInACut(int afterMs) {
+        logOnWithOrder(Site.NORTH).close();
+        run(500);
+        PlainClient client = logOn(Site.WEST);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+        run(afterMs);
+
+        client.cancelOnDisconnect(500);
+        run(50);
+        client.close();
+        run(3000);
+    }
+
+    private void heal(boolean withTakeover) {
+        if (withTakeover) {
+            venue.replica(Site.NORTH, 0).kill();
+            run(100);
+            venue.replica(Site.NORTH, 0).startIfDown();
+            run(3000);
+        }
+        network.heal();
+        run(6000);
+    }
+}
