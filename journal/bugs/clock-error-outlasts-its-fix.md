@@ -6,7 +6,7 @@
 
 **Cause.** They are times on the books' clock, and stayed where they were when it stepped back.
 
-**Fix.** [One wrong clock no longer moves the books'](fast-clock-expires-orders.md). If two sites were wrong, then from level 7 the timers step back with it. Clients' expiry times never move.
+**Fix.** [One wrong clock no longer moves the books'](fast-clock-expires-orders.md). If two sites were wrong, then from level 7 the timers step back with it, [and forward again if that was the error](brief-setback-ends-calls.md). Clients' expiry times never move.
 
 **Cost.** A rule of matching changes at level 7.
 

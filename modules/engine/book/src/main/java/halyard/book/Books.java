@@ -169,14 +169,21 @@ public final class Books {
 
     /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
     public void setClock(long stampMicros) {
-        long errorMicros =
-                rules().featureLevel() >= FeatureLevel.SHIFTED_TIMERS ? markets.correctClock(stampMicros) : 0;
-        if (errorMicros > 0) {
-            parts.protections().onClockCorrected(errorMicros);
+        long shiftMicros = shiftAt(stampMicros);
+        if (shiftMicros != 0) {
+            markets.shift(shiftMicros, parts.protections().beforeShift(shiftMicros));
         }
         long earlierMicros = markets.nowMicros();
         markets.setClock(stampMicros);
         parts.protections().onClockMovedFrom(earlierMicros);
+    }
+
+    private long shiftAt(long stampMicros) {
+        return rules().featureLevel() >= FeatureLevel.SHIFTED_TIMERS ? markets.shiftAt(stampMicros) : 0;
+    }
+
+    public Setback setback() {
+        return markets.setback;
     }
 
     /** Each last price becomes the static reference, closing calls lapse, and bought and sold count from this position. */
@@ -222,7 +229,9 @@ public final class Books {
                 parts.refusals().setBy(MarketControl.Authority.FIRM).restrictionOf(firm, account, instrument),
                 parts.refusals().setBy(MarketControl.Authority.OPERATOR).restrictionOf(firm, account, instrument),
                 parts.protections().settingOf(instrument, account),
-                parts.protections().isFrozenAt(instrument, account, Math.max(markets.nowMicros(), nowMicros)));
+                parts.protections()
+                        .isFrozenAt(
+                                instrument, account, Math.max(markets.nowMicros(), nowMicros - shiftAt(nowMicros))));
         Reference.reachabilityFence(resting);
         return risk;
     }

@@ -23,6 +23,7 @@ final class Markets {
 
     private Market[] byInstrument = {};
     private long nowMicros;
+    Setback setback = Setback.NONE;
 
     Market of(int instrument) {
         return instrument < byInstrument.length ? byInstrument[instrument] : plain;
@@ -66,23 +67,41 @@ final class Markets {
 
     void setClock(long stampMicros) {
         nowMicros = timeAt(stampMicros);
+        if (setback.micros() != 0 && nowMicros >= setback.fromMicros()) {
+            setback = Setback.NONE;
+        }
     }
 
-    /** If a stamp shows that the clock was wrong, takes it back with the markets' timers. Returns by how much. */
-    long correctClock(long stampMicros) {
-        long errorMicros = nowMicros - Math.max(0, stampMicros);
-        if (errorMicros <= MAX_SETBACK_MICROS) {
+    /** How much of the way to a stamp is a clock that was set, and no time that passed. */
+    long shiftAt(long stampMicros) {
+        long stepMicros = Math.max(0, stampMicros) - nowMicros;
+        return stepMicros < -MAX_SETBACK_MICROS ? stepMicros : setback.undoneBy(stepMicros);
+    }
+
+    /** Moves the clock together with the markets' timers. */
+    void shift(long micros, boolean hasMovedAFreeze) {
+        boolean hasMovedATimer = hasMovedAFreeze;
+        for (Market market : all()) {
+            market.nextIndicativeMicros = shiftedEnd(market.nextIndicativeMicros, 0, micros);
+            long endMicros =
+                    shiftedEnd(market.endMicros, market.minimumMicros + DueEntries.maxExtraMicros(market), micros);
+            hasMovedATimer |= market.isInCall() && endMicros == market.endMicros + micros;
+            market.endMicros = endMicros;
+        }
+        if (hasMovedATimer || micros > 0) {
+            setback = setback.after(micros, nowMicros);
+        }
+        nowMicros += micros;
+    }
+
+    /** Call it before the shift. A timer that a step back leaves within its length may be from before the error. */
+    long shiftedEnd(long endMicros, long lengthMicros, long shiftMicros) {
+        if (endMicros <= nowMicros) {
             return 0;
         }
-        nowMicros -= errorMicros;
-        for (Market market : all()) {
-            market.nextIndicativeMicros = Math.max(0, market.nextIndicativeMicros - errorMicros);
-            // A call from before the error has its right end.
-            if (market.endMicros > nowMicros + market.minimumMicros + DueEntries.maxExtraMicros(market)) {
-                market.endMicros = Math.max(0, market.endMicros - errorMicros);
-            }
-        }
-        return errorMicros;
+        boolean stays =
+                endMicros == Long.MAX_VALUE || (shiftMicros < 0 && endMicros <= nowMicros + shiftMicros + lengthMicros);
+        return stays ? endMicros : endMicros + shiftMicros;
     }
 
     static void write(Market market, ByteWriter out) {
@@ -92,7 +111,7 @@ final class Markets {
 
     /** 0 when there are none. */
     long hash() {
-        long hash = 0;
+        long hash = setback.hash();
         for (Market market : all()) {
             hash += market.hash();
         }

@@ -93,15 +93,15 @@ final class Protections {
         }
     }
 
-    /** Keeps each fill's age, and what is left of each freeze. */
-    void onClockCorrected(long errorMicros) {
+    /** Keeps each fill's age, and what is left of each freeze. Returns whether it moved a freeze. */
+    boolean beforeShift(long micros) {
+        boolean hasMoved = false;
         for (Window old : List.copyOf(windows.values())) {
-            long untilMicros = old.frozenUntilMicros;
-            retime(
-                    old,
-                    untilMicros == Long.MAX_VALUE ? untilMicros : Math.max(0, untilMicros - errorMicros),
-                    errorMicros);
+            long untilMicros = markets.shiftedEnd(old.frozenUntilMicros, old.setting.freezeMicros(), micros);
+            hasMoved |= untilMicros == old.frozenUntilMicros + micros;
+            retime(old, untilMicros, -micros);
         }
+        return hasMoved;
     }
 
     @Nullable
@@ -113,16 +113,16 @@ final class Protections {
     void unfreeze(int instrument, int account) {
         Window old = windows.get(key(instrument, account));
         if (old != null) {
-            retime(old, 0, 0);
+            removeIfIdle(retime(old, 0, 0));
         }
     }
 
-    private void retime(Window old, long frozenUntilMicros, long fillsEarlierMicros) {
+    private Window retime(Window old, long frozenUntilMicros, long fillsEarlierMicros) {
         Window window = restart(old.setting, old.firm, frozenUntilMicros);
         while (!old.fills.isEmpty()) {
             add(window, old.fills.pollLong() - fillsEarlierMicros, old.fills.pollLong());
         }
-        removeIfIdle(window);
+        return window;
     }
 
     boolean isFrozen(int instrument, int account) {

@@ -69,6 +69,34 @@ class CorrectedClockTest {
     }
 
     @Test
+    void aStepBackThatWasItselfTheErrorEndsNothing() {
+        books.setClock(NOW);
+        protect(600 * SECOND);
+        fillAQuote(6);
+        startCall(600 * SECOND);
+
+        books.setClock(NOW - HOUR + SECOND);
+
+        assertThat(isFrozenAt(NOW + 7 * SECOND)).isTrue();
+        assertThat(phaseAt(NOW + 7 * SECOND)).isEqualTo(TradingPhase.CALL);
+        assertThat(isFrozenAt(NOW + 599 * SECOND)).isTrue();
+        assertThat(phaseAt(NOW + 600 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
+        assertThat(isFrozenAt(NOW + 600 * SECOND)).isFalse();
+    }
+
+    @Test
+    void aFreezeFromBeforeTheErrorKeepsItsEnd() {
+        books.setClock(NOW);
+        protect(600 * SECOND);
+        fillAQuote(6);
+
+        books.setClock(NOW + 300 * SECOND);
+        books.setClock(NOW + SECOND);
+
+        assertThat(isFrozenAt(NOW + 600 * SECOND - 1)).isTrue();
+    }
+
+    @Test
     void anEndlessFreezeStays() {
         books.setClock(NOW + HOUR);
         protect(0);

@@ -104,6 +104,7 @@ public final class ShardLink implements LinkHandler {
 
     int lastRetiredInstrument;
     long definitionsHash;
+    long toldMicros;
     /** How long each attempt and ping from now on seems to have been held up on its way. */
     long delayNs;
 
@@ -479,6 +480,7 @@ public final class ShardLink implements LinkHandler {
                 var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, in);
                 aheadNs = status.clockNs() - loop.nanoTime();
                 phase = status.phase();
+                toldMicros = status.timeMicros();
             }
             case RepeatDecoder.TEMPLATE_ID -> {
                 var repeat = new RepeatDecoder().wrapAndApplyHeader(frame, 0, in);

@@ -63,6 +63,28 @@ class ShardTimeTest {
         assertThat(shard.connect(Site.SOUTH).openOrders()).hasSize(1);
     }
 
+    @Test
+    void gatewaysAreToldTheTimeOfTheStamps() {
+        jump(HOUR_MICROS, Site.NORTH);
+        ShardLink link = shard.connect(Site.NORTH);
+        link.idle(1);
+
+        assertThat(rightClock.wallMicros() - link.toldMicros).isBetween(-SECOND_MICROS, SECOND_MICROS);
+    }
+
+    @Test
+    void oneSlowClockKeepsNoOrderAliveAfterARestart() {
+        rest("dated", 8);
+        jump(-HOUR_MICROS, Site.WEST);
+        shard.loops.get(Site.NORTH.ordinal()).kill();
+        runSeconds(3);
+        shard.keepsClocks = true;
+        shard.restart(Site.SOUTH, disks.get(Site.SOUTH.ordinal()), ReplicaSettings.tiny());
+        runSeconds(7);
+
+        assertThat(shard.connect(Site.SOUTH).openOrders()).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
     void anOrderExpiresOnTimeUnderAWrongClock(long errorMicros) {

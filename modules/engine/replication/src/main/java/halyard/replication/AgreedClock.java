@@ -1,6 +1,7 @@
 package halyard.replication;
 
 import halyard.runtime.Loop;
+import halyard.shardprotocol.StampTimeline;
 
 /**
  * The time of day as two sites have it, so that one machine's wrong clock changes nothing. While no two agree, it runs
@@ -12,6 +13,9 @@ public final class AgreedClock {
 
     /** Statuses that were held up look like clocks that are behind, but not for long. */
     private static final long SETBACK_PATIENCE_NS = 2_000_000_000;
+
+    /** Stamps that are further ahead than this end their epoch. */
+    private static final long MAX_BEHIND_STAMPS_MICROS = 1_000_000;
 
     private final Loop loop;
     private final Peer[] peers;
@@ -38,7 +42,7 @@ public final class AgreedClock {
         return loop.wallMicros();
     }
 
-    void compare(long nowNs) {
+    void compare(long nowNs, StampTimeline stamps) {
         long own = ownOffset();
         Peer first = peers[0];
         Peer second = peers[1];
@@ -55,8 +59,8 @@ public final class AgreedClock {
                 agreeOn(theirs);
             }
         } else if (!wasAgreed) {
-            // The earliest, since an order that expires too soon can't be brought back.
-            offsetMicros = earlier(first, earlier(second, own));
+            long least = stamps.reachedBy(nowNs).micros() - nowNs / 1000 - MAX_BEHIND_STAMPS_MICROS;
+            offsetMicros = likelier(first, likelier(second, own, least), least);
         }
     }
 
@@ -73,7 +77,13 @@ public final class AgreedClock {
         return peer.tellsTime() && Math.abs(peer.clockOffsetMicros() - offset) <= AGREE_MICROS;
     }
 
-    private static long earlier(Peer peer, long offset) {
-        return peer.tellsTime() ? Math.min(peer.clockOffsetMicros(), offset) : offset;
+    /** The earlier, since an order that expires too soon can't be brought back, unless the shard has been past that. */
+    private static long likelier(Peer peer, long offset, long least) {
+        if (!peer.tellsTime()) {
+            return offset;
+        }
+        long earlier = Math.min(peer.clockOffsetMicros(), offset);
+        long later = Math.max(peer.clockOffsetMicros(), offset);
+        return earlier < least && later >= least ? later : earlier;
     }
 }

@@ -353,7 +353,7 @@ public final class Replication {
             diverge("it raised a divergence alarm before this start");
         }
         excuseOwnPause(nowNs);
-        self.clock.compare(nowNs);
+        self.clock.compare(nowNs, sightings.timeline);
         self.stamps.watch(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {

@@ -32,11 +32,11 @@ final class CallTimer {
         }
     }
 
-    /** Only a call that began under the wrong clock can have more left than a call lasts. */
-    void onClockCorrected(long nowMicros, long errorMicros) {
-        if (endMicros - nowMicros > minimumMicros + Math.min(minimumMicros / 4, 30_000_000)) {
-            endMicros -= errorMicros;
-        }
+    /** Returns whether the end moved with the clock. */
+    boolean onClockSet(ClockShift shift) {
+        long before = endMicros;
+        endMicros = shift.endOf(endMicros, minimumMicros + Math.min(minimumMicros / 4, 30_000_000));
+        return endMicros == before + shift.micros();
     }
 
     boolean isUp(long nowMicros) {

@@ -21,8 +21,8 @@ final class Indicatives {
         atSequence = UNPUBLISHED;
     }
 
-    void onClockCorrected(long errorMicros) {
-        notBeforeMicros -= errorMicros;
+    void onClockSet(ClockShift shift) {
+        notBeforeMicros = shift.endOf(notBeforeMicros, 0);
     }
 
     boolean isDue() {

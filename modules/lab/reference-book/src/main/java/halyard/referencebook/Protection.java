@@ -64,14 +64,19 @@ final class Protection {
         frozenUntilMicros.remove(account);
     }
 
-    void onClockCorrected(long errorMicros) {
-        frozenUntilMicros.replaceAll((account, until) -> until == Long.MAX_VALUE ? until : until - errorMicros);
+    /** Returns whether a freeze moved with the clock. */
+    boolean onClockSet(ClockShift shift) {
+        Map<Integer, Long> before = Map.copyOf(frozenUntilMicros);
+        windows.forEach((account, window) -> frozenUntilMicros.computeIfPresent(
+                account, (same, until) -> shift.endOf(until, window.setting.freezeMicros())));
         for (Window window : windows.values()) {
             for (int left = window.fills.size(); left > 0; left--) {
                 QuoteFill fill = window.fills.remove();
-                window.fills.add(new QuoteFill(fill.timeMicros - errorMicros, fill.quantity));
+                window.fills.add(new QuoteFill(fill.timeMicros + shift.micros(), fill.quantity));
             }
         }
+        return before.entrySet().stream()
+                .anyMatch(old -> frozenUntilMicros.getOrDefault(old.getKey(), 0L) == old.getValue() + shift.micros());
     }
 
     boolean isFrozen(int account, long nowMicros) {

@@ -47,19 +47,36 @@ public final class ReferenceBooks {
         return shard.steps;
     }
 
-    /** A stamp over a second behind shows that the clock was wrong. */
+    /** A stamp over a second behind shows that the clock was set. So does a step that soon takes that back. */
     public void setClock(long stampMicros) {
-        long errorMicros = shard.nowMicros - stampMicros;
-        if (errorMicros <= TimeUnit.SECONDS.toMicros(1)) {
-            shard.nowMicros = Math.max(shard.nowMicros, stampMicros);
-            return;
+        long stepMicros = stampMicros - shard.nowMicros;
+        if (stepMicros < -TimeUnit.SECONDS.toMicros(1)) {
+            if (shift(stepMicros)) {
+                shard.setBackMicros -= stepMicros;
+                shard.setBackFromMicros = Math.max(shard.setBackFromMicros, stampMicros - stepMicros);
+            }
+        } else if (shard.setBackMicros > 0 && stepMicros >= shard.setBackMicros - shard.setBackMicros / 16) {
+            shift(Math.min(stepMicros, shard.setBackMicros));
+            shard.setBackFromMicros = 0;
         }
-        shard.nowMicros = stampMicros;
+        shard.nowMicros = Math.max(shard.nowMicros, stampMicros);
+        if (shard.nowMicros >= shard.setBackFromMicros) {
+            shard.setBackMicros = 0;
+            shard.setBackFromMicros = 0;
+        }
+    }
+
+    /** Returns whether a call or a freeze moved too. */
+    private boolean shift(long micros) {
+        boolean hasMoved = false;
+        var shift = new ClockShift(shard.nowMicros, micros);
+        shard.nowMicros += micros;
         for (Market market : markets.values()) {
-            market.calls.timer.onClockCorrected(stampMicros, errorMicros);
-            market.indicatives.onClockCorrected(errorMicros);
-            market.protection.onClockCorrected(errorMicros);
+            hasMoved |= market.calls.timer.onClockSet(shift) && market.isInCall();
+            market.indicatives.onClockSet(shift);
+            hasMoved |= market.protection.onClockSet(shift);
         }
+        return hasMoved;
     }
 
     public void set(Setting setting) {

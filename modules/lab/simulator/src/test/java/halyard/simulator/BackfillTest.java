@@ -148,6 +148,11 @@ final class BackfillTest extends Scenario {
     @Test
     void aLostCheckpointIsReplacedWithoutReadingTheOldEvents() {
         trade(north, 1500);
+        // It must read the events since its checkpoint, and this cap could make old ones of those too.
+        for (long size = sizeOf(south, "checkpoint"); sizeOf(south, "checkpoint") == size; ) {
+            trade(north, 1);
+        }
+        trade(north, 20);
         world.runFor(2 * SECOND);
 
         restartWith(south, disk -> disk.delete("checkpoint"));

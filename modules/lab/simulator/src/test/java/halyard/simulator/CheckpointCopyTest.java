@@ -83,15 +83,6 @@ final class CheckpointCopyTest extends Scenario {
         restartWith(north, FakeDisk::wipe);
     }
 
-    private static long sizeOf(SimulatedReplica replica, String name) {
-        if (!replica.disk.list().contains(name)) {
-            return -1;
-        }
-        try (DiskFile file = replica.disk.open(name)) {
-            return file.size();
-        }
-    }
-
     private void startWestOnACopyFromNorth() {
         cut(south, west);
         west.startIfDown();

@@ -232,6 +232,15 @@ abstract class Scenario {
         replica.startIfDown();
     }
 
+    static long sizeOf(SimulatedReplica replica, String name) {
+        if (!replica.disk.list().contains(name)) {
+            return -1;
+        }
+        try (var file = replica.disk.open(name)) {
+            return file.size();
+        }
+    }
+
     static void slowSyncs(SimulatedReplica replica, long eachNs) {
         replica.loop().setWorkerLatency("sync", eachNs, eachNs);
     }

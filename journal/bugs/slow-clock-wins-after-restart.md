@@ -1,0 +1,13 @@
+# After a restart, one slow clock became the shard's time
+
+**Found by** the model tester of the core.
+
+**How it showed.** West's clock was an hour behind, North was down, and South restarted. South stamped with West's time, and a dated order traded after its expiry.
+
+**Cause.** Until two sites agree, [`AgreedClock`](fast-clock-expires-orders.md) took the earliest clock.
+
+**Fix.** It passes over a clock that is behind the shard's own stamps, if another isn't.
+
+**Cost.** None. If the two have rebooted, and the error is less than the time since the last stamp, the earlier still counts.
+
+**Test.** `ShardTimeTest.oneSlowClockKeepsNoOrderAliveAfterARestart`.
