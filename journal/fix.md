@@ -87,7 +87,7 @@ session: another session's order "7" made a lost "7" look live. So only the sess
 
 Two gaps were found later. The wrong symbol's shard could answer before the order's own, so the amendment now waits for that answer, or after 0.4 s gets a
 retryable reject. Pending New would need no wait, but 0.1.0's dictionary refuses it. And an order manager
-may name the ID before the latest, so an order keeps them all, or its last four when memory is short. An order that the gateway has forgotten, or not yet replayed, still gets OrdStatus 8.
+may name the ID before the latest, so an order keeps them all, or its last four when memory is short. Those from before a logon are [looked up when needed](bugs/own-live-order-called-rejected.md). An order that the gateway has forgotten, or not yet replayed, still gets OrdStatus 8.
 
 ## What went wrong
 

@@ -9,7 +9,6 @@ A replayed OrderCancelReject always had the order's first ID, whatever it had ha
 
 **Fix.** A report is made from the history alone. OrigClOrdID is the order's last accepted ID, as FIX's state tables have it. A replica now gives that for an order that has ended, too.
 
-We expected it to have that for every order. But the ID index has no entry for the end of one that never traded, and adding one would cost most cancels a second entry.
-So the refusal of a request about such an order has its first ID, live too.
+An order that ended without a trade needed [a further fix](ended-order-has-first-id.md).
 
 **Test.** `ChainsTest.origClOrdIdIsTheOrdersLastAcceptedIdLiveAndInAReplay`. The simulator's `FixReportAudit` now allows one value; it failed 7 of 10 seeds before the fix.

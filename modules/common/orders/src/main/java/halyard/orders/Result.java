@@ -128,10 +128,13 @@ public final class Result {
         return !hasFills;
     }
 
-    /** Like {@link #skipIfUnfilled}, but also false if the order has filled anything before, or an ID was reserved. */
+    /** Like {@link #skipIfUnfilled}, but also false if the order has filled anything before or met its own account, or an ID was reserved. */
     public static boolean skipIfUneventful(ByteReader in) {
-        int flags = in.peekByte();
-        return (flags & 0xF) != Outcome.RESERVED.ordinal() && skipToFilled(in) && in.readByte() == 0;
+        int outcome = in.peekByte() & 0xF;
+        return outcome != Outcome.RESERVED.ordinal()
+                && outcome != Outcome.CANCELLED_SELF_TRADE.ordinal()
+                && skipToFilled(in)
+                && in.readByte() == 0;
     }
 
     private static boolean skipToFilled(ByteReader in) {

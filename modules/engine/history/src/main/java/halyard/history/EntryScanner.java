@@ -9,9 +9,11 @@ import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderDetails;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Side;
+import halyard.orders.Trail;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -79,7 +81,7 @@ final class EntryScanner {
 
     void addCut(Cut cut, long place) {
         OpenOrder order = cut.order;
-        if (order.openQuantity == 0 && order.filledQuantity > 0) {
+        if (order.openQuantity == 0 && (order.filledQuantity > 0 || wasAmended(order.trail, order.details))) {
             add(order.account, order.clientId, place, Place.ENDING);
         }
     }
@@ -98,9 +100,19 @@ final class EntryScanner {
         }
         if (result.outcome == Outcome.RESERVED) {
             add(action.account, action.refId, place, Place.RESERVATION);
-        } else if (result.filledQuantity > 0 && result.openQuantity == 0 && (action.hasRef() || action.isQuote())) {
+        } else if (result.openQuantity == 0 && (action.hasRef() || action.isQuote()) && hasMoreToTell(action, result)) {
             add(action.account, action.hasRef() ? action.refId : action.clientId, place, Place.ENDING);
         }
+    }
+
+    /** The end of any other order follows from its first ack. */
+    private static boolean hasMoreToTell(Action action, Result ended) {
+        boolean endsAsItIsReplaced = ended.outcome == Outcome.CANCELLED_SELF_TRADE && action.hasRef();
+        return ended.filledQuantity > 0 || wasAmended(ended.trail, ended.details) || endsAsItIsReplaced;
+    }
+
+    private static boolean wasAmended(Trail trail, OrderDetails details) {
+        return !trail.latestId.isEmpty() && !details.terms.quote;
     }
 
     private void add(int account, ClientId id, long place, int kind) {

@@ -4,6 +4,7 @@ import static halyard.fix.RawClient.order;
 import static halyard.fix.TestVenue.ACME_KEY;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Setting;
@@ -99,7 +100,10 @@ public class ChainsTest extends SharedVenue {
         live.add(client.ask(replace("b2", "b", symbol, "6")).has("150=5|41=b"));
         live.add(client.ask(replace("crosses", "b", symbol, "9")).has("35=9|39=0|41=b2"));
         live.add(client.ask(cancel("c2", "crosses", symbol)).has("150=4|41=b2"));
-        live.add(client.ask(cancel("late", "b2", symbol)).has("35=9|39=4|41=b"));
+        live.add(client.ask(cancel("late", "b2", symbol)).has("35=9|39=4|41=b2"));
+        try (var stranger = venue().trader(WEST)) {
+            stranger.ask(cancel("later", "b", symbol)).has("35=9|39=4|41=b2");
+        }
         client.logOut();
 
         try (var again = new RawClient(venue().address(SOUTH), client.session)) {

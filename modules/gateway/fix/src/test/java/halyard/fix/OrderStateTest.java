@@ -150,6 +150,27 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
+    void soDoesAMiddleIdFromBeforeTheLogon() {
+        String symbol = venue().newSymbol();
+        String wrong = venue().newSymbol();
+        var first = venue().trader(NORTH);
+        first.ask(order("r0", 1, symbol, "buy", "1", "5"));
+        for (int i = 1; i <= 5; i++) {
+            first.ask(replace("r" + i, "r" + (i - 1), symbol, "5")).has("150=5");
+        }
+        first.logOut();
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            again.ask("35=H|11=r0|1=1|54=1|55=" + symbol).has("150=I|39=0");
+            again.ask(cancel("c", "r1", wrong)).has("35=9|39=0");
+            again.ask(replace("d", "r2", wrong, "5")).has("35=9|39=0");
+            again.ask(replace("off-tick", "r3", wrong, "5.01")).has("35=9|39=0");
+            again.ask("35=H|11=r4|1=1|54=1|55=" + wrong).has("35=j").says(symbol);
+            again.ask(cancel("e", "never", wrong)).has("35=9|39=8");
+        }
+    }
+
+    @Test
     @KnownBug("known-06-live-order-rejected")
     void underTheWrongSymbolAnotherSessionsOrderIsNotCalledRejected() {
         try (var owner = venue().trader(NORTH);

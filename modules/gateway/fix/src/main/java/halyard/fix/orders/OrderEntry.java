@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.fix.reports.EarlierIds;
 import halyard.fix.reports.HeldReports;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.OrderQueries;
@@ -57,6 +58,7 @@ public final class OrderEntry extends QuietClient {
     private final OpenRequests openRequests;
     private final ChainNotes notes;
     private final OrderQueries queries;
+    private final EarlierIds earlierIds;
     private final HeldReports heldReports;
     private final ReportedIds reportedIds;
     private final RequestReader reader;
@@ -86,7 +88,8 @@ public final class OrderEntry extends QuietClient {
         orders = new Orders(context);
         marks = new Marks(context, session, orders);
         queries = new OrderQueries(context, session);
-        heldReports = new HeldReports(context, orders, marks, queries, this::deliver);
+        earlierIds = new EarlierIds(context, session, orders);
+        heldReports = new HeldReports(context, orders, marks, queries, earlierIds, this::deliver);
         reportedIds = new ReportedIds(context);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
@@ -153,8 +156,9 @@ public final class OrderEntry extends QuietClient {
     public boolean release() {
         boolean invalidWait = invalidRequests.advance();
         lists.advance();
+        boolean searchesWait = earlierIds.advance();
         boolean requestsWait = requests.release();
-        return queries.advance() || requestsWait || invalidWait || lists.hasWork();
+        return queries.advance() || searchesWait || requestsWait || invalidWait || lists.hasWork();
     }
 
     public void onInput(long sinceNs) {
@@ -327,6 +331,11 @@ public final class OrderEntry extends QuietClient {
         Name name = context.server()
                 .sharedCaches
                 .name(request.action.account, request.action.instrument, request.firstId());
+        if (state.orderId == 0 && !request.wasSought && earlierIds.mayInclude(name)) {
+            request.wasSought = true;
+            earlierIds.seek(name, () -> requests.askAboutOrder(request));
+            return;
+        }
         Order seen = orders.anyNamed(name);
         Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
 

@@ -51,6 +51,9 @@ public final class Request {
     /** Earlier requests with one of its IDs, where either is invalid or this asks for a status. Their answers decide its own. */
     List<Request> after = List.of();
 
+    /** The ID that it names has been sought among the {@link halyard.fix.reports.EarlierIds}. */
+    boolean wasSought;
+
     boolean resubmission;
     long arrivedNs;
     final Deadline deadline;

@@ -43,6 +43,9 @@ public final class HeldReports {
 
         private boolean awaitsOrder;
 
+        /** What a refusal names, until that has been sought among the {@link EarlierIds}. */
+        private @Nullable Name unsought;
+
         private Held(PackedEvent event, Delivery delivery) {
             this.event = event;
             this.delivery = delivery;
@@ -53,6 +56,7 @@ public final class HeldReports {
     private final Orders orders;
     private final Marks marks;
     private final OrderQueries queries;
+    private final EarlierIds earlierIds;
     private final Consumer<Held> outlet;
     private final List<ArrayDeque<Held>> byShard;
     private final FairPlaces places;
@@ -60,11 +64,17 @@ public final class HeldReports {
     private int count;
 
     public HeldReports(
-            SessionContext context, Orders orders, Marks marks, OrderQueries queries, Consumer<Held> outlet) {
+            SessionContext context,
+            Orders orders,
+            Marks marks,
+            OrderQueries queries,
+            EarlierIds earlierIds,
+            Consumer<Held> outlet) {
         this.context = context;
         this.orders = orders;
         this.marks = marks;
         this.queries = queries;
+        this.earlierIds = earlierIds;
         this.outlet = outlet;
         places = context.server().sharedCaches.heldReports;
         firm = context.login().firm().id();
@@ -94,7 +104,8 @@ public final class HeldReports {
             names = List.of(
                     context.server().sharedCaches.name(own.account, event.action.instrument, own.orderName.copy()));
         }
-        if (line.isEmpty() && names.isEmpty()) {
+        Name unsought = delivery == Delivery.NONE ? null : nameToSeek(event);
+        if (line.isEmpty() && names.isEmpty() && unsought == null) {
             return false;
         }
         var held = new Held(new PackedEvent(event), delivery);
@@ -103,7 +114,8 @@ public final class HeldReports {
         count++;
         places.take(firm);
         marks.of(event.action.instrument).onOwed(event.position);
-        if (!names.isEmpty()) {
+        if (!names.isEmpty() || unsought != null) {
+            held.unsought = unsought;
             held.wasQueried = true;
             held.awaitsOrder = true;
             askForFirstThatExists(names, held, line);
@@ -112,19 +124,44 @@ public final class HeldReports {
     }
 
     private void askForFirstThatExists(List<Name> names, Held held, ArrayDeque<Held> line) {
+        if (names.isEmpty()) {
+            onNoOrder(held, line);
+            return;
+        }
         Name name = names.get(0);
         long orderId = held.own == null ? 0 : held.own.orderId;
         queries.ask(name, orderId, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
-            if (state.orderId == 0 && names.size() > 1) {
+            if (state.orderId == 0) {
                 askForFirstThatExists(names.subList(1, names.size()), held, line);
                 return;
             }
-            held.order = state.orderId == 0
-                    ? null
-                    : Order.asQueried(name, held.own == null ? state.side : held.own.side, status, state, 0);
+            held.order = Order.asQueried(name, held.own == null ? state.side : held.own.side, status, state, 0);
             held.awaitsOrder = false;
             release(line);
         });
+    }
+
+    private void onNoOrder(Held held, ArrayDeque<Held> line) {
+        Name name = held.unsought;
+        if (name == null) {
+            held.awaitsOrder = false;
+            release(line);
+            return;
+        }
+        held.unsought = null;
+        earlierIds.seek(name, () -> {
+            Order meant = orders.elsewhere(name);
+            askForFirstThatExists(meant == null ? List.of() : List.of(meant.name), held, line);
+        });
+    }
+
+    private @Nullable Name nameToSeek(EventReader event) {
+        Action action = event.action;
+        if (event.kind != EventKind.ACTION || !action.hasRef() || event.result.orderId != 0) {
+            return null;
+        }
+        Name name = context.server().sharedCaches.name(action.account, action.instrument, action.refId.copy());
+        return earlierIds.mayInclude(name) && orders.anyNamed(name) == null ? name : null;
     }
 
     private void release(ArrayDeque<Held> line) {

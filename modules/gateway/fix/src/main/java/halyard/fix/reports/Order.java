@@ -61,8 +61,8 @@ public final class Order {
     long filled;
     long open;
     public char status = NEW;
-    /** It is the venue's answer, and not what the reports have shown. */
-    boolean wasQueried;
+    /** It was amended before the logon, perhaps more than once. */
+    boolean mayLackIds;
     /** Its quantities are those at the logon, which the reports may not have reached. */
     boolean isInherited;
 
@@ -82,7 +82,6 @@ public final class Order {
     /** The venue says no side, unless the order is open. */
     public static Order asQueried(Name name, Side side, OrderStatus status, OpenOrder state, long position) {
         var order = new Order(name, state.orderId, status == OrderStatus.OPEN ? state.side : side, position);
-        order.wasQueried = true;
         switch (status) {
             case OPEN -> {
                 order.price = state.price;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The open orders that one session had at its logon or has seen in its reports, oldest first for each shard. */
@@ -19,9 +20,16 @@ public final class Orders {
     /** Beside the first, however short of memory the gateway is. */
     private static final int MIN_LATER_IDS = 4;
 
+    record Scope(int account, int instrument) {
+        static Scope of(Name name) {
+            return new Scope(name.account, name.instrument);
+        }
+    }
+
     private final SessionContext context;
     private final SharedCaches sharedCaches;
     private final OpenIds<Order> openIds;
+    private final Map<Scope, Integer> ordersWithUnknownIds = new LinkedHashMap<>();
     private final List<Map<Name, Order>> byShard = new ArrayList<>();
 
     public Orders(SessionContext context) {
@@ -75,7 +83,25 @@ public final class Orders {
         add(order);
         if (!open.trail.latestId.isEmpty()) {
             addLaterId(order, open.trail.latestId.copy());
+            order.mayLackIds = true;
+            ordersWithUnknownIds.merge(Scope.of(name), 1, Integer::sum);
         }
+    }
+
+    Set<Scope> scopesWithUnknownIds() {
+        return ordersWithUnknownIds.keySet();
+    }
+
+    void addEarlierId(Action amendment) {
+        Order order = open(sharedCaches.name(amendment.account, amendment.instrument, amendment.refId));
+        if (order != null) {
+            addLaterId(order, amendment.clientId.copy());
+        }
+    }
+
+    @Nullable
+    Order elsewhere(Name name) {
+        return openIds.elsewhere(name.account, name.instrument, name.id);
     }
 
     /** For an open order whose latest ID has changed. */
@@ -131,6 +157,11 @@ public final class Orders {
                 order.byLaterIds.forEach(openIds::remove);
                 sharedCaches.addLaterIds(-order.byLaterIds.size());
             }
+            if (order.mayLackIds) {
+                ordersWithUnknownIds.computeIfPresent(
+                        Scope.of(order.name), (scope, count) -> count == 1 ? null : count - 1);
+            }
+            order.mayLackIds = false;
             order.byFirstId = null;
             order.byLaterIds = null;
         }

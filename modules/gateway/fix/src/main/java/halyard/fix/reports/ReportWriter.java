@@ -250,15 +250,11 @@ public final class ReportWriter {
         send(out, event, action.session, event.reportNumber);
     }
 
-    /**
-     * The ID that a refused amendment's order had then. Its event has that only if the order was open, and the venue keeps
-     * an ended order's only if it ended with a fill. What just this gateway remembers is left out, or a replay would differ.
-     */
+    /** The ID that a refused amendment's order had then. Its event has that only if the order was open. */
     private static ClientId acceptedIdAt(EventReader refusal, @Nullable Order finished) {
         Result result = refusal.result;
         if (result.openQuantity == 0
                 && finished != null
-                && (finished.wasQueried || finished.filled > 0)
                 && finished.id < result.sequence
                 && finished.name.id.equals(refusal.action.refId)) {
             return finished.latestId;

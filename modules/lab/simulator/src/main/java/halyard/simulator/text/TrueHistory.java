@@ -186,9 +186,6 @@ public final class TrueHistory {
         }
         TrueOrder before = orderAt(entry.orderKey(), entry.position());
         TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
-        if (before != null && before.open() == 0 && endedUnfilled(entry.orderKey())) {
-            acceptedIds.remove(entry.firstId());
-        }
         String previousId = acceptedIds.getOrDefault(entry.firstId(), entry.firstId());
         if (before != null
                 && action.hasRef()
@@ -201,11 +198,6 @@ public final class TrueHistory {
         if (after != null) {
             keep(after);
         }
-    }
-
-    /** The venue keeps no later ID of such an order. */
-    private boolean endedUnfilled(String firstId) {
-        return stepsOf(firstId).stream().noneMatch(step -> step.open() == 0 && step.filled() > 0);
     }
 
     private void onQuoteSide(Sequenced side) {
