@@ -4,10 +4,12 @@
 
 **How it showed.** A reduce with the IDs `venue:5` and `bust:` and a trade ID was acked to a WebSocket without restatements. By the manual's rule, a trade that stood was busted.
 
-**Cause.** The rule named only the two IDs, which a firm may choose too.
+**Cause.** The rule named only the two IDs, which a firm could choose too.
 
-**Fix.** The rule also names `attempt_tag`, which the ack of every action has and that of a bust lacks. Reserving the prefix would also refuse resends of IDs that firms have used.
+**A first attempt** added `attempt_tag` to the manual's rule. That left programs on the released rule wrong, and binary version 3 has no such field.
 
-**Cost.** A program that goes by the IDs alone can still mislead itself. So can one that takes its own `venue:` replace for a trigger. With `restatements`, neither can happen.
+**Fix.** An amendment with both prefixes is invalid on every port (`StandIns`). Reserving either alone would refuse IDs that firms may be using.
 
-**Test.** None, since only the manual changed.
+**Cost.** An order whose ID begins with `bust:` must be amended under an ID that doesn't begin with `venue:`. A firm's own `venue:` replace still looks like a trigger, but gives its order's true state.
+
+**Test.** `TextMarketTest.anActionThatWouldPassForABustIsInvalid`.

@@ -3,18 +3,22 @@ package halyard.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import halyard.orders.Site;
+import halyard.runtime.Address;
 import halyard.venue.VenueFolder;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** An operator with no record of the eras has resumed both shards, after one trade on the first. */
 class AfterResumeTest extends VenueTest {
     @BeforeAll
-    void tradeAndResume() {
+    void tradeAndResume() throws IOException {
         north.place(101, "I3", "maker", "sell", "1", "1");
         north.place(102, "I3", "taker", "buy", "1", "1");
         venue.resumeWithoutWest();
+        ClearingReader.addKey(venue);
     }
 
     /** With the fill's own era, a page that ends among positions in doubt would have its cursor refused. */
@@ -57,8 +61,8 @@ class AfterResumeTest extends VenueTest {
     }
 
     @Test
-    void aClearingStreamIsToldOfTheCutWhetherOrNotItHadReadPastIt() throws IOException {
-        Caller clearing = ClearingReader.addKey(venue);
+    void aClearingStreamIsToldOfTheCutWhetherOrNotItHadReadPastIt() {
+        var clearing = new Caller(north.address(), ClearingReader.KEY);
         String prefix = "/v1/clearing/trades?cursor=trades_" + venue.venue().id() + "_";
         JsonNode past = clearing.get(prefix + "0.99999.1-0.0.0").body();
         JsonNode before = clearing.get(prefix + "0.1.0-0.0.0").body();
@@ -73,6 +77,29 @@ class AfterResumeTest extends VenueTest {
                         north.address(), "trades?cursor=" + before.get("cursor").asText()))
                 .hasSize(1)
                 .isEqualTo(ClearingReader.readAll(south.address(), "trades"));
+    }
+
+    @Test
+    void oneThatBeganBeforeItsGatewayKnewOfTheCutIsSentBackToHearOfIt() {
+        String prefix = "trades?cursor=trades_" + venue.venue().id() + "_0.0.0-";
+        venue.freezeShard(1);
+        Address fresh = venue.newServerOnThisFile(Site.NORTH);
+        TestVenue.await(
+                () -> new Caller(fresh, ClearingReader.KEY).get("/v1/venue").status() == 200);
+        try (var past = new ClearingReader(fresh, prefix + "0.99999.0", ClearingReader.KEY);
+                var before = new ClearingReader(fresh, prefix + "0.1.0", ClearingReader.KEY)) {
+            venue.thaw();
+            venue.awaitPrimaries();
+
+            for (ClearingReader reader : List.of(past, before)) {
+                JsonNode line = reader.nextLine();
+                while (line.path("more").asBoolean()) {
+                    line = reader.nextLine();
+                }
+                assertThat(line.path("cause").asText()).isEqualTo("unavailable");
+                assertThat(reader.cursor).doesNotContain("-1.");
+            }
+        }
     }
 
     @Test

@@ -65,6 +65,24 @@ class ClearingTest extends VenueTest {
     }
 
     @Test
+    void aTradeAndItsBustNameTheOrdersOwnSessionThoughAnotherReplacedIt() {
+        try (ClearingReader trades = fromNow("trades");
+                Stream owner = north.session(41);
+                Stream replacer = north.session(42)) {
+            rival.place(209, "I13", "s", "sell", "1", "8");
+            owner.ask(with(order(109, "I13", "b", "buy", "1", "7"), "'type':'new'"));
+            JsonNode ack = replacer.ask("{'type':'replace','account':109,'instrument':'I13','client_id':'r',"
+                    + "'ref_id':'b','quantity':'1','price':'8'}");
+            new MarketDesk(new VenueOperator(venue.venue()))
+                    .bust(13, ack.get("sequence").asLong(), 0);
+
+            assertThat(trades.take(2))
+                    .extracting(event -> event.at("/buyer/session").asInt())
+                    .containsExactly(41, 41);
+        }
+    }
+
+    @Test
     void aFillOverTheBinaryProtocolHasTheSameId() {
         rival.post("/v1/orders", with(order(204, "I8", "s", "sell", "2", "5"), "'peak':'1'"))
                 .ok();

@@ -170,6 +170,10 @@ final class TestVenue implements AutoCloseable {
         }
     }
 
+    void freezeShard(int shard) {
+        replicas.values().forEach(site -> freeze(site.get(shard)));
+    }
+
     void freezeServer(Site site) {
         Objects.requireNonNull(servers.get(site)).withSpawned().forEach(this::freeze);
     }

@@ -45,6 +45,14 @@ final class TextMarketTest extends MarketScenario {
     }
 
     @Test
+    void anActionThatWouldPassForABustIsInvalid() {
+        Action reduce = replace("bust:1-2-0", "venue:5", 1, 1);
+        reduce.kind = ActionKind.REDUCE;
+
+        assertThat(session(1).send(reduce)).singleElement().asString().contains("is kept for busts");
+    }
+
+    @Test
     void outcomesAndCausesKeepTheValuesOfRelease02BesideTheExactOnes() {
         TextCaller released = fix(1, "");
         TextCaller current = fix(2, EXACT);

@@ -21,6 +21,7 @@ import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.StandIns;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
@@ -89,7 +90,7 @@ final class ReportWriter {
                 .putLong(AckEncoder.requestEncodingOffset(), request)
                 .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag);
         boolean needsStandIn = event.stepKind == StepKind.TRIGGER && !version.knowsTerms();
-        endAck(link, version, needsStandIn ? standInId(event.reportNumber) : action.clientId, action.refId);
+        endAck(link, version, needsStandIn ? StandIns.idOf(event.reportNumber) : action.clientId, action.refId);
     }
 
     void cut(Link link, ClientVersion version, EventReader event) {
@@ -105,7 +106,7 @@ final class ReportWriter {
                 .kind(version.knowsTerms() ? KindCode.CUT : isOpen ? KindCode.REDUCE : KindCode.CANCEL)
                 .outcome(isOpen ? OutcomeCode.RESTED : OutcomeCode.CANCELLED)
                 .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
-        endAck(link, version, isReduce ? standInId(event.reportNumber) : noId, order.clientId);
+        endAck(link, version, isReduce ? StandIns.idOf(event.reportNumber) : noId, order.clientId);
     }
 
     void bust(Link link, ClientVersion version, EventReader event, OwnFill own) {
@@ -267,7 +268,7 @@ final class ReportWriter {
                 .kind(KindCode.REDUCE)
                 .outcome(OutcomeCode.REFUSED_NO_OPEN_ORDER)
                 .cancelCause(CancelCauseCode.NONE);
-        endAck(link, version, standInId(own.reportNumber), event.bust().asRefId());
+        endAck(link, version, StandIns.idOf(own.reportNumber), event.bust().asRefId());
     }
 
     private AckEncoder beginUnaskedAck(Link link, EventReader event, long reportNumber) {
@@ -296,11 +297,6 @@ final class ReportWriter {
     private void endAck(Link link, ClientVersion version, ClientId clientId, ClientId refId) {
         version.endBlock(ack, AckEncoder.requestEncodingOffset());
         link.commit(Frames.putId(ack.buffer(), Frames.putId(ack.buffer(), ack.limit(), clientId), refId));
-    }
-
-    /** To an older client, an ack with no ID is a cancel. With this one, it is the amendment of another client of the session. */
-    private static ClientId standInId(long reportNumber) {
-        return ClientId.of("venue:" + reportNumber);
     }
 
     private static int kindOf(EventReader event, ClientVersion version) {

@@ -60,6 +60,10 @@ final class ClearingCursor {
         return cutShards().findAny().isPresent();
     }
 
+    boolean predatesACutOf(int shard) {
+        return shards[shard].era() < core.era(shard) && forCore(shard).seen() > 0;
+    }
+
     /** Moves into the history that stands, and returns the cuts that this gateway knows of, even those that void nothing that was read. */
     List<Rewind> passCuts() {
         List<Rewind> cuts = Rewind.ofEach(
@@ -83,7 +87,6 @@ final class ClearingCursor {
     }
 
     private IntStream cutShards() {
-        return IntStream.range(0, shards.length)
-                .filter(shard -> forCore(shard).seen() > 0 && shards[shard].era() < core.era(shard));
+        return IntStream.range(0, shards.length).filter(this::predatesACutOf);
     }
 }

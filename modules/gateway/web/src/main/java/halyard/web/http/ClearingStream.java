@@ -96,7 +96,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         }
     }
 
-    /** A refusal, since a program could overlook a line. A cut ends all of a core's sessions, so no stream runs through one. */
+    /** A refusal, since a program could overlook a line. No stream runs through a cut. */
     private static void tellCuts(Exchange exchange, ClearingCursor cursor) {
         List<Rewind> cuts = cursor.passCuts();
         if (cuts.isEmpty()) {
@@ -118,7 +118,9 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
             return;
         }
         Instrument instrument = instrumentOf(group.event.action.instrument);
-        if (instrument == null) {
+        if (cursor.predatesACutOf(shard)) {
+            closeForCut();
+        } else if (instrument == null) {
             close(Closing.UNAVAILABLE, "this gateway has yet to hear shard " + shard + "'s listings");
         } else if (cursor.take(shard, group.event.position)) {
             new ClearingEvents(batch(), core.definitionsOf(shard).directory(), instrument, shard).add(group);
@@ -139,6 +141,10 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
     /** Its batch is the heartbeat, and moves the cursor over history that has nothing for this stream. */
     @Override
     public void onTick() {
+        if (cursor.predatesACut()) {
+            closeForCut();
+            return;
+        }
         for (int shard : shards) {
             cursor.advance(shard, session.reportPosition(shard));
             if (freshPositions[shard] == UNASKED) {
@@ -155,7 +161,11 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        close(Closing.of(cause), reason);
+        if (cause == EndCause.BAD_CURSOR && cursor.predatesACut()) {
+            closeForCut();
+        } else {
+            close(Closing.of(cause), reason);
+        }
     }
 
     @Override
@@ -222,6 +232,11 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         batch = null;
         batchEvents = 0;
         sendLine(out.end().flag("more", more));
+    }
+
+    /** A gateway learns a shard's era only when it first hears the shard, which may be after the stream began. */
+    private void closeForCut() {
+        close(Closing.UNAVAILABLE, "an operator has cut the history; connect again to learn where");
     }
 
     /** An unsent batch is dropped with its cursor, so the next connection brings it. */

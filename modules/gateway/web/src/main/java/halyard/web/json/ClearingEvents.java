@@ -39,7 +39,7 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
                 .decimal("price", instrument.tick(), event.fill.price)
                 .decimal("quantity", instrument.lot(), event.fill.quantity)
                 .name("taker_side", event.stepKind == StepKind.UNCROSS ? null : event.result.side);
-        OwnFill taker = group.taker();
+        OwnFill taker = event.owner == EventReader.NO_OWNER ? group.taker() : group.owner();
         party(taker)
                 .decimal("open_quantity", instrument.lot(), taker.openQuantity)
                 .end();

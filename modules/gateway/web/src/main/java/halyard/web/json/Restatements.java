@@ -2,6 +2,7 @@ package halyard.web.json;
 
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.StandIns;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
@@ -26,7 +27,7 @@ public final class Restatements {
 
     public static JsonOut trigger(EventReader event, Instrument instrument, int shard, boolean isWanted) {
         if (!isWanted) {
-            return Reports.ack(event, standInId(event.reportNumber), instrument, shard, false)
+            return Reports.ack(event, StandIns.idOf(event.reportNumber), instrument, shard, false)
                     .integer("attempt_tag", Action.NO_ATTEMPT);
         }
         Result result = event.result;
@@ -49,7 +50,7 @@ public final class Restatements {
         JsonOut out = stays && isWanted
                 ? JsonOut.of("restated").name("reason", Reason.SELF_TRADE).id("client_id", order.clientId)
                 : JsonOut.of("ack")
-                        .id("client_id", stays ? standInId(event.reportNumber) : new ClientId())
+                        .id("client_id", stays ? StandIns.idOf(event.reportNumber) : new ClientId())
                         .id("ref_id", order.clientId)
                         .name("kind", stays ? ActionKind.REDUCE : ActionKind.CANCEL)
                         .cancelCause(stays ? CancelCause.NONE : event.cutCause());
@@ -82,7 +83,7 @@ public final class Restatements {
 
     /** A refused cancel that names the trade in place of an order. */
     public static JsonOut inPlaceOfBust(EventReader event, OwnFill own, Instrument instrument, int shard) {
-        ClientId id = standInId(own.reportNumber);
+        ClientId id = StandIns.idOf(own.reportNumber);
         return Reports.stamp(JsonOut.of("ack"), event, instrument, shard)
                 .integer("account", own.account)
                 .id("client_id", id)
@@ -95,9 +96,5 @@ public final class Restatements {
                 .decimal("filled_quantity", instrument.lot(), 0)
                 .integer("fill_count", 0)
                 .flag("repeat", false);
-    }
-
-    private static ClientId standInId(long reportNumber) {
-        return ClientId.of("venue:" + reportNumber);
     }
 }

@@ -3,6 +3,7 @@ package halyard.gateway.core.session;
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.StandIns;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Permissions;
 import halyard.gateway.core.directory.SessionAccess;
@@ -173,6 +174,8 @@ public final class Session {
             client.onInvalid(request, problem);
         } else if (FormerNotes.areTouchedBy(action)) {
             client.onInvalid(request, FormerNotes.KEPT_IDS);
+        } else if (StandIns.wouldPassForABust(action)) {
+            client.onInvalid(request, StandIns.KEPT_IDS);
         } else if (claim != null) {
             var copy = new Action();
             copy.set(action);

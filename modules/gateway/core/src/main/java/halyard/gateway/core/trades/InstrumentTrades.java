@@ -21,6 +21,9 @@ public final class InstrumentTrades {
     private final long[] publishedAtRound = new long[FRESH_ROUNDS];
 
     private ArrayDeque<TapeEntry> tape = new ArrayDeque<>(0);
+    /** The tape's {@link TapeEntry#netTrades}. At least so many of its trades stand. */
+    private int netTrades;
+
     private List<Candle> earlierMinutes = List.of();
     private @Nullable Candle minute;
     private @Nullable Candle day;
@@ -40,6 +43,7 @@ public final class InstrumentTrades {
     void restore(TradeSummary earlier) {
         tape.clear();
         earlier.newestFirst().forEach(tape::addFirst);
+        netTrades = tape.stream().mapToInt(TapeEntry::netTrades).sum();
         earlierMinutes = earlier.earlierMinutes();
         minute = earlier.minute();
         day = earlier.day();
@@ -111,13 +115,13 @@ public final class InstrumentTrades {
     }
 
     int freshCount() {
-        return Math.max(0, tape.size() - TRADES_KEPT);
+        return Math.max(0, netTrades - TRADES_KEPT);
     }
 
     void trimThrough(long sequence) {
         int before = tape.size();
-        while (tape.size() > TRADES_KEPT && tape.getFirst().sequence <= sequence) {
-            tape.removeFirst();
+        while (netTrades > TRADES_KEPT && tape.getFirst().sequence <= sequence) {
+            netTrades -= tape.removeFirst().netTrades();
             tape.getFirst().older = null;
         }
         if (before > 4 * tape.size()) {
@@ -128,5 +132,6 @@ public final class InstrumentTrades {
     private void link(TapeEntry entry) {
         entry.older = tape.peekLast();
         tape.add(entry);
+        netTrades += entry.netTrades();
     }
 }

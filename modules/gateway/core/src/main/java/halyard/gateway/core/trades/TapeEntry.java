@@ -38,6 +38,11 @@ public final class TapeEntry {
         this.olderSequence = olderSequence;
     }
 
+    /** What it adds to the count of trades that stand. */
+    int netTrades() {
+        return isBust() ? -1 : 1;
+    }
+
     public boolean isBust() {
         return takerSide == null;
     }

@@ -104,7 +104,13 @@ public record TradeFile(Path path, long venueId) {
 
     private static void writeSummary(DataOutputStream out, TradeSummary summary) throws IOException {
         var tape = new ArrayDeque<TapeEntry>();
-        summary.newestFirst().limit(InstrumentTrades.TRADES_KEPT).forEach(tape::addFirst);
+        int netTrades = 0;
+        for (TapeEntry entry = summary.newest();
+                entry != null && netTrades < InstrumentTrades.TRADES_KEPT;
+                entry = entry.older) {
+            tape.addFirst(entry);
+            netTrades += entry.netTrades();
+        }
         out.writeInt(tape.size());
         for (TapeEntry entry : tape) {
             writeLongs(

@@ -53,6 +53,28 @@ class ShardTradesTest {
     }
 
     @Test
+    void bustsPushNoStandingTradeOutOfTheLatest(@TempDir Path folder) throws IOException {
+        trade(1, 0, true, LongStream.rangeClosed(1, 100).toArray());
+        for (int i = 0; i < 50; i++) {
+            trades.onNotice(
+                    new FeedNotice(2 + i, 1, 0, 1, 2 + i, new FeedNotice.Bust(new TradeId(1, 1, 50 + i), 51 + i, 2)));
+        }
+        letSecondsPass(3);
+        assertThat(summary().latestTrades(100)).hasSize(50);
+
+        trade(52, 0, true, LongStream.rangeClosed(1, 70).toArray());
+        letSecondsPass(3);
+        var file = new TradeFile(folder.resolve("trades"), 1);
+        file.write(List.of(
+                new ShardTrades.Saved(new Cursor(0, 52, 0, 0, 52), new TradeBoard.Origin(0, 0), Map.of(1, summary()))));
+
+        assertThat(summary().latestTrades(200)).hasSize(100);
+        assertThat(file.read().get(0).summaries().values())
+                .singleElement()
+                .satisfies(read -> assertThat(read.latestTrades(200)).hasSize(100));
+    }
+
+    @Test
     void updatesThatComeAgainAfterABreakCountOnce() {
         trade(1, 0, true, 10);
         trade(2, 0, false, 11);
