@@ -44,6 +44,7 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -443,8 +444,35 @@ class ControlCommandsTest {
             run("auction call Gone --kind opening --seconds 1").failsWith("Gone is delisted");
             assertThat(cancellations.take().cause()).isEqualTo(CancelCause.DELISTING);
             run("instrument open Gone").failsWith("halted for good");
+            run("instrument list Gone --tick 1 --lot 1").failsWith("Gone was delisted");
+            assertThat(run("auction show Gone").succeeds()).containsPattern("delisted +none");
             assertThat(run("instrument open --all").succeeds()).doesNotContain("Gone");
             assertThat(run("instrument show Gone").succeeds()).contains("delisted");
+        }
+    }
+
+    @Test
+    @Order(6)
+    void aBustTakesBackThePricesThatItsTradeGave() {
+        try (HalyardClient client = builder(8, 1).connect()) {
+            var trades = new ArrayList<TradeId>();
+            for (long ticks : new long[] {100, 900, 1000}) {
+                buy(client, "I0300", "b" + ticks, 1, ticks);
+                Request sell =
+                        Request.limit(client.listing().firstAccount() + 1, "I0300", "s" + ticks, Side.SELL, 1, ticks);
+                trades.add(client.submit(sell).join().fills().get(0).tradeId());
+            }
+            run("auction call I0300 --kind closing --seconds 600").succeeds();
+            run("auction uncross I0300").succeeds();
+            run("end-of-day").succeeds();
+
+            run("desk bust I0300 --trade " + trades.get(1)).succeeds();
+            assertThat(run("auction show I0300").succeeds()).containsPattern("none +10.00 +10.00 +none +none +0@10.00");
+            run("desk bust I0300 --trade " + trades.get(2)).succeeds();
+            assertThat(run("auction show I0300").succeeds()).containsPattern("none +1.00 +1.00 +none +none +0@1.00");
+            run("desk bust I0300 --trade " + trades.get(0)).succeeds();
+            run("upgrade --finish").succeeds();
+            assertThat(run("auction show I0300").succeeds()).containsPattern("continuous( +none){9}");
         }
     }
 

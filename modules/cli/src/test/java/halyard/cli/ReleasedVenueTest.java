@@ -87,6 +87,23 @@ class ReleasedVenueTest {
     }
 
     @Test
+    void finishingAnUpgradeRestoresTheLastPrices() throws IOException {
+        unzip(Path.of("src/test/releases/0.2.0.zip"), folder);
+        moveToFreePorts();
+        run("up").succeeds();
+
+        run("upgrade --finish").succeeds();
+
+        List<List<String>> trades = JournalCommandTest.journal("trades", "--dir", folder, "--instrument", "I0001")
+                .succeeds()
+                .lines()
+                .map(line -> List.of(line.split(",", -1)))
+                .toList();
+        String last = trades.get(trades.size() - 1).get(trades.get(0).indexOf("price"));
+        assertThat(run("auction show I0001").succeeds()).containsPattern("continuous +none +" + last);
+    }
+
+    @Test
     void aNewSymbolDoesNotGetTheBookOfOneThatTheFirstReleaseDelisted() throws IOException {
         unzip(Path.of("src/test/releases/0.1.0.zip"), folder);
         moveToFreePorts();

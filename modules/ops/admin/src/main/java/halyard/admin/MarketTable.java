@@ -45,8 +45,8 @@ final class MarketTable {
         long volume = Long.compareUnsigned(now.demand(), now.supply()) < 0 ? now.demand() : now.supply();
         var row = new ArrayList<>(List.of(
                 instrument.symbol(),
-                state.word(),
-                word(MarketPhase.of(market.phase(), market.kind())),
+                market.isDelisted() ? "delisted" : state.word(),
+                market.isDelisted() ? NONE : word(MarketPhase.of(market.phase(), market.kind())),
                 now.price() == 0 ? NONE : auction(instrument, volume, now.price()),
                 price(instrument, market.lastPrice()),
                 price(instrument, market.staticReference())));

@@ -193,6 +193,7 @@ public final class VenueOperator {
                 .change(plan -> {
                     Setting.Listing known = plan.result().listingOf(symbol);
                     if (known != null) {
+                        requireNotDelisted(Instrument.of(known));
                         return plan.list(withTerms(Instrument.of(known), symbol, tick, lot, " is listed"));
                     }
                     Instrument wanted = inFile.orElseGet(
@@ -202,6 +203,12 @@ public final class VenueOperator {
                 .result();
         rulesByShard.clear();
         return Instrument.of(Objects.requireNonNull(result.listingOf(symbol)));
+    }
+
+    private void requireNotDelisted(Instrument known) {
+        if (markets(List.of(known)).values().stream().anyMatch(MarketStatus::isDelisted)) {
+            throw new ClusterException(known.symbol() + " was delisted, and its symbol stays taken");
+        }
     }
 
     private static Setting.Listing withTerms(Instrument known, String symbol, Step tick, Step lot, String where) {

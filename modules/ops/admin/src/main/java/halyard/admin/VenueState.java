@@ -1,5 +1,7 @@
 package halyard.admin;
 
+import halyard.orders.Definitions;
+import halyard.orders.DirectoryChange;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Setting.AskedState;
@@ -53,7 +55,8 @@ final class VenueState {
     }
 
     /** The strictest state that an earlier release can have left on the whole venue, as far as one shard shows. */
-    static TradingState leftOnAll(List<Instrument> instruments, Rules rules) {
+    static TradingState leftOnAll(List<Instrument> listed, Rules rules) {
+        List<Instrument> instruments = listedBeforeUpgrade(listed, rules);
         return hasRecord(rules)
                 ? TradingState.OPEN
                 : instruments.stream()
@@ -61,6 +64,17 @@ final class VenueState {
                         .map(each -> rules.stateOf(each.id()))
                         .min(Comparator.naturalOrder())
                         .orElse(instruments.isEmpty() ? TradingState.HALTED : TradingState.OPEN);
+    }
+
+    /** The directory came with release 0.3.0. Release 0.1.0 journaled no seed, so it may have had any instrument. */
+    private static List<Instrument> listedBeforeUpgrade(List<Instrument> instruments, Rules rules) {
+        var earlier = new Definitions();
+        rules.definitions().all().stream()
+                .takeWhile(definition -> !(definition instanceof DirectoryChange))
+                .forEach(earlier::add);
+        return instruments.stream()
+                .filter(each -> !earlier.isSeeded() || earlier.listingOf(each.id()) != null)
+                .toList();
     }
 
     private static List<Setting> recordOwn(TradingState leftOnVenue, List<Instrument> instruments, Rules rules) {

@@ -5,6 +5,8 @@ import static halyard.orders.TradingState.HALTED;
 import static halyard.orders.TradingState.OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
@@ -52,6 +54,19 @@ class VenueStateTest {
     void aVenueThatAnEarlierReleaseClosedOpens() {
         leftByEarlierRelease(CANCEL_ONLY, HALTED, CANCEL_ONLY);
         byName(3, OPEN);
+
+        assertThat(forAll(OPEN)).containsExactly(OPEN, HALTED, OPEN);
+    }
+
+    @Test
+    void aListingSinceTheUpgradeDoesNotMakeTheVenueLookOpen() {
+        ALL.subList(0, 2).forEach(each -> rules.apply(each.toListing()));
+        rules.apply(new Setting.Seeded(1));
+        leftByEarlierRelease(CANCEL_ONLY, HALTED, OPEN);
+        var directory = new Directory();
+        directory.append(new DirectoryChange.Listed(ALL.get(2).toListing(), 0, false));
+        directory.changesAfter(0).forEach(rules::apply);
+        rules.apply(ALL.get(2).toListing());
 
         assertThat(forAll(OPEN)).containsExactly(OPEN, HALTED, OPEN);
     }
