@@ -29,7 +29,7 @@ class SavePoints:
                 raise
 
     def require_saved(self) -> None:
-        """For a call that has its answer. It runs again only after the save that covers it, or after that has failed."""
+        """For a call that has its answer. It runs again only once the save that covers it is done or has failed."""
         if self.on_save and self._has_ended:
             raise Refused("the client stopped before it had saved the answer")
 

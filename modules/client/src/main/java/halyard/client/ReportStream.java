@@ -232,6 +232,7 @@ final class ReportStream {
                 shard.deferred.remove().run();
             }
         }
+        savePoints.onReport(); // A receipt waits for a save, and the last may have come amid a repeat's fills.
         if (whole.step != StepKind.OFFER) { // An offer by itself answers no quote.
             onWholeAck.accept(whole);
         }

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
@@ -106,6 +107,31 @@ class HalyardClientTest {
                     .join();
 
             assertThat(atReceipt.shards().get(0).seen()).isOne();
+        }
+    }
+
+    @Test
+    void aRepeatWhoseFillsComeAfterASaveGetsItsReceipt() throws Exception {
+        var hasAcked = new AtomicBoolean();
+        loop.execute(() -> gateway.onAttempt = attempt -> {
+            gateway.ack(attempt, 1, false);
+            gateway.fill("a-1", 99, false, false);
+            gateway.onAttempt = again -> {
+                hasAcked.set(true);
+                gateway.ack(again, 1, true);
+            };
+        });
+        builder.onSave(cursors -> {
+            if (hasAcked.getAndSet(false)) {
+                loop.execute(() -> gateway.fill("a-1", 99, false, true));
+            }
+        });
+        try (HalyardClient client = builder.connect()) {
+            client.submit(order("a-1")).join();
+
+            Receipt again = client.resubmit(order("a-1")).get(5, TimeUnit.SECONDS);
+
+            assertThat(again.fills()).hasSize(1);
         }
     }
 
