@@ -21,8 +21,10 @@ final class TextClient {
     /** Each is an action's ID, and then "acked", "invalid", "unknown" or the cause of its reject. */
     final List<String> answers = new ArrayList<>();
 
+    final PortNotes port = new PortNotes();
+
     private final GatewayCore core;
-    private final Notebook notebook = new PortNotes().notebookOf(1);
+    private final Notebook notebook = port.notebookOf(1);
     private final List<String> sent = new ArrayList<>();
     private final Session session;
 

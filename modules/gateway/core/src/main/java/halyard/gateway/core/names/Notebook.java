@@ -28,7 +28,7 @@ public final class Notebook {
     Notebook(PortNotes port, PortNotes.Table ofFirm) {
         this.port = port;
         this.ofFirm = ofFirm;
-        ofClient = port.newTable();
+        ofClient = ofFirm.newOfAClient();
     }
 
     /**

@@ -2,8 +2,12 @@ package halyard.gateway.core.names;
 
 import halyard.orders.ClientId;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +15,10 @@ import org.jspecify.annotations.Nullable;
 public final class PortNotes {
     /** They only spare the primary its lookups. */
     private static final int MAX_FACTS = 32_768;
-    /** Past this, a table that has more than its {@link #SURE_NOTES} forgets its own oldest. */
-    private static final int MAX_NOTES = 131_072;
+    /** Of notes beyond their tables' sure ones. Past this, the firm that has the most of them forgets some. */
+    private static final int MAX_SURPLUS = 131_072;
+    /** Spares most notes the search for that firm. */
+    private static final int FORGOTTEN_TOGETHER = 256;
 
     private static final int SURE_NOTES = 64;
     private static final int SURE_NOTES_OF_A_FIRM = 1024;
@@ -31,16 +37,12 @@ public final class PortNotes {
 
     private final Int2ObjectHashMap<Table> byFirm = new Int2ObjectHashMap<>();
     private final ArrayDeque<RequestNote> replaced = new ArrayDeque<>();
-    private int noteCount;
+    private int surplus;
     private long lastSerial;
 
     /** For one client of a firm. Only one that notes {@linkplain Notebook#noteForItself for itself} need keep it. */
     public Notebook notebookOf(int firm) {
-        return new Notebook(this, byFirm.computeIfAbsent(firm, (int absent) -> new Table(SURE_NOTES_OF_A_FIRM)));
-    }
-
-    Table newTable() {
-        return new Table(SURE_NOTES);
+        return new Notebook(this, byFirm.computeIfAbsent(firm, (int absent) -> new Table(new Share(), SURE_NOTES_OF_A_FIRM)));
     }
 
     /** For a note that no ID leads to. */
@@ -55,6 +57,14 @@ public final class PortNotes {
         return ++lastSerial;
     }
 
+    private void makeRoom(long nowNs) {
+        Share greediest = Collections.max(byFirm.values(), Comparator.comparingInt(table -> table.share.surplus)).share;
+        Table largest = Collections.max(greediest.tablesWithSurplus, Comparator.comparingInt(Table::size));
+        for (int i = 0; i < FORGOTTEN_TOGETHER && largest.size() > largest.sureNotes; i++) {
+            largest.forgetOne(nowNs);
+        }
+    }
+
     private static <V> Map<SpelledId, V> keepingTheLatest(int count) {
         return new LinkedHashMap<>() {
             @Override
@@ -64,31 +74,51 @@ public final class PortNotes {
         };
     }
 
+    private static RequestNote oldestOf(Map<SpelledId, RequestNote> notes) {
+        return notes.values().iterator().next();
+    }
+
+    /** What one firm and its clients hold. */
+    private static final class Share {
+        final Set<Table> tablesWithSurplus = new LinkedHashSet<>();
+        int surplus;
+    }
+
     /** The latest note of each ID that has had no ack, oldest first. */
     final class Table {
-        private final Map<SpelledId, RequestNote> notes = new LinkedHashMap<>();
+        private final Map<SpelledId, RequestNote> orders = new LinkedHashMap<>();
+        private final Map<SpelledId, RequestNote> amendments = new LinkedHashMap<>();
+        private final Share share;
         private final int sureNotes;
 
-        private Table(int sureNotes) {
+        private Table(Share share, int sureNotes) {
+            this.share = share;
             this.sureNotes = sureNotes;
         }
 
+        Table newOfAClient() {
+            return new Table(share, SURE_NOTES);
+        }
+
         boolean isEmpty() {
-            return notes.isEmpty();
+            return size() == 0;
         }
 
         @Nullable
         RequestNote get(SpelledId id) {
-            return notes.get(id);
+            RequestNote order = orders.get(id);
+            return order != null ? order : amendments.get(id);
         }
 
         void put(RequestNote note) {
             retire(note.own);
-            notes.put(note.own, note);
-            if (++noteCount > MAX_NOTES && notes.size() > sureNotes) {
-                RequestNote oldest = notes.values().iterator().next();
-                take(oldest.own);
-                oldest.drop();
+            (note.isAmendment() ? amendments : orders).put(note.own, note);
+            if (size() > sureNotes) {
+                share.tablesWithSurplus.add(this);
+                share.surplus++;
+                if (++surplus > MAX_SURPLUS) {
+                    makeRoom(note.cameNs);
+                }
             }
         }
 
@@ -102,15 +132,34 @@ public final class PortNotes {
 
         @Nullable
         RequestNote take(SpelledId id) {
-            RequestNote note = notes.remove(id);
-            noteCount -= note == null ? 0 : 1;
+            RequestNote order = orders.remove(id);
+            RequestNote note = order != null ? order : amendments.remove(id);
+            if (note != null && size() >= sureNotes) {
+                share.surplus--;
+                surplus--;
+                if (size() == sureNotes) {
+                    share.tablesWithSurplus.remove(this);
+                }
+            }
             return note;
         }
 
         void clear() {
-            while (!notes.isEmpty()) {
-                retire(notes.keySet().iterator().next());
+            while (!isEmpty()) {
+                retire(oldestOf(orders.isEmpty() ? amendments : orders).own);
             }
+        }
+
+        private int size() {
+            return orders.size() + amendments.size();
+        }
+
+        /** A failed order goes first, since its ID leads to no order. */
+        private void forgetOne(long nowNs) {
+            boolean hasFailedOrder = !orders.isEmpty() && !oldestOf(orders).isBusy(nowNs);
+            RequestNote oldest = oldestOf(hasFailedOrder || amendments.isEmpty() ? orders : amendments);
+            take(oldest.own);
+            oldest.drop();
         }
     }
 }

@@ -38,7 +38,7 @@ public final class RequestNote {
     /** When it came, or {@link NameList#UNDATED} if a client has only told of it. */
     final long datedNs;
 
-    private final long cameNs;
+    final long cameNs;
 
     /** Null for a new order. */
     private @Nullable ClientId named;
@@ -324,7 +324,7 @@ public final class RequestNote {
         }
     }
 
-    private boolean isBusy(long nowNs) {
+    boolean isBusy(long nowNs) {
         return isUnanswered(nowNs) || (state != State.ACKED && holders > 0 && nowNs < busyUntilNs);
     }
 
