@@ -99,6 +99,7 @@ public final class Acks {
     }
 
     private void answer(Attempt attempt, RepeatedGroup group) {
+        context.rates().endLoan(attempt, !group.isOriginal);
         attempt.owner().repeat(shard, attempt, group);
         forgetAcked(attempt);
     }

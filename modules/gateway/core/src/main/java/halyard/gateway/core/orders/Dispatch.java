@@ -59,6 +59,7 @@ public final class Dispatch {
     }
 
     void forget(Attempt attempt) {
+        context.rates().endLoan(attempt, false);
         backlog.remove(attempt);
         table.remove(attempt);
         if (attempt.note != null) {

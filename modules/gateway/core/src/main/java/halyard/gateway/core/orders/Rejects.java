@@ -23,6 +23,7 @@ final class Rejects {
 
     /** A resubmission is looked up all the same, so that it gets its first outcome if it has one. */
     void turnAway(Attempt attempt, RejectCause cause) {
+        attempt.awaitedLoans = 0;
         ReplicaLink source = replicas.index();
         if (attempt.resubmission && source != null && dispatch.hasRoom(source)) {
             attempt.lookupCause = cause;

@@ -82,7 +82,8 @@ public final class Router {
         long expiresNs = deadline.expiryOf(action.kind);
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
-        boolean admitted = withinRate && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
+        long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
+        boolean admitted = (withinRate || awaitedLoans > 0) && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
             rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
@@ -96,6 +97,8 @@ public final class Router {
         attempt.note = note;
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
+        attempt.hasLoan = resubmission && withinRate && !urgent && context.rates().lend(session.key);
+        attempt.awaitedLoans = awaitedLoans;
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
         attempt.answerByNs = context.answerByNs(deadline);
@@ -108,6 +111,8 @@ public final class Router {
         }
         if (!admitted) {
             rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
+        } else if (!withinRate) {
+            awaitLoans(attempt);
         } else if (!route(attempt, nowNs)) {
             hold(attempt);
         }
@@ -140,6 +145,8 @@ public final class Router {
         }
         if (attempt.doubtfulEpoch != 0) {
             awaitFirstSending(attempt);
+        } else if (attempt.awaitedLoans > 0) {
+            attempt.state = Attempt.State.IN_LINE;
         } else if (attempt.state == Attempt.State.LOOKING_UP) {
             rejects.onMiss(attempt, from);
         } else if (cause == RejectCause.EPOCH_ENDED || cause == RejectCause.NO_PRIMARY) {
@@ -347,13 +354,37 @@ public final class Router {
         sessionOrderQueue.add(attempt);
     }
 
+    /** Repeats before it may give their allowance back. It is looked up meanwhile, since it needs none if it is one too. */
+    private void awaitLoans(Attempt attempt) {
+        ReplicaLink primary = replicas.primary();
+        if (primary == null || !dispatch.hasRoom(primary)) {
+            rejects.turnAway(attempt, RejectCause.RATE_LIMIT);
+        } else if (attempt.resubmission) {
+            attempt.lookupCause = RejectCause.RATE_LIMIT;
+            dispatch.send(attempt, primary, Attempt.LOOKUP);
+            sessionOrderQueue.add(attempt);
+        } else {
+            hold(attempt);
+        }
+    }
+
     private boolean leavesLine(Attempt attempt) {
         long nowNs = context.loop().nanoTime();
         if (nowNs >= attempt.expiresNs
                 || (!attempt.action.kind.isUrgent() && context.clock().busyNs() - attempt.arrivedNs > LINE_LIMIT_NS)
                 || !attempt.owner().isOpen()) {
-            rejects.turnAway(attempt, rejects.ownCause());
+            rejects.turnAway(attempt, attempt.awaitedLoans > 0 ? RejectCause.RATE_LIMIT : rejects.ownCause());
             return true;
+        }
+        if (attempt.awaitedLoans > 0) {
+            if (attempt.state == Attempt.State.LOOKING_UP || context.rates().mustAwaitLoans(attempt)) {
+                return false;
+            }
+            attempt.awaitedLoans = 0;
+            if (!rules.passes(attempt.owner())) {
+                rejects.reject(attempt, RejectCause.RATE_LIMIT);
+                return true;
+            }
         }
         return route(attempt, nowNs);
     }
