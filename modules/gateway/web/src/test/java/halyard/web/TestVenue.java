@@ -104,13 +104,17 @@ final class TestVenue implements AutoCloseable {
                 venue.gateways().get(site.ordinal()).services().get(Service.HTTP));
     }
 
+    Host host(Site site) {
+        return Objects.requireNonNull(hosts.get(site));
+    }
+
     Caller caller(Site site, int firm) {
         return new Caller(address(site), "key-" + firm);
     }
 
     /** Another server in the site, which has had no request. */
     Address newServer(Site site) {
-        return newServer(Objects.requireNonNull(hosts.get(site)));
+        return newServer(host(site));
     }
 
     /** On a gateway that has just started, and never gets a later venue file. */

@@ -1,6 +1,7 @@
 package halyard.gateway.core;
 
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.session.FairBudget;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.runtime.SharedBudget;
 import java.util.Map;
@@ -9,7 +10,11 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What all of a gateway's threads count together, so that no limit grows with its workers or protocols. */
 public final class SharedLimits {
+    public static final int MAX_ORDERS_IN_LISTS = 200_000;
+
     public final GatewaySettings settings;
+    /** The open orders in HTTP's unfinished answers. */
+    public final FairBudget ordersInLists = new FairBudget(MAX_ORDERS_IN_LISTS);
     /** Sockets that have shown a key. */
     public final FairPlaces connections;
     /** Of all cores. HTTP's outlast their connections. */

@@ -27,6 +27,7 @@ public final class Orders {
     }
 
     private final SessionContext context;
+    private final int firm;
     private final SharedCaches sharedCaches;
     private final OpenIds<Order> openIds;
     private final Map<Scope, Integer> ordersWithUnknownIds = new LinkedHashMap<>();
@@ -34,6 +35,7 @@ public final class Orders {
 
     public Orders(SessionContext context) {
         this.context = context;
+        firm = context.login().firm().id();
         sharedCaches = context.server().sharedCaches;
         openIds = sharedCaches.newOpenIds();
         for (int shard = 0; shard < context.shardCount(); shard++) {
@@ -54,14 +56,14 @@ public final class Orders {
         return order != null ? order : sharedCaches.recall(name, eraOf(name));
     }
 
-    /** The session whose order takes the gateway over its limit forgets its own oldest. */
+    /** A session whose firm has no more room forgets its own oldest. */
     void add(Order order) {
         Map<Name, Order> orders = shardOf(order.name);
-        if (sharedCaches.isOverfull() && !orders.isEmpty()) {
+        if (!sharedCaches.openOrders.hasRoomFor(firm) && !orders.isEmpty()) {
             finish(orders.values().iterator().next());
         }
         unlist(orders.put(order.name, order));
-        sharedCaches.addOpenOrders(1);
+        sharedCaches.openOrders.take(firm);
         order.byFirstId = openIds.add(order.name.id, order.name, order);
     }
 
@@ -114,11 +116,11 @@ public final class Orders {
                 sharedCaches.name(order.name.account, order.name.instrument, id), order, eraOf(order.name));
         if (order.byLaterIds == null) {
             order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
-        } else if (order.byLaterIds.size() >= MIN_LATER_IDS && sharedCaches.hasTooManyLaterIds()) {
+        } else if (order.byLaterIds.size() >= MIN_LATER_IDS && !sharedCaches.laterIds.hasRoomFor(firm)) {
             openIds.remove(order.byLaterIds.remove());
-            sharedCaches.addLaterIds(-1);
+            sharedCaches.laterIds.release(firm);
         }
-        sharedCaches.addLaterIds(1);
+        sharedCaches.laterIds.take(firm);
         order.byLaterIds.add(openIds.add(id, order.name, order));
     }
 
@@ -151,11 +153,11 @@ public final class Orders {
 
     private void unlist(@Nullable Order order) {
         if (order != null) {
-            sharedCaches.addOpenOrders(-1);
+            sharedCaches.openOrders.release(firm);
             openIds.remove(order.byFirstId);
             if (order.byLaterIds != null) {
                 order.byLaterIds.forEach(openIds::remove);
-                sharedCaches.addLaterIds(-order.byLaterIds.size());
+                order.byLaterIds.forEach(id -> sharedCaches.laterIds.release(firm));
             }
             if (order.mayLackIds) {
                 ordersWithUnknownIds.computeIfPresent(

@@ -7,7 +7,6 @@ import halyard.gateway.core.names.PortNotes;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.orders.ClientId;
-import halyard.runtime.SharedBudget;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SharedCaches {
     // An order takes about 500 bytes, so the two hold a sixth of the heap at most.
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
+    private static final int PLACES_FOR_ANY_FIRM = (int) (MAX_OPEN_ORDERS * 4 / 5);
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
 
     private record SessionId(int firm, int number, boolean dropCopy) {}
@@ -25,6 +25,10 @@ public final class SharedCaches {
     public final PortNotes notes = new PortNotes();
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
     public final FairPlaces heldReports;
+
+    public final FairPlaces openOrders;
+    /** Of open orders. Each takes about a fifth of an order's memory. */
+    public final FairPlaces laterIds;
 
     /** A resume may have given up what was remembered in an earlier era of the order's shard. */
     private record Recent(Order order, int era) {}
@@ -42,13 +46,10 @@ public final class SharedCaches {
     /** Those that have been logged out for asking for messages that were no longer kept. */
     private final Set<SessionId> lateAskers = new HashSet<>();
 
-    private final SharedBudget.Part openOrders;
-    private final SharedBudget.Part laterIds;
-
     public SharedCaches(SharedLimits limits, int workers, long seed) {
         heldReports = limits.placesOf("held FIX reports", (int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
-        openOrders = limits.partOf("open FIX orders", MAX_OPEN_ORDERS);
-        laterIds = limits.partOf("later IDs of FIX orders", MAX_OPEN_ORDERS);
+        openOrders = limits.placesOf("open FIX orders", PLACES_FOR_ANY_FIRM);
+        laterIds = limits.placesOf("later IDs of FIX orders", PLACES_FOR_ANY_FIRM);
         mostRecentNames = MAX_RECENT_NAMES / Math.max(1, workers);
         this.seed = seed;
     }
@@ -77,22 +78,5 @@ public final class SharedCaches {
 
     boolean hasAskedLate(int firm, Logon logon) {
         return lateAskers.contains(new SessionId(firm, logon.session(), logon.dropCopy()));
-    }
-
-    public void addOpenOrders(int change) {
-        openOrders.add(change);
-    }
-
-    public void addLaterIds(int change) {
-        laterIds.add(change);
-    }
-
-    /** Of open orders. Each takes about a fifth of an order's memory. */
-    public boolean hasTooManyLaterIds() {
-        return laterIds.isOver();
-    }
-
-    public boolean isOverfull() {
-        return openOrders.isOver();
     }
 }

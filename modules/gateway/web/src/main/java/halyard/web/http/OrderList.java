@@ -2,8 +2,8 @@ package halyard.web.http;
 
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.session.FairBudget;
 import halyard.orders.RejectCause;
-import halyard.runtime.SharedBudget;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Reports;
@@ -14,18 +14,20 @@ import java.util.TreeMap;
 /** Gathers a list of open orders. Nothing is sent until it is whole, since a later shard may still fail. */
 final class OrderList {
     private static final int MAX_ORDERS = 50_000;
-    static final int MAX_ORDERS_IN_ALL_LISTS = 200_000;
     private static final int RETRY_MS = 100;
 
     private final Exchange exchange;
     /** Of the orders in all unfinished lists. */
-    private final SharedBudget.Part budget;
+    private final FairBudget budget;
+
+    private final int firm;
 
     private final JsonOut json = JsonOut.of("open_orders").array("orders");
     private final Map<Integer, Long> positions = new TreeMap<>();
     private int count;
 
-    OrderList(Exchange exchange, SharedBudget.Part budget) {
+    OrderList(Exchange exchange, int firm, FairBudget budget) {
+        this.firm = firm;
         this.exchange = exchange;
         this.budget = budget;
     }
@@ -33,14 +35,14 @@ final class OrderList {
     /** Returns false once it has answered the exchange. */
     boolean add(ViewPart part, boolean last, Instruments listed) {
         count += part.orderCount;
-        budget.add(part.orderCount);
+        budget.add(firm, part.orderCount);
         if (count > MAX_ORDERS) {
             exchange.refuse(
                     HttpResponseStatus.BAD_REQUEST,
                     "there are over " + MAX_ORDERS + " orders; name an account or instrument, or use the WebSocket");
             return false;
         }
-        if (budget.free() < 0) {
+        if (budget.isOver(firm)) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             return false;
         }
@@ -65,7 +67,7 @@ final class OrderList {
     }
 
     void release() {
-        budget.add(-count);
+        budget.add(firm, -count);
         count = 0;
     }
 }

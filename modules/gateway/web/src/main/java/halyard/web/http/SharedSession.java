@@ -112,7 +112,9 @@ final class SharedSession extends QuietClient {
     }
 
     void askOpenOrders(Exchange exchange, Requests.Scope scope) {
-        queries.put(nextRequest(), new Query(exchange, null, new OrderList(exchange, sessions.listBudget)));
+        queries.put(
+                nextRequest(),
+                new Query(exchange, null, new OrderList(exchange, SessionKey.firm(key), sessions.listBudget)));
         session.queryOpenOrders(lastRequest, scope.account(), scope.instrument(), exchange.deadline);
     }
 

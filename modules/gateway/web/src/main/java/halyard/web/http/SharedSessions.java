@@ -3,9 +3,9 @@ package halyard.web.http;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.session.FairBudget;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.runtime.SharedBudget;
 import halyard.web.orders.Chains;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -18,13 +18,13 @@ final class SharedSessions {
 
     final int shardCount;
     final Chains chains;
-    final SharedBudget.Part listBudget;
+    final FairBudget listBudget;
 
     private final Int2ObjectHashMap<SharedSession> byKey = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap countByFirm = new Int2IntCounterMap(0);
 
     SharedSessions(int shardCount, Chains chains, SharedLimits limits) {
-        listBudget = limits.partOf("orders in lists", OrderList.MAX_ORDERS_IN_ALL_LISTS);
+        listBudget = limits.ordersInLists;
         this.chains = chains;
         this.shardCount = shardCount;
     }

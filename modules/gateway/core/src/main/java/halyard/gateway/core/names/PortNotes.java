@@ -42,7 +42,8 @@ public final class PortNotes {
 
     /** For one client of a firm. Only one that notes {@linkplain Notebook#noteForItself for itself} need keep it. */
     public Notebook notebookOf(int firm) {
-        return new Notebook(this, byFirm.computeIfAbsent(firm, (int absent) -> new Table(new Share(), SURE_NOTES_OF_A_FIRM)));
+        return new Notebook(
+                this, byFirm.computeIfAbsent(firm, (int absent) -> new Table(new Share(), SURE_NOTES_OF_A_FIRM)));
     }
 
     /** For a note that no ID leads to. */

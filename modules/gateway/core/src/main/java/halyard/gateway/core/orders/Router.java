@@ -83,7 +83,9 @@ public final class Router {
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
-        boolean admitted = (withinRate || awaitedLoans > 0) && isInTime(session, action, expiresNs - nowNs) && table.admits(session, urgent);
+        boolean admitted = (withinRate || awaitedLoans > 0)
+                && isInTime(session, action, expiresNs - nowNs)
+                && table.admits(session, urgent);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
             rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
@@ -97,7 +99,8 @@ public final class Router {
         attempt.note = note;
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
-        attempt.hasLoan = resubmission && withinRate && !urgent && context.rates().lend(session.key);
+        attempt.hasLoan =
+                resubmission && withinRate && !urgent && context.rates().lend(session.key);
         attempt.awaitedLoans = awaitedLoans;
         attempt.doubtfulEpoch = 0;
         attempt.arrivedNs = context.clock().busyNs();
