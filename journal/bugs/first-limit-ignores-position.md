@@ -21,7 +21,7 @@ Meanwhile its first limit is refused, since it could not hold. A default of `"no
 
 ## Cost
 
-Each side of a trade updates a row; not measured. Up to 68 MB of each shard's pages, and those rows in each checkpoint. On the day of the raise, earlier trades of firms without limits are not counted.
+Each side of a trade updates a row; not measured. Up to 68 MB of each shard's pages, and those rows in each checkpoint. A shard that was in use [begins at its next end of day](finish-invents-position.md).
 
 ## Test
 

@@ -15,6 +15,9 @@ import java.util.TreeMap;
 final class CountedFirms {
     static final int ROWS_WITHOUT_LIMITS = 1 << 20;
 
+    /** In place of the position at which the day will end. */
+    static final long NEXT_DAY = Long.MAX_VALUE;
+
     // In a checkpoint, these lie among the firms with limits.
     private static final int LAPSED_KEYS = SessionKey.MAX_FIRM + 1;
     private static final int EVERY_FIRM_KEY = 2 * LAPSED_KEYS;
@@ -32,7 +35,7 @@ final class CountedFirms {
         this.rules = rules;
     }
 
-    boolean countsEveryFirm() {
+    boolean hasLevelToCountEveryFirm() {
         return rules.featureLevel() >= FeatureLevel.COUNTED_POSITIONS;
     }
 
@@ -54,7 +57,7 @@ final class CountedFirms {
     }
 
     boolean countsNow(int firm) {
-        return isLimited(firm) || (countsEveryFirm() && !hasLapsed(firm));
+        return isLimited(firm) || (hasLevelToCountEveryFirm() && everyFirmFrom != NEXT_DAY && !hasLapsed(firm));
     }
 
     boolean countedTradeAt(int firm, long position) {
@@ -85,7 +88,7 @@ final class CountedFirms {
     void endDay(long position) {
         limitedFrom.replaceAll((firm, earlier) -> position);
         lapsed.clear();
-        if (countsEveryFirm()) {
+        if (hasLevelToCountEveryFirm()) {
             everyFirmFrom = position;
         }
     }

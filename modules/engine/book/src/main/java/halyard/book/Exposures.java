@@ -133,7 +133,7 @@ final class Exposures {
     boolean lacksRoomFor(Action action) {
 
         sumOpenOrders();
-        int withheld = firms.countsEveryFirm() ? 0 : MAX_ROWS - MAX_ROWS_BEFORE_LEVEL_7;
+        int withheld = firms.hasLevelToCountEveryFirm() ? 0 : MAX_ROWS - MAX_ROWS_BEFORE_LEVEL_7;
         return quota.isUsedUpBy(action.session, withheld)
                 && find(action.session, key(action.account, action.instrument)) == NONE;
     }

@@ -11,6 +11,7 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.agrona.DirectBuffer;
 
@@ -63,7 +64,10 @@ public final class MatchedState {
     public void raiseFeatureLevel(int level) {
         FeatureLevel.requireKnown(level);
         if (featureLevel < FeatureLevel.COUNTED_POSITIONS && level >= FeatureLevel.COUNTED_POSITIONS) {
-            books.countEveryFirmFrom(position);
+            // Half a day's trades would give a flat account a position, so books in use wait for a day's end to name
+            // the place.
+            // A checkpoint is loaded at position 0, and its books already know the place.
+            books.countEveryFirmFrom(position == 0 || sequences().isEmpty() ? position : Long.MAX_VALUE);
         }
         featureLevel = Math.max(featureLevel, level);
         books.rules().setFeatureLevel(featureLevel);
@@ -88,9 +92,6 @@ public final class MatchedState {
         raiseFeatureLevel(Batch.featureLevel(buffer, batch));
         int era = Era.of(Batch.epoch(buffer, batch));
         if (era > Era.of(journalEpoch) && featureLevel >= FeatureLevel.CUTS) {
-            var sequences = new TreeMap<Integer, Long>();
-            books.forEachSequence(sequences::put);
-            sequences.values().removeIf(sequence -> sequence == 0);
             books.rules()
                     .apply(new HistoryCut(
                             era,
@@ -98,10 +99,17 @@ public final class MatchedState {
                             position,
                             Batch.positionsInDoubt(buffer, batch),
                             journalMicros,
-                            sequences,
+                            sequences(),
                             Batch.barsOrders(buffer, batch)));
         }
         position++;
+    }
+
+    /** Of each book that has had a step. */
+    private NavigableMap<Integer, Long> sequences() {
+        var sequences = new TreeMap<Integer, Long>();
+        books.forEachSequence(sequences::put);
+        return sequences;
     }
 
     public Anchor anchor() {
