@@ -15,6 +15,7 @@ const SITES = ["north", "south", "west"];
 const GATEWAY_PATH = /^\/(north|south|west)-\d(\/.*)$/;
 
 export class ScriptedVenue {
+  delisted = "";
   /** Each listed instrument's state. */
   states = new Map([["AAA", "open"], ["BBB", "open"]]);
   /** @type {number[]} */
@@ -74,7 +75,7 @@ export class ScriptedVenue {
    */
   #answer(site, path, symbol) {
     const gateways = SITES.flatMap((each) => [1, 2].map((n) => ({ name: `${each}-${n}`, site: each, url: `${this.url}/${each}-${n}` })));
-    const statuses = [...this.states].map(([instrument, state]) => ({ instrument, state }));
+    const statuses = [...this.states].map(([instrument, state]) => ({ instrument, state, delisted: instrument === this.delisted }));
     const traded = symbol === "AAA";
     switch (path) {
       case "/api/addresses":

@@ -61,6 +61,14 @@ test("while one shard can't tell its halts, they are unknown, and another's stil
   await sees("#book-state", "state unknown");
 });
 
+test("a delisting is no halt", async () => {
+  venue.states.set("AAA", "halted");
+  await sees("#halts", "Halted: AAA");
+  venue.delisted = "AAA";
+  await sees("#book-state", "delisted");
+  assert.equal(await page.textContent("#halts"), "");
+});
+
 test("halts whose requests hang are unknown", async () => {
   venue.states.set("AAA", "halted");
   await sees("#halts", /^Halted: AAA$/);

@@ -13,7 +13,7 @@
  * @typedef {{id: number, epoch: number, primary: Site | null, replicas: Replica[]}} Shard
  * @typedef {{site: Site, shards: Shard[], roundTripMs: Partial<Record<Site, number>>}} View
  * @typedef {{instruments: {instrument: string}[], missing_shards: {shard: number}[]}} Instruments
- * @typedef {{instrument: string, state: string, phase?: string, indicative_price?: string | null, indicative_quantity?: string | null}} Status
+ * @typedef {{instrument: string, state: string, phase?: string, delisted?: boolean, indicative_price?: string | null, indicative_quantity?: string | null}} Status
  * @typedef {{statuses: Status[]}} Statuses
  * @typedef {{price: string, quantity: string, orders: number}} Level
  * @typedef {{sequence: string, bids: Level[], asks: Level[]}} Depth

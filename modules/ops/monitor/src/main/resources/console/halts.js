@@ -14,6 +14,8 @@ const MOST_NAMED = 6;
 const STATES = { halted: "Halted", cancel_only: "Cancel-only", call: "In a call" };
 /** @type {Record<string, string>} */
 const PHASES = { opening: "opening call", reopening: "reopening call", closing: "closing call", volatility: "volatility call", held: "call on hold" };
+/** @type {Set<string | undefined>} From the header's answers, since the stream of one book calls them halted. */
+const delistedSymbols = new Set();
 
 /** @param {Market[]} markets */
 export function showHalts(markets) {
@@ -25,7 +27,11 @@ export function showHalts(markets) {
   /** @param {Market} market */
   async function read({ url }) {
     const askedMs = performance.now();
-    known = describe(await get(`${url}/v1/instruments/status`));
+    /** @type {Statuses} */
+    const answer = await get(`${url}/v1/instruments/status`);
+    delistedSymbols.clear();
+    answer.statuses.filter((status) => status.delisted).forEach(({ instrument }) => delistedSymbols.add(instrument));
+    known = describe(answer);
     show(byId("halts"), known === "" ? [] : [known]);
     freshness.renew(askedMs);
   }
@@ -53,6 +59,10 @@ export function showState(markets, picked, isStreamed) {
 
   /** @param {Status} status */
   function showStatus({ state, phase = "continuous", indicative_price: price, indicative_quantity: quantity }) {
+    if (delistedSymbols.has(picked())) {
+      showPill("delisted", "quiet");
+      return;
+    }
     const words = [state === "open" && phase !== "continuous" ? "" : state.replaceAll("_", "-"), PHASES[phase] ?? "", price ? `${quantity} at ${price}` : ""];
     showPill(words.filter((word) => word !== "").join(" · "), state !== "open" ? "bad" : phase === "continuous" ? "quiet" : "warn");
   }
@@ -92,6 +102,9 @@ function describe({ statuses }) {
 }
 
 /** @param {Status} status */
-function headingOf({ state, phase = "continuous" }) {
+function headingOf({ state, phase = "continuous", delisted }) {
+  if (delisted) {
+    return "delisted";
+  }
   return state === "open" && phase !== "continuous" ? "call" : state;
 }

@@ -99,6 +99,13 @@ public final class Action {
         }
     }
 
+    /** For a shard before {@link FeatureLevel#IDENTIFIED_CALLS}, where an auction order is for any call. */
+    public void dropAuctionKind() {
+        if (hasTerms) {
+            terms.auctionKind = null;
+        }
+    }
+
     public void clearTerms() {
         hasTerms = false;
     }

@@ -41,6 +41,7 @@ final class ControlCodec {
     private static final int NOTICE = 0x71;
     private static final int FIRM_REQUEST = 0x72;
     private static final int COMMAND_STEP = 0x76;
+    private static final int DELISTED = 0x77;
 
     private static final TradingState[] STATES = TradingState.values();
 
@@ -114,6 +115,7 @@ final class ControlCodec {
                     int era = in.readVarInt();
                     yield era == 0 ? HistoryCut.readFields(in) : new Reopening(era);
                 }
+                case DELISTED -> new Delisted(in.readVarInt());
                 case LEVEL_RAISE -> new LevelRaise(in.readVarInt());
                 case REVOCATION -> new Revocation(in.readWord(Long.BYTES));
                 case ACCESS ->
@@ -194,6 +196,8 @@ final class ControlCodec {
             change.writeFields(out);
         } else if (setting instanceof DirectoryFence fence) {
             write(out, DIRECTORY_FENCE, fence.era());
+        } else if (setting instanceof Delisted) {
+            write(out, DELISTED, setting.subject());
         } else if (setting instanceof LevelRaise raise) {
             write(out, LEVEL_RAISE, raise.level());
         } else if (setting instanceof HistoryCut cut) {

@@ -3,6 +3,7 @@ package halyard.orders;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ public final class Definitions extends Catalogue {
     private final Directory directory = new Directory();
     private final AccessHistory access = new AccessHistory();
     private final HistoryCuts cuts = new HistoryCuts();
+    private final IntHashSet delisted = new IntHashSet();
 
     private Setting.@Nullable Seeded seeded;
     private int raisedLevel = FeatureLevel.OLDEST_PEER;
@@ -38,6 +40,9 @@ public final class Definitions extends Catalogue {
         }
         if (definition instanceof Setting.Access change) {
             return access.admits(change);
+        }
+        if (definition instanceof Delisted) {
+            return !isDelisted(definition.subject());
         }
         if (definition instanceof LevelRaise raise) {
             return raise.level() > raisedLevel;
@@ -73,6 +78,8 @@ public final class Definitions extends Catalogue {
             cuts.add(cut);
         } else if (definition instanceof Reopening) {
             cuts.reopen();
+        } else if (definition instanceof Delisted) {
+            delisted.add(definition.subject());
         } else if (definition instanceof LevelRaise raise) {
             raisedLevel = raise.level();
         } else {
@@ -99,6 +106,11 @@ public final class Definitions extends Catalogue {
     /** For reading only. */
     public HistoryCuts cuts() {
         return cuts;
+    }
+
+    /** Always false before {@link FeatureLevel#DEFINED_DELISTINGS}. */
+    public boolean isDelisted(int instrument) {
+        return delisted.contains(instrument);
     }
 
     /** Whether the shard has taken all of a venue file's definitions. */

@@ -34,6 +34,9 @@ public final class FeatureLevel {
     /** An operator's commands put a book's prices right from the history. */
     public static final int CORRECTED_PRICES = 7;
 
+    /** A delisting leaves a {@link Delisted}. */
+    public static final int DEFINED_DELISTINGS = 7;
+
     /** When the books' clock steps back, their timers move with it. */
     public static final int SHIFTED_TIMERS = 7;
 

@@ -30,6 +30,7 @@ public final class OrderTerms {
     private static final int EXPIRES = 16;
     private static final int AUCTION_ONLY = 32;
     private static final int QUOTE = 64;
+    private static final int HAS_AUCTION_KIND = 128;
 
     /** The only term that a replace may have. Without it, a parked stop keeps its own. */
     public long stopPrice = NO_STOP;
@@ -41,6 +42,12 @@ public final class OrderTerms {
     public SelfTradeMode selfTrade = SelfTradeMode.CANCEL_INCOMING;
     /** The order is taken only in a call, and the uncross cancels what is left of it. */
     public boolean auctionOnly;
+
+    /**
+     * The kind of call that a new auction order is for, or null for any, from {@link FeatureLevel#IDENTIFIED_CALLS}. The order needn't
+     * keep it, since a call of another kind cancels the order.
+     */
+    public @Nullable CallKind auctionKind;
 
     /**
      * An order is one side of its account's quote. An action is a new that sets both sides: its own price and quantity are the
@@ -65,12 +72,18 @@ public final class OrderTerms {
         return stopPrice != NO_STOP;
     }
 
+    /** A reopening is an opening too. */
+    public boolean suit(CallKind call) {
+        return auctionKind == null || (auctionKind == CallKind.CLOSING) == (call == CallKind.CLOSING);
+    }
+
     public void clear() {
         stopPrice = NO_STOP;
         peak = NO_PEAK;
         expiresMicros = NEVER;
         selfTrade = SelfTradeMode.CANCEL_INCOMING;
         auctionOnly = false;
+        auctionKind = null;
         quote = false;
         offerPrice = 0;
         offerQuantity = 0;
@@ -82,6 +95,7 @@ public final class OrderTerms {
         expiresMicros = other.expiresMicros;
         selfTrade = other.selfTrade;
         auctionOnly = other.auctionOnly;
+        auctionKind = other.auctionKind;
         quote = other.quote;
         offerPrice = other.offerPrice;
         offerQuantity = other.offerQuantity;
@@ -93,7 +107,11 @@ public final class OrderTerms {
                 | (peak != NO_PEAK ? HAS_PEAK : 0)
                 | (expiresMicros != NEVER ? EXPIRES : 0)
                 | (auctionOnly ? AUCTION_ONLY : 0)
-                | (quote ? QUOTE : 0));
+                | (quote ? QUOTE : 0)
+                | (auctionKind != null ? HAS_AUCTION_KIND : 0));
+        if (auctionKind != null) {
+            out.writeByte(auctionKind.ordinal());
+        }
         if (hasStop()) {
             out.writeVarLong(stopPrice);
         }
@@ -111,9 +129,10 @@ public final class OrderTerms {
 
     void read(ByteReader in) {
         int bits = in.readByte();
-        if (bits >= 2 * QUOTE) {
+        if ((bits & (HAS_AUCTION_KIND | AUCTION_ONLY)) == HAS_AUCTION_KIND) {
             throw new MalformedDataException("an order has an unknown term");
         }
+        auctionKind = (bits & HAS_AUCTION_KIND) != 0 ? ByteReader.constant(CallKind.values(), in.readByte()) : null;
         selfTrade = MODES[bits & MODE_MASK];
         stopPrice = (bits & HAS_STOP) != 0 ? in.readVarLong() : NO_STOP;
         peak = (bits & HAS_PEAK) != 0 ? in.readVarLong() : NO_PEAK;

@@ -40,6 +40,7 @@ public sealed interface Setting extends Control {
                     Revocation,
                     HistoryCut,
                     Reopening,
+                    Delisted,
                     LevelRaise {
         @Override
         default boolean isDefault() {

@@ -121,7 +121,10 @@ final class Refusals {
 
     private @Nullable Outcome byTerms(Market market, long book, Action action) {
         OrderTerms asked = action.terms();
-        if (market.isInCall() ? !action.mayStayOpen() || action.timeInForce.isPostOnly() : asked.auctionOnly) {
+        boolean suitsPhase = market.isInCall()
+                ? action.mayStayOpen() && !action.timeInForce.isPostOnly() && asked.suit(market.callKind())
+                : !asked.auctionOnly;
+        if (!suitsPhase) {
             return Outcome.REFUSED_PHASE;
         }
         if (asked.expiresMicros <= markets.nowMicros()) {

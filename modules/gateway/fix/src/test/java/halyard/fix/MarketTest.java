@@ -65,6 +65,8 @@ class MarketTest extends SharedVenue {
             stock.await("35=f|326=21|625=OPENING");
             stock.send(order("auction", 1, symbol, "buy", "1", "1") + "|59=2");
             stock.await("11=auction|150=0");
+            stock.send(order("at-the-close", 1, symbol, "buy", "1", "1") + "|59=7");
+            stock.await("11=at-the-close|150=8");
             venue().operator().journal(List.of(new MarketControl.Uncross(idOf(symbol))));
             stock.await("11=auction|150=4|20016=END_OF_AUCTION");
             stock.await("11=gtd|150=C|39=C|126=" + soon);

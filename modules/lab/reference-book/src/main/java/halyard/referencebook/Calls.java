@@ -189,7 +189,7 @@ final class Calls {
         market.publish(new Step.PhaseChange(market.instrument, market.sequence(), phase(), kind(), market.state()));
     }
 
-    private CallKind kind() {
+    CallKind kind() {
         return request == null ? CallKind.REOPENING : request.kind();
     }
 

@@ -136,7 +136,7 @@ public final class Market {
     private void act(Action action, OrderTerms terms) {
         Instructions instructions = Instructions.of(action.timeInForce, terms);
         RestingOrder named = action.hasRef() ? orders.named(action.account, action.refId) : null;
-        Decision refusal = refusals.of(action, instructions, named);
+        Decision refusal = refusals.of(action, terms, instructions, named);
         consequences.takeAndNote(Cause.ACTION, rules().decide(action, instructions, nextSequence(), named, refusal));
         consequences.run();
     }

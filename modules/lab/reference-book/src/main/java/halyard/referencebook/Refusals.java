@@ -17,13 +17,13 @@ final class Refusals {
     }
 
     @Nullable
-    Decision of(Action action, Instructions instructions, @Nullable RestingOrder named) {
+    Decision of(Action action, OrderTerms terms, Instructions instructions, @Nullable RestingOrder named) {
         Decision byControls = byControls(action);
         if (byControls != null || action.kind.isUrgent()) {
             return byControls;
         }
         if (action.kind == ActionKind.NEW) {
-            return ofNew(action, instructions);
+            return ofNew(action, terms, instructions);
         }
         return named == null ? null : ofReplace(action, instructions, named);
     }
@@ -53,8 +53,8 @@ final class Refusals {
                 : Decision.of(market.shard.settings.refusal(action));
     }
 
-    private @Nullable Decision ofNew(Action action, Instructions instructions) {
-        if (!MatchingRules.suitsPhase(action, instructions, market.isInCall())) {
+    private @Nullable Decision ofNew(Action action, OrderTerms terms, Instructions instructions) {
+        if (!MatchingRules.suitsPhase(action, instructions, market.isInCall()) || !terms.suit(market.calls.kind())) {
             return Decision.REFUSED_PHASE;
         }
         if (instructions.expiresMicros() <= market.nowMicros()) {

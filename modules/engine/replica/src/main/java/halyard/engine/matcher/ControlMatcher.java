@@ -6,6 +6,8 @@ import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.CommandStep;
 import halyard.orders.Control;
+import halyard.orders.Delisted;
+import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
@@ -73,6 +75,7 @@ final class ControlMatcher {
             state.ticksInFlight--;
         }
         if (delists && control instanceof MarketControl.Delist delist) {
+            defineIfDelisted(delist.instrument(), state);
             sweep(state, CancelCause.DELISTING, NO_SESSION, MassCancel.ofFirm(delist.instrument(), VENUE));
         } else if (!wasBlocked
                 && control instanceof MarketControl.BlockAccount block
@@ -102,6 +105,7 @@ final class ControlMatcher {
         } else if (control instanceof LevelRaise raise) {
             rules.apply(raise);
             state.raiseFeatureLevel(raise.level());
+            rules.restricted().sorted().forEach(instrument -> defineIfDelisted(instrument, state));
         } else if (control instanceof Control.TrailsRestored) {
             state.hasAllTrails = true;
         } else if (control instanceof Setting.DayEnd end) {
@@ -129,6 +133,12 @@ final class ControlMatcher {
             MassCancel request = MassCancel.ofSession(SessionKey.number(first), 0, VENUE);
             state.sweeps.add(Sweep.start(state.position, CancelCause.DISCONNECT, first, request, state.books)
                     .withOtherSessions(guarded));
+        }
+    }
+
+    private static void defineIfDelisted(int instrument, MatchedState state) {
+        if (state.featureLevel() >= FeatureLevel.DEFINED_DELISTINGS && state.books.isDelisted(instrument)) {
+            state.books.rules().apply(new Delisted(instrument));
         }
     }
 

@@ -1,6 +1,7 @@
 package halyard.engine.matcher;
 
 import halyard.orders.Definitions;
+import halyard.orders.Delisted;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
 import halyard.orders.DirectoryFence;
@@ -72,7 +73,7 @@ public final class SeedCheck {
         var news = new ArrayList<Setting>();
         boolean continuesCopy = false;
         for (Setting setting : offered) {
-            if (setting instanceof Reopening || setting instanceof LevelRaise) {
+            if (setting instanceof Reopening || setting instanceof LevelRaise || setting instanceof Delisted) {
                 continue; // That is for operators.
             }
             if (setting instanceof DirectoryFence fence

@@ -3,6 +3,7 @@ package halyard.engine.sequencer;
 import halyard.engine.Replies;
 import halyard.orders.CommandStep;
 import halyard.orders.Control;
+import halyard.orders.Delisted;
 import halyard.orders.DirectoryChange;
 import halyard.orders.FirmRequest;
 import halyard.orders.HistoryCut;
@@ -287,6 +288,10 @@ public final class Controls {
     private void requireValidSetting(Setting setting) {
         if (setting instanceof Setting.Guard) {
             throw new IllegalArgumentException("only a session itself asks for cancel-on-disconnect");
+        }
+
+        if (setting instanceof Delisted) {
+            throw new IllegalArgumentException("only a delisting marks an instrument as delisted");
         }
 
         if (setting instanceof HistoryCut) {

@@ -8,6 +8,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.Setting;
@@ -235,6 +236,9 @@ public final class Sequencer {
             write(new Setting.Guard(action.session, attempt.graceMs), Action.MAX_ENCODED_LENGTH);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
+        if (replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS) {
+            action.dropAuctionKind();
+        }
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);

@@ -336,6 +336,10 @@ public final class GatewayCore implements Duty {
         return directory.mayBeOf(firm, account);
     }
 
+    public boolean isDelisted(int instrument) {
+        return definitionsOf(shardOf(instrument).index).isDelisted(instrument);
+    }
+
     public Shard shardOf(int instrument) {
         return shards[Sharding.shardOf(instrument, shards.length)];
     }

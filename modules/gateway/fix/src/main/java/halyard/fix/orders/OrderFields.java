@@ -7,6 +7,7 @@ import halyard.fix.wire.Malformed;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CallKind;
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.TimeInForce;
@@ -20,6 +21,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
+import java.util.Map;
 import java.util.regex.Pattern;
 
 /** Reads what an order or a replace asks for. It throws {@link Malformed} or {@link Invalid}. */
@@ -31,7 +33,7 @@ public final class OrderFields {
     public static final char STOP_LIMIT = '4';
     // Values of TimeInForce.
     public static final char GOOD_TILL_DATE = '6';
-    private static final String FOR_AN_AUCTION = "27";
+    private static final Map<Character, CallKind> FOR_AN_AUCTION = Map.of('2', CallKind.OPENING, '7', CallKind.CLOSING);
 
     // What FIX doesn't allow gets a Reject. What only the venue doesn't allow is refused as an order.
     private static final String ORD_TYPES_OF_FIX = "123456789ABCDEFGHIJKLMP";
@@ -104,7 +106,8 @@ public final class OrderFields {
         char life = Fields.has(message, Tag.TIME_IN_FORCE)
                 ? Fields.required(message, Tag.TIME_IN_FORCE).charAt(0)
                 : '1';
-        terms.auctionOnly = FOR_AN_AUCTION.indexOf(life) >= 0;
+        terms.auctionKind = FOR_AN_AUCTION.get(life);
+        terms.auctionOnly = terms.auctionKind != null;
         terms.expiresMicros = expiry(message, life == GOOD_TILL_DATE);
         return terms;
     }

@@ -32,7 +32,7 @@ public final class Outcomes {
             case REFUSED_BLOCKED -> "the firm is blocked, or the account is";
             case REFUSED_TOO_LARGE -> "the quantity is over the instrument's limit";
             case REFUSED_PRICE_BAND -> "the price, or the best on the other side, is outside the band";
-            case REFUSED_PHASE -> "orders must be able to rest in a call; auction orders need one";
+            case REFUSED_PHASE -> "orders must be able to rest in a call; auction orders need one of their kind";
             case REFUSED_EXPIRED -> "its expiry has passed";
             case REFUSED_STOP_PRICE -> "the last price has reached StopPx, or the order is not parked";
             case REFUSED_FROZEN -> "the account's protection has tripped";

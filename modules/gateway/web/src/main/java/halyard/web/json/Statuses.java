@@ -7,6 +7,7 @@ import halyard.orders.StatusChange;
 import halyard.venue.Instrument;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Writes instruments' trading status, and its changes. */
@@ -15,7 +16,10 @@ public final class Statuses {
 
     /** Adds the field {@code statuses}. */
     public static JsonOut list(
-            JsonOut out, List<InstrumentStatus> statuses, IntFunction<@Nullable Instrument> listing) {
+            JsonOut out,
+            List<InstrumentStatus> statuses,
+            IntFunction<@Nullable Instrument> listing,
+            IntPredicate isDelisted) {
         out.array("statuses");
         for (InstrumentStatus status : statuses) {
             Instrument instrument = listing.apply(status.instrument());
@@ -24,6 +28,9 @@ public final class Statuses {
                         .text("instrument", instrument.symbol())
                         .name("state", status.state())
                         .name("phase", status.phase());
+                if (isDelisted.test(instrument.id())) {
+                    out.flag("delisted", true);
+                }
                 limits(out, status, instrument).end();
             }
         }

@@ -283,7 +283,7 @@ final class SocketSession implements Client {
         if (wantsStatus) {
             JsonOut out =
                     JsonOut.of("snapshot_statuses").integer("shard", shard).wide("position", position);
-            connection.send(Statuses.list(out, restricted, this::withStatus));
+            connection.send(Statuses.list(out, restricted, this::withStatus, core::isDelisted));
         }
     }
 

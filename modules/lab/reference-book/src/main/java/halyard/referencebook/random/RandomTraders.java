@@ -2,6 +2,7 @@ package halyard.referencebook.random;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.OrderTerms;
 import halyard.orders.SelfTradeMode;
@@ -59,6 +60,7 @@ final class RandomTraders {
         } else if (draw.oneIn(inCall ? 4 : 50, Feature.AUCTIONS)) {
             action.timeInForce = TimeInForce.GTC;
             terms.auctionOnly = true;
+            terms.auctionKind = draw.oneIn(3) ? draw.oneOf(CallKind.values()) : null;
         } else {
             action.timeInForce = draw.oneOf(TimeInForce.values());
             mayBeMarket = !action.timeInForce.isPostOnly();

@@ -4,6 +4,7 @@ import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
@@ -51,6 +52,9 @@ public final class ReplicaRequests extends LinkRequests {
     private long fencesSeen;
     private DirectoryMark heeded = DirectoryMark.START;
     private boolean hasToldHeeded;
+
+    /** The highest {@link FeatureLevel} that its release knows, by its last status. */
+    int levelOfReplica = FeatureLevel.OLDEST_PEER;
 
     ReplicaRequests(Loop loop, EventFilter eventFilter) {
         this.loop = loop;
@@ -134,6 +138,9 @@ public final class ReplicaRequests extends LinkRequests {
         }
         if (batch.isEmpty()) {
             loop.wake(); // This turn's flush may be over.
+        }
+        if (levelOfReplica < FeatureLevel.IDENTIFIED_CALLS) {
+            attempt.action.dropAuctionKind();
         }
         batch.add(attempt, nowNs, fencesSeen);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
