@@ -193,6 +193,23 @@ class ChangedVenueFileTest {
                 .contains(",operator,key_revoked,"));
     }
 
+    @Test
+    @Order(8)
+    void theConsoleNamesTheGatewaysOfTheLatestFile() throws IOException {
+        var gateways = cluster.venue().gateways();
+        var moved = gateways.get(1).services().get(Service.MONITOR);
+        var request = HttpRequest.newBuilder(
+                URI.create("http://" + gateways.get(0).services().get(Service.MONITOR) + "/api/addresses"));
+        HttpClient client = HttpClient.newHttpClient();
+
+        Files.writeString(file, original.replace(String.valueOf(moved), "127.0.0.1:9"));
+
+        await(() -> client.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString())
+                .join()
+                .body()
+                .contains("127.0.0.1:9\""));
+    }
+
     private static int statusWith(String key) {
         return HttpClient.newHttpClient()
                 .sendAsync(request("/v1/orders", key).build(), HttpResponse.BodyHandlers.discarding())

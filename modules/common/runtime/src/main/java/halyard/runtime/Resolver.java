@@ -56,6 +56,7 @@ final class Resolver {
         if (!name.asked) {
             name.asked = true;
             THREADS.execute(() -> {
+                CorePlan.joinShared();
                 InetAddress found = lookUp.apply(host);
                 loop.execute(() -> answer(name, found));
             });

@@ -87,6 +87,8 @@ class ViewersTest extends VenueTest {
                 .sendAsync(request, HttpResponse.BodyHandlers.ofLines())
                 .join();
         assertThat(response.headers().firstValue("content-type")).contains("text/event-stream");
+        assertThat(response.headers().firstValue("transfer-encoding")).contains("chunked");
+        assertThat(response.headers().firstValue("x-accel-buffering")).contains("no");
         try (var lines = response.body()) {
             assertThat(lines.filter(line -> line.startsWith("data: {\"type\":\"market_depth"))
                             .limit(2)

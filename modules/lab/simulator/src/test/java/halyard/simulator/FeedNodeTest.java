@@ -6,6 +6,7 @@ import halyard.adapter.feed.FeedKeeper;
 import halyard.adapter.feed.FeedService;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.feed.FeedHub;
@@ -20,12 +21,14 @@ import halyard.runtime.Loop;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Subscribers of feed nodes in South, of which the second follows the first. */
 final class FeedNodeTest {
     private static final long MS = 1_000_000;
+    private static final int CUT_OFF_ZONE = 4;
     private static final Address RELAY = new Address("first", 1);
 
     private final FakeWorld world = new FakeWorld(7);
@@ -105,6 +108,42 @@ final class FeedNodeTest {
         assertThat(subscriber.heard).isEqualTo(updates(6, 20));
     }
 
+    @Test
+    void andWhenThatNodeReachesNoEngine() {
+        sell(1, 5);
+        Stream.of(Site.values()).forEach(site -> world.network().cut(CUT_OFF_ZONE, site.ordinal()));
+        var relay = new Address("cut-off", 1);
+        new FeedNode("cut-off", CUT_OFF_ZONE, relay, null).hub.countViewers(1);
+        var follower = new FeedNode("second", CUT_OFF_ZONE + 1, null, relay);
+        follower.subscribe(List.of());
+
+        world.runFor(15_000 * MS);
+        long sent = follower.hub.sent();
+
+        assertThat(follower.subscribe(List.of()).orders).hasSize(5);
+        assertThat(follower.hub.sent()).isGreaterThan(sent);
+    }
+
+    @Test
+    @KnownBug("feed-from-now-starts-early")
+    void aFeedFromNowHasNothingThatWasAckedBefore() {
+        FakeLoop loop = world.newLoop("far", Site.WEST.ordinal());
+        GatewayCore far = newCore(Site.WEST, loop);
+        loop.start(self -> far);
+        sell(1, 1);
+        world.runFor(2000 * MS);
+        var subscriber = new Onlooker();
+        Session session = logOn(far, 0, subscriber);
+        world.runFor(500 * MS);
+
+        world.after(20 * MS, () -> session.subscribe(1, new int[] {1}, List.of(), false));
+        sell(1, 1);
+        sell(1, 1);
+        world.runFor(2000 * MS);
+
+        assertThat(subscriber.heard).isEqualTo(updates(3, 3));
+    }
+
     private static List<String> updates(int from, int to) {
         return IntStream.rangeClosed(from, to)
                 .mapToObj(sequence -> "update 1:" + sequence)
@@ -142,12 +181,16 @@ final class FeedNodeTest {
         final GatewayCore worker;
 
         FeedNode(String name, @Nullable Address relay, @Nullable Address upstream) {
-            keeper = world.newLoop(name, Site.SOUTH.ordinal());
+            this(name, Site.SOUTH.ordinal(), relay, upstream);
+        }
+
+        FeedNode(String name, int zone, @Nullable Address relay, @Nullable Address upstream) {
+            keeper = world.newLoop(name, zone);
             keeper.start(loop -> new FeedKeeper(
                     new FeedService(hub, 1, null, relay, upstream), loop, () -> newCore(Site.SOUTH, loop)));
             hub.startKeeper(() -> keeper);
             hub.trades.want();
-            FakeLoop loop = world.newLoop(name + "-worker", Site.SOUTH.ordinal());
+            FakeLoop loop = world.newLoop(name + "-worker", zone);
             worker = newCore(Site.SOUTH, loop);
             worker.feeds.use(hub);
             loop.start(self -> worker);

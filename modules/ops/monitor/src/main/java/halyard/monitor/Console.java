@@ -53,7 +53,7 @@ final class Console {
     }
 
     private final Host host;
-    /** As it was at the start, like every address that the node uses. */
+    /** As of one request, since nodes may be added. */
     private final Venue venue;
 
     private Console(Host host) {
@@ -67,19 +67,23 @@ final class Console {
                 IntStream.range(0, console.venue.shardCount()).boxed().toList();
         var watch = new ReplicaWatch(console.venue, host.site(), shards, List.of(Site.values()), loop);
         long startedMs = loop.wallMicros() / 1000;
-        Addresses addresses = console.addresses();
-        List<String> origins = new ArrayList<>(addresses.consoles);
-        addresses.markets.forEach(market -> origins.add(market.url));
-        origins.addAll(addresses.streams);
-        ConsoleFiles.serve(routes, origins);
-        routes.open("/api/addresses", reply -> reply.accept(json(addresses)));
-        routes.forOperators("/api/layout", reply -> reply.accept(json(console.layout())));
+        ConsoleFiles.serve(routes, () -> new Console(host).origins());
+        routes.open("/api/addresses", reply -> reply.accept(json(new Console(host).addresses())));
+        routes.forOperators("/api/layout", reply -> reply.accept(json(new Console(host).layout())));
         routes.forOperators(
                 "/api/traffic",
                 reply -> reply.accept(
                         json(new Reading(startedMs, loop.nanoTime() / 1_000_000, Traffic.read(host.meters())))));
         routes.forOperators("/api/view", reply -> watch.look(seen -> reply.accept(json(console.view(seen)))));
         return watch;
+    }
+
+    private List<String> origins() {
+        Addresses addresses = addresses();
+        List<String> origins = new ArrayList<>(addresses.consoles);
+        addresses.markets.forEach(market -> origins.add(market.url));
+        origins.addAll(addresses.streams);
+        return origins;
     }
 
     private Addresses addresses() {

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 
 /** The console's page, from the jar. It holds nothing of the venue, so it needs no key. */
 final class ConsoleFiles {
@@ -30,12 +31,14 @@ final class ConsoleFiles {
     private ConsoleFiles() {}
 
     /** The browser is told to run only these scripts, and to talk only to this node and the given origins. */
-    static void serve(Routes routes, List<String> origins) {
+    static void serve(Routes routes, Supplier<List<String>> origins) {
         String policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; base-uri 'none';"
                 + " form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script';"
-                + " connect-src 'self' " + String.join(" ", origins);
+                + " connect-src 'self' ";
         routes.open(
-                "/", reply -> reply.accept(read("index.html", "text/html").with("Content-Security-Policy", policy)));
+                "/",
+                reply -> reply.accept(read("index.html", "text/html")
+                        .with("Content-Security-Policy", policy + String.join(" ", origins.get()))));
         serveFile(routes, "console.css", "text/css");
         serveFile(routes, "icon.svg", "image/svg+xml");
         SCRIPTS.forEach(script -> serveFile(routes, script + ".js", "text/javascript"));

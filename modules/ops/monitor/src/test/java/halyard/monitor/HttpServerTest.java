@@ -38,7 +38,7 @@ class HttpServerTest {
             throw new IllegalStateException("a bug");
         });
         routes.forOperators("/private", reply -> reply.accept(Reply.text(HttpResponseStatus.OK, "secret")));
-        ConsoleFiles.serve(routes, List.of("http://other:1"));
+        ConsoleFiles.serve(routes, () -> List.of("http://other:1"));
         loop.mute();
         loop.start(started -> {
             loop.sockets().listenForClients(new Address("127.0.0.1", port), new HttpServer(routes, loop)::accept);

@@ -28,6 +28,7 @@ import org.agrona.DirectBuffer;
 /** Takes the whole feed from another feed node's {@link RelayServer}. It ends once that node fails it. */
 final class RelaySource implements FeedSource, LinkHandler {
     private static final long PATIENCE_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final int CHECKS_FOR_A_SNAPSHOT = 4;
     private static final RelayFrame[] KINDS = RelayFrame.values();
     private static final Side[] SIDES = Side.values();
 
@@ -43,6 +44,7 @@ final class RelaySource implements FeedSource, LinkHandler {
     private final long[] owed;
 
     private long checkNs;
+    private int checksWithoutSnapshot;
     private boolean hasHeard;
     private boolean hasEnded;
 
@@ -65,11 +67,15 @@ final class RelaySource implements FeedSource, LinkHandler {
         checkNs = core.awakeNs() + PATIENCE_NS;
         hasEnded |= !hasHeard;
         hasHeard = false;
+        boolean awaitsSnapshot = false;
         for (int shard = 0; shard < positions.length; shard++) {
+            awaitsSnapshot |= positions[shard] == Session.NO_POSITION && core.canReach(shard);
             hasEnded |= positions[shard] < owed[shard];
             owed[shard] =
                     positions[shard] == Session.NO_POSITION ? Session.NO_POSITION : core.shards[shard].streamPosition();
         }
+        checksWithoutSnapshot = awaitsSnapshot ? checksWithoutSnapshot + 1 : 0;
+        hasEnded |= checksWithoutSnapshot >= CHECKS_FOR_A_SNAPSHOT;
     }
 
     @Override
@@ -133,6 +139,7 @@ final class RelaySource implements FeedSource, LinkHandler {
     }
 
     private void readSnapshot() {
+        checksWithoutSnapshot = 0;
         part.shard = in.readVarInt();
         part.position = in.readVarLong();
         part.era = in.readVarInt();

@@ -242,7 +242,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
     /** An unsent batch is dropped with its cursor, so the next connection brings it. */
     private void close(Closing cause, String reason) {
         sendLine(JsonOut.of("close").name("cause", cause).text("reason", reason));
-        peer.close();
+        Exchange.endEndlessAnswer(peer);
     }
 
     private void sendLine(JsonOut message) {

@@ -48,7 +48,7 @@ final class EventStream implements Peer.Protocol, Viewer.Output {
     @Override
     public void close(Closing cause, String reason) {
         send(JsonOut.of("close").name("cause", cause).text("reason", reason).finish());
-        peer.close();
+        Exchange.endEndlessAnswer(peer);
     }
 
     @Override

@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /** One request and its answer. The first answer counts. */
@@ -131,12 +132,22 @@ final class Exchange implements Reply {
     boolean beginEndlessAnswer(CharSequence contentType) {
         headers.add(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
-                .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE);
+                .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
+                .add("x-accel-buffering", "no");
+        // Clients and proxies pass a chunk on at once, where they would wait to fill a buffer.
+        if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+            headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
+        }
         peer().write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers), HEAD_BYTES);
         if (request.method().equals(HttpMethod.HEAD)) {
             peer().close();
         }
         return peer().isOpen();
+    }
+
+    static void endEndlessAnswer(Peer peer) {
+        peer.write(LastHttpContent.EMPTY_LAST_CONTENT, 0);
+        peer.close();
     }
 
     /** The header counts whole seconds, and 0 would invite a loop without a pause. */
