@@ -1,5 +1,6 @@
 package halyard.simulator.text;
 
+import halyard.fakeruntime.FakeLoop;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import java.util.HashMap;
@@ -27,7 +28,11 @@ final class HeardStream {
     private final long askedNs;
     private final long heardBeforeLogon;
     private final Set<String> names = new LinkedHashSet<>();
+    private final List<FakeLoop> witnesses;
     private long acceptedNs = Long.MAX_VALUE;
+
+    /** Every clock that could date the logon was lost before the first report. See journal/session-records.md. */
+    private boolean cannotBeDated;
 
     /** Make it before the logon is sent. */
     HeardStream(TextVenue venue, String client, int shard, Start start) {
@@ -37,6 +42,7 @@ final class HeardStream {
         this.start = start;
         askedNs = venue.world.nowNs();
         heardBeforeLogon = venue.heardThrough(shard);
+        witnesses = venue.witnesses.of(shard, heardBeforeLogon);
     }
 
     static List<HeardStream> ofEachShard(TextVenue venue, String client, Start start) {
@@ -51,6 +57,9 @@ final class HeardStream {
 
     /** Returns whether it is new. */
     boolean add(String name) {
+        if (names.isEmpty()) {
+            cannotBeDated = !witnesses.isEmpty() && witnesses.stream().noneMatch(FakeLoop::isAlive);
+        }
         return names.add(name);
     }
 
@@ -78,7 +87,7 @@ final class HeardStream {
                     },
                     () -> this + " never had " + report.name() + " of " + report.cause());
             venue.findings.require(
-                    start != Start.NOW || report.cause().position() > heardBeforeLogon,
+                    start != Start.NOW || cannotBeDated || report.cause().position() > heardBeforeLogon,
                     Promise.NO_EARLY_START,
                     () -> this + " had " + report.name() + " of " + report.cause() + ", though position "
                             + heardBeforeLogon + " was reported before its logon");
