@@ -63,7 +63,7 @@ final class Crowd implements Scenario.Script {
             card.atMost(when + "rejected after the first second, %", later.rejectedPercent(), 0.1);
             card.show(when + "p99 after the first second, ms", Scorecard.p99(later));
         }
-        card.atMost("orders that cancel-on-disconnect took", (double) ordersCancelled, 0);
+        card.requireNone("orders that cancel-on-disconnect took", ordersCancelled);
     }
 
     private long calmUntilNs() {

@@ -75,11 +75,7 @@ final class FirstIds {
     }
 
     void requireRemembered(Trial trial, String when, Site site) {
-        int remembered = countRemembered(site);
-        trial.card.atLeast("first outcomes " + when, remembered, COUNT);
-        if (remembered < COUNT) {
-            trial.fail("resubmitted IDs did not get their first outcomes " + when);
-        }
+        trial.card.requireAll("first outcomes " + when, countRemembered(site), COUNT);
     }
 
     /** Resubmits them all in one site, and counts those that get their first outcome, marked as a repeat. */

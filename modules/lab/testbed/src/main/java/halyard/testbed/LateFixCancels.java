@@ -54,7 +54,7 @@ final class LateFixCancels implements Scenario.Script {
         }
         long answeredNs = System.nanoTime();
         trial.card.atMost("sending took, ms", (sentNs.join() - startNs) / 1e6, SLOWEST_STORM_MS);
-        trial.card.atMost("cancels not told the order's status", CANCELS - refused.size(), 0);
+        trial.card.requireNone("cancels not told the order's status", CANCELS - refused.size());
         trial.card.atMost("the last answer took, ms", (answeredNs - sentNs.join()) / 1e6, ANSWER_LIMIT_MS);
     }
 

@@ -45,7 +45,7 @@ record PartitionedPrimary(Trial trial, ScenarioSize size) implements Scenario.Sc
                 Scorecard.worst(outages.each(outage -> Objects.requireNonNull(
                                 outage.whole(report).latency().get(Site.NORTH))
                         .max())));
-        card.atMost("streams with a gap", (double) report.health().faultyStreams(), 0);
+        card.requireNone("streams with a gap", report.health().faultyStreams());
         card.show("rejected outside the takeovers, %", outages.rejectedPercentOutsideTakeovers(report));
     }
 

@@ -48,7 +48,7 @@ final class Pipelining implements Scenario.Script {
                 card.show(stage + ": sent a second", (double) outcome.sent() / size.seconds());
                 card.show(stage + ": acked a second", (double) outcome.acked() / size.seconds());
                 card.show(stage + ": ended unknown", (double) outcome.unknown());
-                card.atMost(stage + ": without an answer", (double) outcome.unanswered(), 0);
+                card.requireNone(stage + ": without an answer", outcome.unanswered());
                 card.atMost(stage + ": slowest answer, ms", outcome.longestMs(), ANSWER_LIMIT_MS);
             }
         });

@@ -13,6 +13,28 @@ final class Scorecard {
 
     private final List<String> notes = new ArrayList<>();
     private final List<String> rows = new ArrayList<>();
+    private final List<String> failures = new ArrayList<>();
+
+    /** The required figures that missed. */
+    List<String> failures() {
+        return List.copyOf(failures);
+    }
+
+    /** For a count of losses or wrong answers, which no slow machine excuses. */
+    void requireNone(String figure, long count) {
+        atMost(figure, (double) count, 0);
+        if (count > 0) {
+            failures.add(figure + ": " + count);
+        }
+    }
+
+    /** For a count of things that must all have survived. */
+    void requireAll(String figure, long count, long all) {
+        atLeast(figure, (double) count, (double) all);
+        if (count < all) {
+            failures.add(figure + ": only " + count + " of " + all);
+        }
+    }
 
     void atMost(String figure, double value, double target) {
         judge(figure, value, "<= " + number(target), value <= target);

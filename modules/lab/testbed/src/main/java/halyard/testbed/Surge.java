@@ -97,7 +97,7 @@ final class Surge implements Scenario.Script {
         card.atMost("overload: p99 of rejects, ms", Scorecard.p99(over.rejectLatency()), 5);
         card.judgeCancels("overload", over);
         memory.judge(card, "overload");
-        card.atMost("overload: rows without an answer", (double) report.unresolved(), 0);
+        card.requireNone("overload: rows without an answer", report.unresolved());
         card.atMost(
                 "p99 from 1 s to 2 s after it, ms",
                 Scorecard.p99(secondFrom(report, endNs + Trial.SECOND_NS)),

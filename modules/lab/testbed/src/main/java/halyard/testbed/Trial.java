@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the scenarios share: a new cluster, loads one after another, and the check of their records at the end. */
@@ -318,7 +319,7 @@ final class Trial {
     }
 
     List<String> problems() {
-        return List.copyOf(problems);
+        return Stream.concat(problems.stream(), card.failures().stream()).toList();
     }
 
     /** Checks the records, tells the result and returns the problems. */

@@ -164,8 +164,8 @@ final class TwoSitesLost implements Scenario.Script {
         if (lost.stream().map(CompletableFuture::join).anyMatch(Receipt::repeat)) {
             trial.fail("an order that West never had was taken for a repeat");
         }
-        trial.card.atLeast("the firm's acks that stood", places.size(), ORDERS_ON_EACH_SIDE_OF_THE_CUT);
-        trial.card.atLeast("those that it was told were void", lost.size(), ORDERS_ON_EACH_SIDE_OF_THE_CUT);
+        trial.card.requireAll("the firm's acks that stood", places.size(), ORDERS_ON_EACH_SIDE_OF_THE_CUT);
+        trial.card.requireAll("those that it was told were void", lost.size(), ORDERS_ON_EACH_SIDE_OF_THE_CUT);
     }
 
     private Receipt receiptOf(Request order) {

@@ -17,6 +17,7 @@ import java.io.StringReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,9 +29,22 @@ import org.xml.sax.InputSource;
 class ScenarioPartsTest {
     private static final long MS = 1_000_000;
 
+    private final Scorecard card = new Scorecard();
+
+    @Test
+    void aLossFailsTheScenarioAndASlowFigureDoesNot() {
+        card.atMost("p99", 11, 10);
+        card.requireNone("gaps", 0);
+        card.requireAll("first outcomes", 200, 200);
+        assertThat(card.failures()).isEmpty();
+
+        card.requireNone("swept orders", 1);
+        card.requireAll("acks that stood", 199, 200);
+        assertThat(card.failures()).containsExactly("swept orders: 1", "acks that stood: only 199 of 200");
+    }
+
     @Test
     void aFigureThatWasNotMeasuredMissesItsTarget() {
-        Scorecard card = new Scorecard();
         card.atMost("median", Scorecard.median(new double[] {400, 100, 200, 300}), 250);
         card.atMost("worst", Scorecard.worst(new double[] {400, 100}), 250);
         card.atMost("none", Scorecard.median(new double[0]), 250);
@@ -161,7 +175,6 @@ class ScenarioPartsTest {
     void noClaimAboutAnEmptyWindowIsMet() {
         Latency none = new Latency(0, 0, 0, 0, 0);
         var empty = new Window(MS, MS, 0, 0, 0, Map.of(), Map.of(), none, 0, 0, none, none, none, none, 0, 0);
-        var card = new Scorecard();
 
         card.atMost("rejected", empty.rejectedPercent(), 0.1);
         card.atMost("median", Scorecard.median(new double[] {1, 2, Scorecard.p99(empty)}), 10);
