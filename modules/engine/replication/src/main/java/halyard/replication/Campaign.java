@@ -177,6 +177,9 @@ final class Campaign {
 
     /** Two sound replicas, or all three, or the two that an operator has allowed. */
     private boolean isQuorum(int peerMask, int soundPeers) {
+        if (self.hasUnusedWaiver()) {
+            return isWaived(peerMask); // Its epoch begins an era, which only a stored override may do.
+        }
         if (soundPeers + (self.isSound() ? 1 : 0) >= 2) {
             return true;
         }
@@ -217,7 +220,7 @@ final class Campaign {
             }
         }
         if (isQuorum(voters, sound)) {
-            boolean forced = sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters);
+            boolean forced = self.hasUnusedWaiver() || (sound + (self.isSound() ? 1 : 0) < 2 && isWaived(voters));
             if (forced) {
                 self.enterIncarnation(self.epoch);
             }
