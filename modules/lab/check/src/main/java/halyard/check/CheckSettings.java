@@ -1,6 +1,7 @@
 package halyard.check;
 
 import java.time.Duration;
+import java.util.Set;
 
 /**
  * How to check.
@@ -12,12 +13,12 @@ import java.time.Duration;
  * @param memoryBytes how much sorted evidence to keep on the heap; the rest goes to a temporary file beside the record
  */
 public record CheckSettings(
-        Duration answerLimit, boolean wholeHistory, MarketUse marketUse, int threads, long memoryBytes) {
+        Duration answerLimit, boolean wholeHistory, MarketUse marketUse, Set<Allowance> allowances, int threads, long memoryBytes) {
     /** As promised. The links and a busy client get nothing on top. */
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
     /** For a small record of all that a simulated venue was sent. */
     public static final CheckSettings SIMULATION =
-            new CheckSettings(ANSWER_LIMIT, true, MarketUse.AS_RECORDED, 1, Long.MAX_VALUE);
+            new CheckSettings(ANSWER_LIMIT, true, MarketUse.AS_RECORDED, Set.of(), 1, Long.MAX_VALUE);
 
     private static final long HEAP_PER_THREAD = 128L << 20;
     /** More add memory and no speed, since the busiest instrument is one thread's work. */
@@ -40,19 +41,28 @@ public record CheckSettings(
                 ANSWER_LIMIT,
                 false,
                 MarketUse.AS_RECORDED,
+                Set.of(),
                 (int) Math.max(1, threads),
                 Math.min(MAX_MEMORY_BYTES, runtime.maxMemory() / 8));
     }
 
     public CheckSettings withAnswerLimit(Duration limit) {
-        return new CheckSettings(limit, wholeHistory, marketUse, threads, memoryBytes);
+        return new CheckSettings(limit, wholeHistory, marketUse, allowances, threads, memoryBytes);
     }
 
     public CheckSettings withWholeHistory(boolean whole) {
-        return new CheckSettings(answerLimit, whole, marketUse, threads, memoryBytes);
+        return new CheckSettings(answerLimit, whole, marketUse, allowances, threads, memoryBytes);
     }
 
     public CheckSettings withMarketUse(MarketUse use) {
-        return new CheckSettings(answerLimit, wholeHistory, use, threads, memoryBytes);
+        return new CheckSettings(answerLimit, wholeHistory, use, allowances, threads, memoryBytes);
+    }
+
+    public CheckSettings allowing(Set<Allowance> allowed) {
+        return new CheckSettings(answerLimit, wholeHistory, marketUse, Set.copyOf(allowed), threads, memoryBytes);
+    }
+
+    boolean allows(Allowance allowance) {
+        return allowances.contains(allowance);
     }
 }

@@ -98,8 +98,8 @@ final class ConnectionAudit {
 
     void onAttempt(Attempt attempt) {
         attempt.action.session = session;
-        if (attempt.action.hasTerms() && !evidence.hasMarket) {
-            evidence.hasMarket = true;
+        if (attempt.action.hasTerms()) {
+            evidence.onMarketUse(attempt.action.instrument);
         }
         answers.onAttempt(attempt);
     }

@@ -50,6 +50,21 @@ final class Evidence {
                 || (settings.marketUse() == MarketUse.AS_RECORDED && !hasMarket && !hasBust);
     }
 
+    /** Whether an order that is known only from the feed may have terms. It is settled once the first pass is over. */
+    boolean mayHideOrdersOn(int instrument) {
+        return settings.marketUse() == MarketUse.ANY
+                || (settings.marketUse() == MarketUse.AS_RECORDED && newsOf(instrument).hasMarket);
+    }
+
+    /** The record shows a call, or an order with terms. */
+    void onMarketUse(int instrument) {
+        MarketNews ofInstrument = newsOf(instrument);
+        if (!ofInstrument.hasMarket) {
+            ofInstrument.hasMarket = true;
+            hasMarket = true;
+        }
+    }
+
     MarketNews newsOf(int instrument) {
         return news.computeIfAbsent(instrument, first -> new MarketNews());
     }
@@ -60,7 +75,7 @@ final class Evidence {
         }
         newsOf(instrument).statusesByPosition.put(position, status);
         if (status.phase().isCall()) {
-            hasMarket = true;
+            onMarketUse(instrument);
         }
     }
 

@@ -172,10 +172,15 @@ final class Explanation {
             case REFUSED_FROZEN -> ack.isOfQuote();
             case REFUSED_EXPIRED -> action.terms().expiresMicros != OrderTerms.NEVER;
             case REFUSED_STOP_PRICE -> action.terms().hasStop() || (named != null && named.isParked());
-            case REFUSED_RISK, REFUSED_TOO_MANY -> market.mayHaveLimits() && !ack.kind.isUrgent();
+            case REFUSED_RISK -> market.mayHaveRiskLimits() && !ack.kind.isUrgent();
+            case REFUSED_TOO_MANY -> (market.mayHaveRiskLimits() || mayHaveTerms(named)) && !ack.kind.isUrgent();
             default -> ack.outcome.isByRule() && !ack.kind.isUrgent();
         };
         return isPossible ? ack.outcome : null;
+    }
+
+    private boolean mayHaveTerms(@Nullable RestingOrder named) {
+        return action.hasTerms() || (named != null && named.instructions().peak() != OrderTerms.NO_PEAK);
     }
 
     /** An order's public name is the sequence number of its new. Only the venue can name one side of a quote. */

@@ -89,6 +89,9 @@ final class FillAudit {
         due.forEach(cut -> orders.put(cut.order().id(), cut.order()));
         for (SeenAck cut : step.cuts) {
             RestingOrder order = orders.get(cut.orderId);
+            if (order != null && KnownBook.isAnonymous(order)) {
+                continue; // Only what the feed shows of it is known.
+            }
             if (order == null
                     || order.open() != cut.openQuantity
                     || order.filled() != cut.filledQuantity

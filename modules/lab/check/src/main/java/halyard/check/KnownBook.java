@@ -34,10 +34,19 @@ final class KnownBook {
     /** Whether every step since the first has been explained, so that nothing is hidden from the record. */
     boolean isWhole;
 
+    /** The sequence number of the latest busted trade whose parties are unknown. */
+    long lastUnknownTradeBusted;
+
     final ParkedStops stops = new ParkedStops();
 
     /** The known orders that the feed doesn't have. */
     private final LongHashSet hidden = new LongHashSet();
+
+    /** The record's orders that may be open off the feed, though they are no longer followed. */
+    private final LongHashSet outOfSight = new LongHashSet();
+
+    private final LongHashSet anonymousQuotes = new LongHashSet();
+    private final long snapshotSequence;
 
     /** Order IDs, by {@link #quoteKey}. */
     private final Long2LongHashMap quotes = new Long2LongHashMap(0);
@@ -46,6 +55,7 @@ final class KnownBook {
 
     KnownBook(long sequence, List<SnapshotOrder> snapshot) {
         isWhole = sequence == 0;
+        snapshotSequence = sequence;
         for (SnapshotOrder order : snapshot) {
             put(new RestingOrder(
                     order.orderId(),
@@ -94,7 +104,7 @@ final class KnownBook {
     /** Applies the events of a step that has no ruling, and returns each maker as its trade left it. */
     List<RestingOrder> follow(long sequence, List<FeedEvent> events, boolean inCall, boolean plainFlow)
             throws ImpossibleEventException {
-        forgetWhatIsHidden();
+        isWhole = false;
         var makers = new ArrayList<RestingOrder>(0);
         RestingOrder removed = null;
         for (FeedEvent event : events) {
@@ -181,13 +191,32 @@ final class KnownBook {
         return orders.queue(side).stream().filter(RestingOrder::isPublic).iterator();
     }
 
-    /** A step that nothing explains may have changed any of it. */
-    private void forgetWhatIsHidden() {
-        isWhole = false;
-        if (!hidden.isEmpty()) {
-            List.copyOf(hidden)
-                    .forEach(id -> put(Objects.requireNonNull(find(id)).withOpen(0)));
+    /** Whether an order that isn't in this book may be open all the same. */
+    boolean hasLostSightOf(long orderId) {
+        return orderId <= snapshotSequence || outOfSight.contains(orderId);
+    }
+
+    boolean mayBeAnonymousQuote(long orderId) {
+        return anonymousQuotes.contains(orderId) || (orderId > 0 && orderId <= snapshotSequence);
+    }
+
+    void onUnexplainedQuote(long orderId) {
+        anonymousQuotes.add(orderId);
+    }
+
+    /** Stops following an order, unless the feed has it. */
+    void loseSightOf(long orderId) {
+        outOfSight.add(orderId);
+        if (hidden.contains(orderId)) {
+            put(Objects.requireNonNull(find(orderId)).withOpen(0));
         }
+    }
+
+    /** The known orders that the feed doesn't have. */
+    List<RestingOrder> hiddenOrders() {
+        return hidden.isEmpty()
+                ? List.of()
+                : hidden.stream().map(id -> Objects.requireNonNull(find(id))).toList();
     }
 
     private void put(RestingOrder order) {
@@ -253,6 +282,9 @@ final class KnownBook {
             throw new ImpossibleEventException(event, "names no resting order");
         }
         boolean staysKnown = !inCall && order.instructions().peak() == OrderTerms.NO_PEAK;
+        if (!staysKnown && order.instructions().quote()) {
+            onUnexplainedQuote(order.id());
+        }
         return staysKnown
                 ? order
                 : new RestingOrder(

@@ -10,6 +10,7 @@ import halyard.referencebook.Ruling;
 import halyard.referencebook.Uncross;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -19,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows one instrument's phase, and checks the steps that the venue takes by itself: uncrosses, triggers, expiries and busts. */
 final class MarketAudit {
+    /** How far the books' clock may be ahead of a stamp after a takeover, and after a clock was set back. */
+    private static final long SKEW_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+    private static final long CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private final Evidence evidence;
     private final MarketNews news;
 
@@ -30,6 +36,7 @@ final class MarketAudit {
 
     private MarketNews.Status atEnd = MarketNews.Status.TRADING;
     private @Nullable Uncross uncross;
+    private @Nullable Sighting lastTrade;
     private long position;
     private long lastPrice;
     private boolean inCall;
@@ -55,9 +62,8 @@ final class MarketAudit {
         return evidence.hasMarket;
     }
 
-    /** Whether a risk limit, or one on the number of orders with terms, may refuse an order. */
-    boolean mayHaveLimits() {
-        return !evidence.isPlainFlow();
+    boolean mayHaveRiskLimits() {
+        return evidence.settings.allows(Allowance.RISK_LIMITS);
     }
 
     boolean isInCall() {
@@ -133,8 +139,12 @@ final class MarketAudit {
         Ruling ruling = bust == null
                 ? null
                 : toBust.getOrDefault(bust.tradeSequence(), Optional.empty()).orElse(null);
-        if (bust == null || book == null || ruling == null) {
+        if (bust == null || book == null) {
             return bust != null;
+        }
+        if (ruling == null) {
+            book.lastUnknownTradeBusted = Math.max(book.lastUnknownTradeBusted, bust.tradeSequence());
+            return true;
         }
         Ruling.Trade trade =
                 bust.fillIndex() >= 0 && bust.fillIndex() < ruling.trades().size()
@@ -169,17 +179,57 @@ final class MarketAudit {
         if (fault != null) {
             evidence.findings.report(Promise.RIGHT, ack == null ? survivor : ack, fault);
         }
-        if (highest > 0 && evidence.hasMarket && (atEnd.isOpen() || !endsCall)) {
-            book.stops.takeTriggered(lowest, highest).forEach(stop -> dueStops.add(stop.id()));
-        }
+        reachStops(book, survivor, lowest, highest);
         if (!toBust.isEmpty()) {
             toBust.replace(step.sequence, Optional.of(ruling));
         }
     }
 
-    /** Nothing explains the step, so it may have been any of the triggers that were due. */
-    void onUnexplained() {
+    /** Nothing explains the step. A stop still waits, and is due once reached, if the record would show any change to it. */
+    void onUnexplained(KnownBook book, Step step, Sighting survivor, List<FeedEvent> feed) {
+        SeenAck ack = step.ack();
+        if (ack != null) {
+            book.loseSightOf(ack.orderId);
+            if (ack.isOfQuote()) {
+                book.onUnexplainedQuote(ack.orderId);
+            }
+        }
+        boolean mayAmendAStop = ack == null
+                && feed.isEmpty()
+                && (evidence.settings.allows(Allowance.SHARED_STOPS)
+                        || evidence.inDoubt.getOrDefault(step.instrument, 0L) > 0);
+        for (RestingOrder order : book.hiddenOrders()) {
+            RestingOrder.Owner owner = order.owner();
+            if (mayAmendAStop
+                    || !order.isParked()
+                    || !evidence.coverage.covers(owner.session(), owner.account(), survivor.stamp)) {
+                book.loseSightOf(order.id());
+            }
+        }
+        dueStops.removeIf(id -> book.stops.find(id) == null);
+        LongSummaryStatistics prices = feed.stream()
+                .filter(event -> event.kind() == FeedEventCode.TRADE)
+                .mapToLong(FeedEvent::price)
+                .summaryStatistics();
+        reachStops(book, survivor, prices.getMin(), prices.getMax());
+    }
+
+    void onBookLost() {
         dueStops.clear();
+    }
+
+    /** The instrument has no further step up to this position. */
+    void onEnd(long lastPosition) {
+        if (lastTrade != null && !dueStops.isEmpty() && position <= lastPosition) {
+            evidence.findings.report(Promise.RIGHT, lastTrade, "is not followed by the triggers of orders " + dueStops);
+        }
+    }
+
+    private void reachStops(KnownBook book, Sighting trade, long lowest, long highest) {
+        if (highest > 0 && evidence.hasMarket && (atEnd.isOpen() || !endsCall)) {
+            lastTrade = trade;
+            book.stops.takeTriggered(lowest, highest).forEach(stop -> dueStops.add(stop.id()));
+        }
     }
 
     private @Nullable String faultOf(KnownBook book, SeenAck ack, RestingOrder order) {
@@ -189,13 +239,15 @@ final class MarketAudit {
             return isNext || (wasDue && !book.isWhole) ? null : "is not the next stop that a trade has reached";
         }
         boolean fits = switch (ack.cancelCause) {
-            // The books' clock may be up to a minute ahead of a stamp.
-            case EXPIRY -> order.instructions().expiresMicros() - ack.stamp.timeMicros <= TimeUnit.MINUTES.toMicros(1);
+            case EXPIRY ->
+                order.instructions().expiresMicros() - ack.stamp.timeMicros
+                        <= (evidence.settings.allows(Allowance.CLOCK_STEPS) ? CLOCK_STEP_MICROS : SKEW_MICROS);
             case END_OF_AUCTION -> order.instructions().auctionOnly();
             case PROTECTION -> order.instructions().quote();
             default -> true;
         };
-        return fits || KnownBook.isAnonymous(order) ? null : "has a cause that doesn't suit " + order.instructions();
+        boolean hasUnknownTerms = order.owner().session() == KnownBook.NOBODY.session();
+        return fits || hasUnknownTerms ? null : "has a cause that doesn't suit " + order.instructions();
     }
 
     private static boolean endsMarketOrder(@Nullable SeenAck ack, Ruling ruling) {

@@ -28,6 +28,9 @@ final class MarketNews {
     final NavigableMap<Long, Status> statusesByPosition = new ConcurrentSkipListMap<>();
     final Map<Long, SeenBust> bustsBySequence = new ConcurrentHashMap<>();
 
+    /** Whether the record shows a call here, or an order with terms. */
+    volatile boolean hasMarket;
+
     Status statusAfter(long position) {
         Map.Entry<Long, Status> latest = statusesByPosition.isEmpty() ? null : statusesByPosition.floorEntry(position);
         return latest == null ? Status.TRADING : latest.getValue();

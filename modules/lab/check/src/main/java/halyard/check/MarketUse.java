@@ -1,6 +1,6 @@
 package halyard.check;
 
-/** Whether anything may be put down to orders with terms, calls, risk limits or an operator's desk. */
+/** Whether anything may be put down to orders with terms, or to calls. */
 public enum MarketUse {
     /** The venue is known to have had none, whatever its feed claims. */
     NONE,

@@ -36,14 +36,16 @@ final class Replay {
                         "a snapshot of instrument " + instrument + " at sequence " + sequence + " has " + difference);
             }
         } else {
-            book = snapshot;
+            setBook(snapshot);
             sequence = snapshotSequence;
         }
     }
 
     /** Takes a step whose messages agree with {@code survivor}, and that has one ack at most. Returns whether it is of a kind that has none. */
     boolean onAction(Step step, Sighting survivor, boolean everyIdIsKnown) {
-        book = sequence == step.sequence - 1 ? book : null;
+        if (sequence != step.sequence - 1) {
+            setBook(null);
+        }
         sequence = step.sequence;
         sweeps.onAction(step, survivor.stamp.position, book);
         market.beginStep(step, survivor);
@@ -64,8 +66,10 @@ final class Replay {
         } else {
             AckedAction acked = step.acked.get(0);
             var explanation = new Explanation(book, market, step, events, everyIdIsKnown);
-            boolean mayBeHidden =
-                    !evidence.isPlainFlow() && !book.isWhole && (evidence.hasMarket || showsNewPeak(events));
+            boolean mayBeHidden = explanation.rulings.isEmpty()
+                    && evidence.mayHideOrdersOn(instrument)
+                    && (evidence.hasMarket || showsNewPeak(events))
+                    && HiddenOrders.mayExplain(book, step, events);
             findings.count(verdictOn(acked, explanation, mayBeHidden));
             if (acked.sentHere()) {
                 ruling = explanation.rulings.size() == 1 ? explanation.rulings.get(0) : null;
@@ -101,6 +105,7 @@ final class Replay {
     void onEnd(long lastSequence, long position) {
         if (lastSequence == sequence) {
             sweeps.passTo(position + 1, true, book);
+            market.onEnd(position);
         }
     }
 
@@ -145,16 +150,24 @@ final class Replay {
             market.onRuling(book, step, survivor, ruling);
             return makers;
         }
-        market.onUnexplained();
         if (book != null && events != null) {
+            market.onUnexplained(book, step, survivor, events);
             try {
                 return book.follow(
-                        sequence, events, market.isInCall() || market.mayInterrupt(), evidence.isPlainFlow());
+                        sequence,
+                        events,
+                        market.isInCall() || market.mayInterrupt(),
+                        !evidence.mayHideOrdersOn(instrument));
             } catch (KnownBook.ImpossibleEventException e) {
                 findings.report(Promise.RIGHT, survivor, "is impossible: " + e.getMessage());
             }
         }
-        book = null;
+        setBook(null);
         return null;
+    }
+
+    private void setBook(@Nullable KnownBook other) {
+        book = other;
+        market.onBookLost();
     }
 }

@@ -38,9 +38,7 @@ final class SweepAudit {
         sequence = step.sequence;
         if (!step.acked.isEmpty()) {
             followDayOrders(step, step.acked.get(0));
-            if (evidence.settings.wholeHistory()) {
-                requireCause(step.acked.get(0).ack());
-            }
+            requireCause(step.acked.get(0).ack());
         }
     }
 
@@ -94,16 +92,19 @@ final class SweepAudit {
     }
 
     private void requireCause(SeenAck ack) {
+        boolean mayBeAnothers = !evidence.settings.wholeHistory();
         boolean asked = switch (ack.cancelCause) {
             case MASS_CANCEL ->
-                running.stream()
+                mayBeAnothers || running.stream()
                                 .anyMatch(sweep -> sweep.done.asked().isOwner(ack.account, ack.session)
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
-            case DISCONNECT -> evidence.massCancels.isGuarded(ack.account, ack.session);
+            case OPERATOR -> evidence.settings.allows(Allowance.DESK_CANCELS);
+            case DELISTING -> evidence.settings.allows(Allowance.DELISTINGS);
+            case DISCONNECT -> mayBeAnothers || evidence.massCancels.isGuarded(ack.account, ack.session);
             case NONE, BLOCK, END_OF_DAY -> true;
             case SELF_TRADE, REQUOTE -> false;
-            default -> !evidence.isPlainFlow();
+            default -> mayBeAnothers || !evidence.isPlainFlow();
         };
         if (!asked) {
             evidence.findings.report(Promise.RIGHT, ack, "cancels an order that nothing asked to be cancelled");

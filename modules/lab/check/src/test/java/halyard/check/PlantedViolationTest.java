@@ -12,6 +12,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Side;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each test plants one violation in a clean run, and expects it under exactly the right promises. */
@@ -489,7 +490,7 @@ class PlantedViolationTest {
         assertBroken(wording, promise);
         assertThat(venue.check(ANY_FLOW.withMarketUse(MarketUse.AS_RECORDED)).violations())
                 .isNotEmpty();
-        assertThat(venue.check(ANY_FLOW).violations()).isEmpty();
+        assertThat(venue.check(ANY_FLOW.allowing(Set.of(Allowance.RISK_LIMITS))).violations()).isEmpty();
     }
 
     private void assertBroken(String wording, Promise... promises) {

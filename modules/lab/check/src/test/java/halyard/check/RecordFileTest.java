@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,7 @@ class RecordFileTest {
         Path record = write(venue, folder);
 
         CheckResult result =
-                Checker.check(record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, MarketUse.NONE, 4, 0));
+                Checker.check(record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, MarketUse.NONE, Set.of(), 4, 0));
 
         assertThat(result.passed()).isFalse();
         assertThat(result.count(Verdict.VERIFIED)).isGreaterThan(50_000);

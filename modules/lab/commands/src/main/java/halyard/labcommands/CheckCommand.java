@@ -3,11 +3,14 @@ package halyard.labcommands;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
+import halyard.check.Allowance;
 import halyard.check.MarketUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +41,16 @@ public final class CheckCommand implements Callable<Integer> {
 
     @Option(
             names = "--unrecorded-market",
-            description =
-                    "The flow was plain, but the venue had risk limits, desk commands or others' stops and icebergs.")
+            description = "Other clients had stops and icebergs. By itself, it also allows all that --allow can.")
     boolean hasUnrecordedMarket;
+
+    @Option(
+            names = "--allow",
+            split = ",",
+            paramLabel = "WHAT",
+            description = "What the venue had that no record shows: risk_limits, desk_cancels, delistings,"
+                    + " clock_steps or shared_stops.")
+    Set<Allowance> allowances = EnumSet.noneOf(Allowance.class);
 
     @Spec
     @Nullable
@@ -53,6 +63,7 @@ public final class CheckCommand implements Callable<Integer> {
                 CheckSettings.standard()
                         .withAnswerLimit(Duration.ofMillis(answerLimitMs))
                         .withWholeHistory(wholeHistory)
+                        .allowing(hasUnrecordedMarket && allowances.isEmpty() ? EnumSet.allOf(Allowance.class) : allowances)
                         .withMarketUse(hasUnrecordedMarket ? MarketUse.ANY : MarketUse.AS_RECORDED));
         Objects.requireNonNull(spec).commandLine().getOut().println(result);
         return result.passed() && result.hasActivity() ? 0 : 1;

@@ -11,7 +11,9 @@ import halyard.orders.MarketControl;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.TradingState;
+import halyard.check.Allowance;
 import java.util.ArrayList;
+import java.util.Set;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -19,6 +21,10 @@ import org.agrona.collections.MutableInteger;
 
 /** An operator's calls, corridors, risk limits, protection, cancels and busts, all among the faults. */
 final class RandomMarket {
+    /** {@link StepAudit} judges these, from the history. */
+    static final Set<Allowance> UNRECORDED =
+            Set.of(Allowance.RISK_LIMITS, Allowance.DESK_CANCELS, Allowance.DELISTINGS, Allowance.CLOCK_STEPS);
+
     private static final int FIRM = 1;
     private static final long MS_MICROS = 1000;
 

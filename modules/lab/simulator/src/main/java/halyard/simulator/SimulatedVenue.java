@@ -288,7 +288,9 @@ final class SimulatedVenue {
         }
         record.close();
         CheckResult result = Checker.check(
-                record, CheckSettings.SIMULATION.withMarketUse(hasMarket ? MarketUse.ANY : MarketUse.NONE));
+                record, hasMarket
+                        ? CheckSettings.SIMULATION.withMarketUse(MarketUse.ANY).allowing(RandomMarket.UNRECORDED)
+                        : CheckSettings.SIMULATION.withMarketUse(MarketUse.NONE));
         if (!result.passed()) {
             throw new SimulationFailure(result.violations().toString());
         }

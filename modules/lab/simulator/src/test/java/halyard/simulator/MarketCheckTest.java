@@ -19,7 +19,11 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.check.Allowance;
+import halyard.orders.ActionKind;
+import java.util.EnumSet;
 import java.util.List;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A number in one request is changed after it has been recorded, so that the venue seems to break that term's rule. */
 final class MarketCheckTest extends MarketScenario {
+    private static final CheckSettings AMONG_OTHERS = CheckSettings.SIMULATION.withWholeHistory(false);
+
     private final RecordWriter record = RecordWriter.inMemory();
 
     @ParameterizedTest
@@ -40,12 +46,7 @@ final class MarketCheckTest extends MarketScenario {
         "2222, 2223, or its feed update is wrong"
     })
     void checkFindsWhatTheVenueDidOtherwise(long sent, long taken, @Nullable String fault) {
-        var session = new ReportLog(
-                venue,
-                Site.NORTH,
-                1,
-                Cursors.NONE,
-                loop -> record.recorderFor(new Changer(loop, sent, taken)).clientLoop());
+        ReportLog session = recorded(sent, taken);
         command(new MarketControl.StartCall(1, CallKind.OPENING, MINUTE_MICROS, TradingState.OPEN, false));
         Action quote = buy(5, "quote", 0, 0);
         quote.setQuote(900, 1, 1100, 2222);
@@ -57,16 +58,8 @@ final class MarketCheckTest extends MarketScenario {
                 with(buy(3, "far", 1, 1020), terms -> terms.stopPrice = 1008));
         command(new MarketControl.Uncross(1));
         session.send(buy(4, "last", 1, 1));
-        run(300);
-        record.close();
 
-        List<Violation> violations =
-                Checker.check(record, CheckSettings.SIMULATION).violations();
-        if (fault == null) {
-            assertThat(violations).isEmpty();
-        } else {
-            assertThat(violations).singleElement().asString().contains(fault);
-        }
+        assertFinds(fault, CheckSettings.SIMULATION);
     }
 
     @Test
@@ -89,6 +82,92 @@ final class MarketCheckTest extends MarketScenario {
         record.close();
 
         assertThat(Checker.check(record, CheckSettings.SIMULATION).violations()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0, 0, ",
+        "901, 890, or its feed update is wrong",
+        "1010, 3, or its feed update is wrong",
+        "3333, 3000, or its feed update is wrong",
+        "1006, 1005, or its feed update is wrong",
+        "902, 1004, or its feed update is wrong"
+    })
+    void anotherClientsIcebergExcusesNoAlteredOrder(long sent, long taken, @Nullable String fault) {
+        ReportLog session = recorded(sent, taken);
+        session.send(with(buy(3, "stop", 1, 2000), terms -> terms.stopPrice = 2000));
+        unrecorded().send(with(sell(1, "iceberg", 2500, 1004), terms -> terms.peak = 1111));
+        session.send(buy(2, "rests", 1010, 901), buy(2, "small", 7, 902), buy(2, "sweeps", 3333, 1006));
+
+        assertFinds(fault, AMONG_OTHERS);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0, ", "1003, 1009, is not followed by the triggers", "1008, 1002, is not the next stop"})
+    void aStopIsFollowedThroughOtherClientsTrades(long sent, long taken, @Nullable String fault) {
+        recorded(sent, taken)
+                .send(
+                        with(buy(3, "near", 1, 900), terms -> terms.stopPrice = 1003),
+                        with(buy(3, "far", 1, 901), terms -> terms.stopPrice = 1008));
+        unrecorded().send(sell(1, "maker", 1, 1004), buy(2, "taker", 1, 1004));
+
+        assertFinds(fault, AMONG_OTHERS);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void whatNoRecordShowsPassesOnlyIfItsOwnKindIsAllowed(Allowance kind) {
+        long expiry = nowMicros() + MINUTE_MICROS / 2;
+        ReportLog session = recorded(expiry, nowMicros() + MINUTE_MICROS / 100);
+        Action stop = with(buy(3, "stop", 1, 900), terms -> terms.stopPrice = 1003);
+        session.send(stop);
+        switch (kind) {
+            case RISK_LIMITS -> {
+                command(new MarketControl.LimitRisk(
+                        MarketControl.Authority.OPERATOR, 1, 2, 1, new MarketControl.RiskLimit(5, 5)));
+                session.send(buy(2, "large", 6, 900));
+            }
+            case DESK_CANCELS -> command(new MarketControl.Cancel(1, 3, stop.clientId, 0));
+            case DELISTINGS -> command(new MarketControl.Delist(1));
+            case CLOCK_STEPS -> session.send(with(buy(2, "early", 1, 900), terms -> terms.expiresMicros = expiry));
+            case SHARED_STOPS -> {
+                Action cancel = buy(3, "cancel", 0, 0);
+                cancel.kind = ActionKind.CANCEL;
+                cancel.refId.set(stop.clientId);
+                ReportLog other = unrecorded();
+                other.send(cancel);
+                other.send(sell(1, "maker", 1, 1004), buy(2, "taker", 1, 1004));
+            }
+        }
+
+        assertFinds(null, AMONG_OTHERS.allowing(EnumSet.of(kind)));
+        assertThat(Checker.check(record, AMONG_OTHERS.allowing(EnumSet.complementOf(EnumSet.of(kind))))
+                        .violations())
+                .hasSize(1);
+    }
+
+    private ReportLog recorded(long sent, long taken) {
+        return new ReportLog(
+                venue,
+                Site.NORTH,
+                1,
+                Cursors.NONE,
+                loop -> record.recorderFor(new Changer(loop, sent, taken)).clientLoop());
+    }
+
+    private ReportLog unrecorded() {
+        return new ReportLog(venue, Site.NORTH, 2, Cursors.NONE);
+    }
+
+    private void assertFinds(@Nullable String fault, CheckSettings settings) {
+        run(2000);
+        record.close();
+        List<Violation> violations = Checker.check(record, settings).violations();
+        if (fault == null) {
+            assertThat(violations).isEmpty();
+        } else {
+            assertThat(violations).singleElement().asString().contains(fault);
+        }
     }
 
     private record Changer(Loop loop, long sent, long taken) implements ForwardingLoop {

@@ -1,0 +1,12 @@
+package halyard.check;
+
+/** Something that no record shows. What only it would explain is a violation, unless the check is told to allow it. */
+public enum Allowance {
+    RISK_LIMITS,
+    DESK_CANCELS,
+    DELISTINGS,
+    /** The venue's clock was set back, so the books' clock may be up to a minute ahead of a stamp. */
+    CLOCK_STEPS,
+    /** Sessions outside the record amended its parked stops, of which neither the feed nor the owner is told. */
+    SHARED_STOPS
+}
