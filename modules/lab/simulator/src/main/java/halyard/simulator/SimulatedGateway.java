@@ -33,6 +33,7 @@ final class SimulatedGateway {
     private final FakeWorld world;
     private final Venue venue;
     private final Map<Service, Port> textPorts = new EnumMap<>(Service.class);
+    private GatewaySettings settings = GatewaySettings.TINY;
     private FakeLoop loop;
     private Host host;
 
@@ -46,6 +47,12 @@ final class SimulatedGateway {
 
     FakeLoop loop() {
         return loop;
+    }
+
+    void restartWith(GatewaySettings other) {
+        settings = other;
+        loop.kill();
+        startIfDown();
     }
 
     void startIfDown() {
@@ -75,7 +82,7 @@ final class SimulatedGateway {
 
     private Host newHost() {
         return new Host(node.name(), node.site(), VenueWatch.fixed(venue), failure -> {})
-                .withSettings(GatewaySettings.TINY)
+                .withSettings(settings)
                 .withWorkers(WORKERS)
                 .withFeed(FeedService.ofGateway(FeedSettings.TINY, venue.shardCount(), WORKERS));
     }

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
 import halyard.venue.Service;
+import halyard.engine.ReplicaSettings;
+import halyard.gateway.GatewaySettings;
+import halyard.venue.Tuning;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -13,13 +16,32 @@ import org.junit.jupiter.api.Test;
 final class FixLookupsTest extends PlainScenario {
     private static final Pattern MESSAGE = Pattern.compile("8=FIX.*?\\|10=\\d+\\|");
     private static final String LOGON = "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY;
-    /** Within the simulated venue's small credit. */
     private static final int CANCELS = 6;
 
     private static final int WESTS_ROUND_TRIP_MS = 70;
 
+    private static final int STORM = 12_000;
+    private static final int CANCELS_A_MILLISECOND = 20;
+
+    /** With a real venue's credit. */
+    @Override
+    ReplicaSettings settings() {
+        ReplicaSettings tiny = ReplicaSettings.tiny();
+        return new ReplicaSettings(tiny.journal(), tiny.history(), tiny.maxInFlightBytes(), ReplicaSettings.of(Tuning.DEFAULT).maxWaiting(), tiny.latestIds(), tiny.checkpointBytes(), tiny.maxKeptBytes(), tiny.chunkBytes(), tiny.markEvery(), tiny.reservedDiskBytes(), tiny.maxOpenOrders());
+    }
+
     @Test
     void cancelsOfAnEndedOrderTakeOneRoundTripFromWest() {
+        assertLateCancelsAreAnswered(CANCELS, WESTS_ROUND_TRIP_MS * 3 / 2);
+    }
+
+    @Test
+    void eachOfAStormOfThemIsToldTheOrdersStatusOnce() {
+        venue.gateway(Site.WEST).restartWith(GatewaySettings.DEFAULT);
+        assertLateCancelsAreAnswered(STORM, 2000);
+    }
+
+    private void assertLateCancelsAreAnswered(int cancels, long withinMs) {
         TextCaller owner = logOnByFix(Site.NORTH, 1);
         owner.sendFix(1, "D", "11=gone|1=1|55=I1|54=1|38=1|40=2|44=1|59=3");
         run(500);
@@ -29,16 +51,19 @@ final class FixLookupsTest extends PlainScenario {
         late.sendFix(2, "D", "11=opens|1=1|55=I1|54=1|38=1|40=2|44=1");
         run(500);
 
-        for (int i = 0; i < CANCELS; i++) {
+        for (int i = 1; i <= cancels; i++) {
             late.sendFix(2, "F", "11=c" + i + "|41=gone|1=1|55=I1|54=1");
+            if (i % CANCELS_A_MILLISECOND == 0) {
+                run(1);
+            }
         }
-        run(WESTS_ROUND_TRIP_MS * 3 / 2);
+        run(withinMs);
 
         assertThat(takeMessages(late))
                 .filteredOn(message -> message.contains("|11=c") || message.contains("|379=c"))
                 .allMatch(answer -> answer.contains("|35=9|") && answer.contains("|39=4|"))
                 .map(answer -> answer.replaceAll(".*\\|11=(\\w+).*", "$1"))
-                .hasSize(CANCELS)
+                .hasSize(cancels)
                 .doesNotHaveDuplicates();
     }
 

@@ -4,6 +4,7 @@ import static halyard.simulator.SimulatedVenue.MS;
 
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
+import halyard.engine.ReplicaSettings;
 import halyard.orders.Site;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
@@ -15,12 +16,16 @@ abstract class PlainScenario {
 
     final FakeWorld world = new FakeWorld(7);
     final FakeNetwork network = world.network();
-    final SimulatedVenue venue = new SimulatedVenue(world, shardCount(), line -> {});
+    final SimulatedVenue venue = new SimulatedVenue(world, shardCount(), 1, 1, settings(), line -> {});
 
     private int nextZone = Site.COUNT;
 
     int shardCount() {
         return 1;
+    }
+
+    ReplicaSettings settings() {
+        return ReplicaSettings.tiny();
     }
 
     @BeforeEach
