@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -94,6 +95,15 @@ final class ControlAudit {
         }
         require(accepted.isEmpty(), "settings were accepted and are not in the history: " + accepted);
         require(answered.isEmpty(), "mass cancels were answered otherwise than they ended: " + answered);
+    }
+
+    /** Shows each event with the reference books as it leaves them. */
+    static void replay(SimulatedVenue venue, int shard, BiConsumer<EventReader, ReferenceBooks> listener) {
+        var replay = new Replay(shard);
+        HistoryReader.read(venue, shard, event -> {
+            replay.onEvent(event);
+            listener.accept(event, replay.books);
+        });
     }
 
     private Replay replay(int shard) {

@@ -11,7 +11,10 @@ import halyard.client.Terms;
 import halyard.orders.Action;
 import halyard.orders.OrderStatus;
 import halyard.orders.OrderTerms;
+import halyard.orders.Side;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,13 +23,25 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Asks about orders, and at the end compares each answer with the book that the public feed gives for its position. That
+ * Asks about orders, and at the end compares each answer with the public feed and the reference book at its position. That
  * position must cover every ack that any client had when the question was asked.
  */
 final class QueryAudit {
     private record Change(long position, FeedEventKind kind, long orderId, long quantity) {}
 
+    /** What an answer and the reference book both say of an open order. */
+    private record Open(long orderId, Side side, long price, long open, long filled, long stopPrice, long peak) {
+        static Open of(OrderState told) {
+            return new Open(told.orderId(), told.side(), told.price(), told.openQuantity(), told.filledQuantity(), told.terms().stopPrice(), told.terms().peak());
+        }
+
+        static Open of(RestingOrder told) {
+            return new Open(told.orderId(), told.side(), told.price(), told.openQuantity(), told.filledQuantity(), told.terms().stopPrice(), told.terms().peak());
+        }
+    }
+
     private final SimulatedVenue venue;
+    private final PastOrders reference = new PastOrders();
     private final Map<Integer, List<Change>> changesByInstrument = new HashMap<>();
     private final List<Runnable> comparisons = new ArrayList<>();
     private int unanswered;
@@ -54,6 +69,9 @@ final class QueryAudit {
         reader.core().subscribe(new Subscription(List.of(), false, venue.firstCursors()), this::remember);
         venue.awaitStream("the whole feed", reader.core()::feedPosition);
         venue.tally.add(Milestone.FAR_RESUME, 1);
+        for (int shard = 0; shard < venue.venue.shardCount(); shard++) {
+            reference.replay(venue, shard);
+        }
         comparisons.forEach(Runnable::run);
     }
 
@@ -75,11 +93,12 @@ final class QueryAudit {
             right = state.status() == OrderStatus.QUOTE;
         } else {
             long open = bookAt(order.instrument, state.position()).getOrDefault(ack.orderId(), 0L);
+            Open due = referenceAt(order.instrument, state.position()).get(ack.orderId());
             right = switch (state.status()) {
                 case OPEN ->
                     isShownAs(open, state.openQuantity(), state.price(), state.terms())
-                            && state.orderId() == ack.orderId();
-                case FILLED, CANCELLED, REFUSED -> open == 0;
+                            && Open.of(state).equals(due);
+                case FILLED, CANCELLED, REFUSED -> open == 0 && due == null;
                 case UNKNOWN, RESERVED, QUOTE -> false;
             };
         }
@@ -107,7 +126,17 @@ final class QueryAudit {
         if (!agree || !untold.isEmpty()) {
             throw new SimulationFailure("the open orders were " + book + ", not " + orders);
         }
+        Collection<Open> due = referenceAt(instrument, orders.get(0).position()).values();
+        if (orders.size() != due.size() || !orders.stream().map(Open::of).toList().containsAll(due)) {
+            throw new SimulationFailure("the reference book had " + due + ", not " + orders);
+        }
         venue.tally.add(Milestone.OPEN_ORDERS, 1);
+    }
+
+    private Map<Long, Open> referenceAt(int instrument, long position) {
+        return reference.at(instrument, position).stream()
+                .map(order -> new Open(order.id(), order.side(), order.price(), order.open(), order.filled(), order.instructions().stopPrice(), order.instructions().peak()))
+                .collect(Collectors.toMap(Open::orderId, order -> order));
     }
 
     private static boolean isShownAs(long shown, long open, long price, Terms terms) {
@@ -127,10 +156,7 @@ final class QueryAudit {
 
     /** An empty answer names no position, so any that is fresh will do. */
     private void requireEmptySince(int instrument, long acked) {
-        if (!bookAt(instrument, acked).isEmpty()
-                && changesByInstrument.getOrDefault(instrument, List.of()).stream()
-                        .noneMatch(change -> change.position > acked
-                                && bookAt(instrument, change.position).isEmpty())) {
+        if (!reference.wasEmptySince(instrument, acked)) {
             throw new SimulationFailure("instrument " + instrument + " has had open orders ever since position " + acked
                     + ", but a later query found none");
         }
