@@ -177,23 +177,39 @@ final class ChainAudit {
         return false;
     }
 
-    /**
-     * The venue can't tell a reuse from a link that was sequenced only after the amendment that named it.
-     */
+    /** The manual's two cases: a reuse, and a link that another gateway got sequenced only after it was named. */
     private boolean mayLookReused(Request request) {
         if (!request.action.hasRef()) {
             return false;
         }
-        String promised = passesAReusedId(request) ? null : promisedOrder(request);
-        return promised == null || sent.usesOf(promised).get(0).action.hasRef();
+        if (passesAReusedId(request)) {
+            return true;
+        }
+        for (List<Request> naming = List.of(request);
+                naming.get(0).action.hasRef();
+                naming = sent.usesOf(naming.get(0).namedId)) {
+            if (naming.stream().anyMatch(this::namesALateLink)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean namesALateLink(Request request) {
+        Sequenced link = history.entry(request.namedId);
+        return link != null
+                && link.position() > request.heardThrough
+                && sent.sourcesOf(link).stream().anyMatch(source -> !cameBefore(source, request));
     }
 
     /** These replaces have OrdType 2, which a parked stop can't take. */
     private boolean mayDropAStop(Request request) {
-        String promised = request.action.kind == ActionKind.REPLACE ? promisedOrder(request) : null;
-        return promised != null
+        Set<String> meant = new TreeSet<>();
+        addMeanings(request, null, meant, new HashSet<>());
+        return request.action.kind == ActionKind.REPLACE
                 && request.connection instanceof FixConnection
-                && sent.usesOf(promised).stream()
+                && meant.stream()
+                        .flatMap(id -> sent.usesOf(id).stream())
                         .anyMatch(use -> use.action.terms().hasStop());
     }
 
