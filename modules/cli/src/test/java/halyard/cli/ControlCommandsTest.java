@@ -430,7 +430,9 @@ class ControlCommandsTest {
                     .containsPattern("use +4 +0\\s+firm +50 +7 +open\\s+operator +10 +none");
 
             buy(client, "Gone", "c", 1, 5);
-            run("desk cancel Gone " + account + " b").succeeds();
+            client.submit(Request.replace(account, "Gone", "b-2", "b", 4, 4)).join();
+            run("desk cancel Gone " + account + " never-used").failsWith("has no open order");
+            run("desk cancel Gone " + account + " b-2").succeeds();
             assertThat(cancellations.take().cause()).isEqualTo(CancelCause.OPERATOR);
             run("desk cancel Gone " + account + " b").failsWith("has no open order");
             run("instrument delist Gone").failsWith("halt Gone first");

@@ -36,7 +36,7 @@ public final class DeskCommand {
         @Parameters(index = "1", paramLabel = "ACCOUNT")
         int account;
 
-        @Parameters(index = "2", paramLabel = "ID", description = "The client ID of its new.")
+        @Parameters(index = "2", paramLabel = "ID", description = "The client ID of its new, or of any amendment.")
         String id = "";
 
         @Override

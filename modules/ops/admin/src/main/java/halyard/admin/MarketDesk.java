@@ -15,10 +15,11 @@ public record MarketDesk(VenueOperator operator) {
     /** The sequence number is the one that the bust took. */
     public record Busted(MarketControl.Bust trade, long sequence, boolean isRepeat) {}
 
-    /** Cancels the order whose new had this ID, or a quote's two sides. Returns false if none was open. */
-    public boolean cancel(int instrument, int account, ClientId id) {
-        var cancel = new MarketControl.Cancel(instrument, account, id, 0);
+    /** Cancels an order by the ID of its new or of any amendment, or a quote's two sides. Returns false if none was open. */
+    public boolean cancel(int instrument, int account, ClientId name) {
         ShardHistory history = historyOf(instrument);
+        ClientId id = history.shard().ask(link -> link.firstIdOf(account, instrument, name));
+        var cancel = new MarketControl.Cancel(instrument, account, id, 0);
         long before = history.end();
         operator.journal(List.of(cancel, cancel));
         return history.find(

@@ -5,6 +5,8 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.MarketStatus;
@@ -14,7 +16,10 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
 import halyard.runtime.Security;
+import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.ReplicaFrames;
+import halyard.shardprotocol.sbe.FirstIdDecoder;
+import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfEncoder;
@@ -332,6 +337,34 @@ public final class ReplicaLink implements AutoCloseable {
                 .wrapAndApplyHeader(receive(RiskStateDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
                 .wrapRisk(bytes);
         return AccountRisk.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+    }
+
+    /** The ID of the new that an amendment's ID stands for. Any other ID stands for itself. */
+    ClientId firstIdOf(int account, int instrument, ClientId id) throws IOException {
+        awaitFresh();
+        var names = new NameList();
+        names.add(id);
+        var question = new ExpandableArrayBuffer();
+        ByteWriter writer = new ByteWriter().wrap(question, 0);
+        id.write(writer);
+        writer.writeVarLong(0); // No side of a quote.
+        names.write(writer);
+        send(new QueryOrderEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .request(0)
+                .account(account)
+                .instrument(instrument)
+                .putClientId(question, 0, writer.offset())
+                .encodedLength());
+        var answer = new UnsafeBuffer();
+        new FirstIdDecoder()
+                .wrapAndApplyHeader(receive(FirstIdDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                .wrapClientId(answer);
+        ClientId first = id.copy();
+        if (answer.capacity() > 0) {
+            first.read(new ByteReader().wrap(answer, 0, answer.capacity()));
+        }
+        return first;
     }
 
     /** From a block's offset, or with -1 from shortly before a position. The page is valid until the next request. */
