@@ -265,6 +265,15 @@ public final class ReplicaLink implements AutoCloseable {
         return reading == null ? null : reading.rules;
     }
 
+    /** The nodes that have a link to a replica. Each one's file differs from at least one of two fingerprints. */
+    static List<String> linkedNodes(Venue venue, int shard, Site site) {
+        return IntStream.of(0, 1)
+                .mapToObj(fingerprint -> nodesWithOtherFiles(venue, shard, site, fingerprint))
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
     /** The nodes that a replica knows to have another venue file. None if it doesn't answer. */
     static List<String> nodesWithOtherFiles(Venue venue, int shard, Site site, long fingerprint) {
         Answer answer = command(

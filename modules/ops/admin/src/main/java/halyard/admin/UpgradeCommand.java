@@ -6,6 +6,7 @@ import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,9 +26,11 @@ public final class UpgradeCommand extends RulesCommand {
         var rows = new ArrayList<List<String>>();
         var obstacles = new LinkedHashSet<String>();
         var behind = new TreeSet<Integer>();
+        var heard = new HashSet<String>();
         rows.add(List.of("shard", "site", "level in force", "its engine knows", "all its gateways know"));
         for (int shard : operator.shards()) {
             for (Site site : Site.values()) {
+                heard.addAll(ReplicaLink.linkedNodes(venue, shard, site));
                 ReplicaLink.Levels levels =
                         ReplicaLink.askLevels(venue, shard, site).orElseGet(() -> new ReplicaLink.Levels(0, 0, 0));
                 rows.add(List.of(
@@ -42,6 +45,11 @@ public final class UpgradeCommand extends RulesCommand {
                 }
             }
         }
+        UnheardNodes unheard = UnheardNodes.among(behind.isEmpty() ? List.of() : venue.clientNodes(), heard);
+        unheard.silent()
+                .forEach(node -> obstacles.add("no replica hears " + node
+                        + ", which may run an earlier release: mend it, stop it, or take it out of the venue file"));
+        unheard.stopped().forEach(node -> out.println(node + " isn't listening. After --finish, it needs this release."));
         String level = "feature level " + FeatureLevel.CURRENT;
         String notReady = level + " must wait: " + String.join("; ", obstacles);
         if (!finish) {
@@ -79,7 +87,7 @@ public final class UpgradeCommand extends RulesCommand {
                     engine + (levels.engine() == 0 ? " doesn't answer this release" : " runs an earlier release"));
         }
         if (levels.gateways() != 0 && levels.gateways() < FeatureLevel.CURRENT) {
-            obstacles.add("a gateway runs an earlier release");
+            obstacles.add("a gateway or feed node runs an earlier release");
         }
     }
 
