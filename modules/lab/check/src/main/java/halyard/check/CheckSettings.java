@@ -13,7 +13,12 @@ import java.util.Set;
  * @param memoryBytes how much sorted evidence to keep on the heap; the rest goes to a temporary file beside the record
  */
 public record CheckSettings(
-        Duration answerLimit, boolean wholeHistory, MarketUse marketUse, Set<Allowance> allowances, int threads, long memoryBytes) {
+        Duration answerLimit,
+        boolean wholeHistory,
+        MarketUse marketUse,
+        Set<Allowance> allowances,
+        int threads,
+        long memoryBytes) {
     /** As promised. The links and a busy client get nothing on top. */
     public static final Duration ANSWER_LIMIT = Duration.ofSeconds(2);
     /** For a small record of all that a simulated venue was sent. */

@@ -2,7 +2,6 @@ package halyard.check;
 
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.orders.Action;
-import halyard.orders.ActionKind;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.SelfTradeMode;
@@ -59,8 +58,9 @@ record HiddenOrders(KnownBook book, Step step, SeenAck ack) {
         if (feed == null) {
             return true;
         }
-        List<FeedEvent> trades =
-                feed.stream().filter(event -> event.kind() == FeedEventCode.TRADE).toList();
+        List<FeedEvent> trades = feed.stream()
+                .filter(event -> event.kind() == FeedEventCode.TRADE)
+                .toList();
         long shown = asked.peak == OrderTerms.NO_PEAK
                 ? ack.openQuantity
                 : Math.min(asked.peak - ack.filledQuantity % asked.peak, ack.openQuantity);

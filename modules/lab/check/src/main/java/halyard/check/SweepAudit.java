@@ -95,7 +95,8 @@ final class SweepAudit {
         boolean mayBeAnothers = !evidence.settings.wholeHistory();
         boolean asked = switch (ack.cancelCause) {
             case MASS_CANCEL ->
-                mayBeAnothers || running.stream()
+                mayBeAnothers
+                        || running.stream()
                                 .anyMatch(sweep -> sweep.done.asked().isOwner(ack.account, ack.session)
                                         && (ack.orderId <= sweep.lastCovered || !sweep.exact))
                         || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);

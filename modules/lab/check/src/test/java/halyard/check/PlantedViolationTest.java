@@ -490,7 +490,8 @@ class PlantedViolationTest {
         assertBroken(wording, promise);
         assertThat(venue.check(ANY_FLOW.withMarketUse(MarketUse.AS_RECORDED)).violations())
                 .isNotEmpty();
-        assertThat(venue.check(ANY_FLOW.allowing(Set.of(Allowance.RISK_LIMITS))).violations()).isEmpty();
+        assertThat(venue.check(ANY_FLOW.allowing(Set.of(Allowance.RISK_LIMITS))).violations())
+                .isEmpty();
     }
 
     private void assertBroken(String wording, Promise... promises) {

@@ -8,9 +8,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Set;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -21,8 +21,8 @@ class RecordFileTest {
         venue.frames.remove(venue.frames(FeedUpdateDecoder.TEMPLATE_ID).get(90_000));
         Path record = write(venue, folder);
 
-        CheckResult result =
-                Checker.check(record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, MarketUse.NONE, Set.of(), 4, 0));
+        CheckResult result = Checker.check(
+                record, new CheckSettings(CheckSettings.ANSWER_LIMIT, true, MarketUse.NONE, Set.of(), 4, 0));
 
         assertThat(result.passed()).isFalse();
         assertThat(result.count(Verdict.VERIFIED)).isGreaterThan(50_000);

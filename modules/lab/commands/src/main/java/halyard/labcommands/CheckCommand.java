@@ -1,17 +1,17 @@
 package halyard.labcommands;
 
+import halyard.check.Allowance;
 import halyard.check.CheckResult;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
-import halyard.check.Allowance;
 import halyard.check.MarketUse;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -63,7 +63,10 @@ public final class CheckCommand implements Callable<Integer> {
                 CheckSettings.standard()
                         .withAnswerLimit(Duration.ofMillis(answerLimitMs))
                         .withWholeHistory(wholeHistory)
-                        .allowing(hasUnrecordedMarket && allowances.isEmpty() ? EnumSet.allOf(Allowance.class) : allowances)
+                        .allowing(
+                                hasUnrecordedMarket && allowances.isEmpty()
+                                        ? EnumSet.allOf(Allowance.class)
+                                        : allowances)
                         .withMarketUse(hasUnrecordedMarket ? MarketUse.ANY : MarketUse.AS_RECORDED));
         Objects.requireNonNull(spec).commandLine().getOut().println(result);
         return result.passed() && result.hasActivity() ? 0 : 1;

@@ -20,8 +20,8 @@ final class PastOrders {
                 changed.add(event.action.instrument);
             }
             if (event.endsGroup) {
-                changed.forEach(instrument ->
-                        of(instrument).put(event.position, books.market(instrument).openOrders()));
+                changed.forEach(instrument -> of(instrument)
+                        .put(event.position, books.market(instrument).openOrders()));
                 changed.clear();
             }
         });

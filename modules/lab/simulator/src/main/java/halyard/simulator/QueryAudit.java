@@ -14,13 +14,13 @@ import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.stream.Collectors;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Asks about orders, and at the end compares each answer with the public feed and the reference book at its position. That
@@ -32,11 +32,25 @@ final class QueryAudit {
     /** What an answer and the reference book both say of an open order. */
     private record Open(long orderId, Side side, long price, long open, long filled, long stopPrice, long peak) {
         static Open of(OrderState told) {
-            return new Open(told.orderId(), told.side(), told.price(), told.openQuantity(), told.filledQuantity(), told.terms().stopPrice(), told.terms().peak());
+            return new Open(
+                    told.orderId(),
+                    told.side(),
+                    told.price(),
+                    told.openQuantity(),
+                    told.filledQuantity(),
+                    told.terms().stopPrice(),
+                    told.terms().peak());
         }
 
         static Open of(RestingOrder told) {
-            return new Open(told.orderId(), told.side(), told.price(), told.openQuantity(), told.filledQuantity(), told.terms().stopPrice(), told.terms().peak());
+            return new Open(
+                    told.orderId(),
+                    told.side(),
+                    told.price(),
+                    told.openQuantity(),
+                    told.filledQuantity(),
+                    told.terms().stopPrice(),
+                    told.terms().peak());
         }
     }
 
@@ -127,7 +141,8 @@ final class QueryAudit {
             throw new SimulationFailure("the open orders were " + book + ", not " + orders);
         }
         Collection<Open> due = referenceAt(instrument, orders.get(0).position()).values();
-        if (orders.size() != due.size() || !orders.stream().map(Open::of).toList().containsAll(due)) {
+        if (orders.size() != due.size()
+                || !orders.stream().map(Open::of).toList().containsAll(due)) {
             throw new SimulationFailure("the reference book had " + due + ", not " + orders);
         }
         venue.tally.add(Milestone.OPEN_ORDERS, 1);
@@ -135,7 +150,14 @@ final class QueryAudit {
 
     private Map<Long, Open> referenceAt(int instrument, long position) {
         return reference.at(instrument, position).stream()
-                .map(order -> new Open(order.id(), order.side(), order.price(), order.open(), order.filled(), order.instructions().stopPrice(), order.instructions().peak()))
+                .map(order -> new Open(
+                        order.id(),
+                        order.side(),
+                        order.price(),
+                        order.open(),
+                        order.filled(),
+                        order.instructions().stopPrice(),
+                        order.instructions().peak()))
                 .collect(Collectors.toMap(Open::orderId, order -> order));
     }
 

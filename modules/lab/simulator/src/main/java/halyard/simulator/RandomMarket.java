@@ -1,5 +1,6 @@
 package halyard.simulator;
 
+import halyard.check.Allowance;
 import halyard.events.EventKind;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
@@ -11,10 +12,9 @@ import halyard.orders.MarketControl;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.orders.TradingState;
-import halyard.check.Allowance;
 import java.util.ArrayList;
-import java.util.Set;
 import java.util.List;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.agrona.collections.MutableInteger;

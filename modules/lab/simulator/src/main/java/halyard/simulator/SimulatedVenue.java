@@ -288,7 +288,8 @@ final class SimulatedVenue {
         }
         record.close();
         CheckResult result = Checker.check(
-                record, hasMarket
+                record,
+                hasMarket
                         ? CheckSettings.SIMULATION.withMarketUse(MarketUse.ANY).allowing(RandomMarket.UNRECORDED)
                         : CheckSettings.SIMULATION.withMarketUse(MarketUse.NONE));
         if (!result.passed()) {

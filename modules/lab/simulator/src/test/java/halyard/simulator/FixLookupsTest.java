@@ -2,10 +2,10 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.orders.Site;
-import halyard.venue.Service;
 import halyard.engine.ReplicaSettings;
 import halyard.gateway.GatewaySettings;
+import halyard.orders.Site;
+import halyard.venue.Service;
 import halyard.venue.Tuning;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -27,7 +27,18 @@ final class FixLookupsTest extends PlainScenario {
     @Override
     ReplicaSettings settings() {
         ReplicaSettings tiny = ReplicaSettings.tiny();
-        return new ReplicaSettings(tiny.journal(), tiny.history(), tiny.maxInFlightBytes(), ReplicaSettings.of(Tuning.DEFAULT).maxWaiting(), tiny.latestIds(), tiny.checkpointBytes(), tiny.maxKeptBytes(), tiny.chunkBytes(), tiny.markEvery(), tiny.reservedDiskBytes(), tiny.maxOpenOrders());
+        return new ReplicaSettings(
+                tiny.journal(),
+                tiny.history(),
+                tiny.maxInFlightBytes(),
+                ReplicaSettings.of(Tuning.DEFAULT).maxWaiting(),
+                tiny.latestIds(),
+                tiny.checkpointBytes(),
+                tiny.maxKeptBytes(),
+                tiny.chunkBytes(),
+                tiny.markEvery(),
+                tiny.reservedDiskBytes(),
+                tiny.maxOpenOrders());
     }
 
     @Test

@@ -2,12 +2,14 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.check.Allowance;
 import halyard.check.CheckSettings;
 import halyard.check.Checker;
 import halyard.check.RecordWriter;
 import halyard.check.Violation;
 import halyard.client.Cursors;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
@@ -19,17 +21,15 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.check.Allowance;
-import halyard.orders.ActionKind;
 import java.util.EnumSet;
 import java.util.List;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A number in one request is changed after it has been recorded, so that the venue seems to break that term's rule. */
 final class MarketCheckTest extends MarketScenario {

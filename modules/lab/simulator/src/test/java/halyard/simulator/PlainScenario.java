@@ -2,9 +2,9 @@ package halyard.simulator;
 
 import static halyard.simulator.SimulatedVenue.MS;
 
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
-import halyard.engine.ReplicaSettings;
 import halyard.orders.Site;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;

@@ -27,7 +27,10 @@ record UnheardNodes(List<String> stopped, List<String> silent) {
                 .toList();
         return new UnheardNodes(
                 stopped,
-                unheard.stream().map(ClientNode::name).filter(name -> !stopped.contains(name)).toList());
+                unheard.stream()
+                        .map(ClientNode::name)
+                        .filter(name -> !stopped.contains(name))
+                        .toList());
     }
 
     private static boolean refuses(Address address) {

@@ -49,7 +49,8 @@ public final class UpgradeCommand extends RulesCommand {
         unheard.silent()
                 .forEach(node -> obstacles.add("no replica hears " + node
                         + ", which may run an earlier release: mend it, stop it, or take it out of the venue file"));
-        unheard.stopped().forEach(node -> out.println(node + " isn't listening. After --finish, it needs this release."));
+        unheard.stopped()
+                .forEach(node -> out.println(node + " isn't listening. After --finish, it needs this release."));
         String level = "feature level " + FeatureLevel.CURRENT;
         String notReady = level + " must wait: " + String.join("; ", obstacles);
         if (!finish) {
