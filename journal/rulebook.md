@@ -72,10 +72,11 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 
 1. An account has at most one bid quote and one offer quote in an instrument. They are `day` limit orders.
 2. An entry sets both prices and open sizes, and size 0 removes a side. The same price with no more size keeps the order, with its name. Other old sides leave, the bid
-   enters, and then the offer: always two steps. If either is refused, both are.
+   enters, and then the offer: always two steps. If either is refused, both are. A side that a sweep covers is never kept, and nor is any by a quote whose ID is reserved.
+   A kept side that another session shrinks also gets a cut.
 3. A mass quote is one such input for each instrument. Splitting it is a gateway's work.
 4. Protection totals an account's quote fills that are younger than its window. If the volume or the net is over its limit, its quotes are cancelled and the totals cleared.
-5. New quotes, and an offer still to enter, are then `REFUSED_FROZEN` for the freeze time, or until a reset if that is 0. Removing a quote is always allowed.
+5. Later quotes are then `REFUSED_FROZEN` for the freeze time, or until a reset if that is 0. Removing a quote is always allowed.
 
 ### I. Icebergs
 
@@ -98,7 +99,7 @@ changes nothing. An uncross has no prevention.
 | --- | --- | --- |
 | How many numbers does an uncross take? | One for each buy that trades, and each leftover. | With one in all, a fill would have to name both orders, and 500,000 orders would make one feed update. This way a fill still follows its taker, as every reader assumes, and an older client can be told of each step as of a replace. |
 | And a quote? | Two, next to each other. Sides that leave are *cuts* in the bid's step. | A step for each withdrawal makes four for a usual requote, where two replaces take two. |
-| Protection between a quote's sides? | The freeze is, but the cancels follow the offer's step. | It keeps the answer in one piece, and changes no trade: if the bid traded, the offer can't. |
+| Protection between a quote's sides? | No. The offer enters, and the cancels follow its step. | It keeps the answer in one piece, and changes no trade: if the bid traded, the offer can't. |
 | A resting order that self-trade prevention hits? | A cut, in the incoming order's step. | As a later step it would leave the public book crossed in between. As an earlier one it would need the match's result first. |
 | Phases and prices? | Notices. An interruption's follows the step that began it. | An older client would see a gap, as with [halts](trading-status.md). |
 | Priority? | The step's number, or the book's last priority plus one if that is more. | Two icebergs that refill in one step would tie. A checkpoint must keep the last priority. |

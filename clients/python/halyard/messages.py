@@ -112,7 +112,7 @@ class Ack:
 class Restated:
     """A trade has triggered a stop, whose fills follow, or self-trade prevention has taken a part of an order."""
 
-    reason: Literal["trigger", "self_trade"]
+    reason: Literal["trigger", "self_trade", "requote"]
     instrument: str
     account: int
     client_id: str

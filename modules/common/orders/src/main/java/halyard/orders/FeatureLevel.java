@@ -43,6 +43,9 @@ public final class FeatureLevel {
     /** Positions are counted without a cap. */
     public static final int COUNTED_POSITIONS = 7;
 
+    /** A quote's answer is true of the sides that it replaces, and it keeps none that a sweep covers. */
+    public static final int WHOLE_QUOTES = 7;
+
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 

@@ -160,6 +160,11 @@ public final class Books {
         return count;
     }
 
+    /** A later quote keeps none of these sides, since it would go with them. */
+    public void setSweptQuotes(SweptQuotes swept) {
+        quotes.swept = swept;
+    }
+
     /** Whether {@link #cancel} would find anything. Unlike {@link #isOpen}, it knows quotes. */
     public boolean hasOrderOrQuote(int account, int instrument, ClientId id) {
         boolean found = resting.index().findOrderOrQuote(account, instrument, id, 0) != Slab.NONE;

@@ -114,6 +114,16 @@ final class Match {
             resting.withdraw(ladder, order, at);
             resting.discard(book, order, at);
         }
+        tellCut(quantity, step);
+    }
+
+    /** Reports as a cut what a resting order has just lost. */
+    void tellLoss(int order, long quantity, Result step) {
+        resting.read(order, cut.order);
+        tellCut(quantity, step);
+    }
+
+    private void tellCut(long quantity, Result step) {
         cut.quantity = quantity;
         step.cutCount++;
         steps.listener.onCut(cut);

@@ -4,6 +4,7 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
+import halyard.orders.FeatureLevel;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -27,6 +28,8 @@ final class Quotes {
     /** The account's quotes that are still open. */
     private final int[] standing = new int[SIDES.length];
 
+    SweptQuotes swept = (session, account, instrument, orderId) -> false;
+
     Quotes(Parts parts, Consequences consequences) {
         this.parts = parts;
         this.consequences = consequences;
@@ -44,7 +47,7 @@ final class Quotes {
     /** It leaves the offer in the result, and its consequences to the caller. */
     void enter(Market market, long book, Action quote, Result result) {
         split(quote);
-        Outcome refusal = quote.reservation
+        Outcome refusal = quote.reservation && !hasWholeQuotes()
                 ? Outcome.CANCELLED_ON_ARRIVAL
                 : Refusals.firstOf(refusal(market, book, asked[0]), refusal(market, book, asked[1]));
         for (Action side : asked) {
@@ -68,8 +71,13 @@ final class Quotes {
         }
     }
 
+    private boolean hasWholeQuotes() {
+        return parts.rules().featureLevel() >= FeatureLevel.WHOLE_QUOTES;
+    }
+
     private void split(Action quote) {
         for (Action side : asked) {
+            side.reservation = quote.reservation;
             side.session = quote.session;
             side.account = quote.account;
             side.instrument = quote.instrument;
@@ -82,7 +90,7 @@ final class Quotes {
 
     /** Removing a side is always allowed. */
     private @Nullable Outcome refusal(Market market, long book, Action side) {
-        if (side.quantity == 0) {
+        if (side.quantity == 0 || side.reservation) {
             return null;
         }
         long makers = Book.opposite(Book.ladder(book, side.side));
@@ -103,12 +111,19 @@ final class Quotes {
         for (Action side : asked) {
             int old = standing[side.side.ordinal()];
             long at = orders.at(old);
-            if (old != NONE
-                    && (side.quantity == 0 || !parts.matcher().keepsPriority(book, at, side.price, side.quantity))) {
+            if (old != NONE && !isKept(book, at, side)) {
                 parts.match().cut(book, Book.ladder(book, side.side), old, Order.openQuantity(at), step);
                 standing[side.side.ordinal()] = NONE;
             }
         }
+    }
+
+    private boolean isKept(long book, long at, Action side) {
+        return side.quantity > 0
+                && !side.reservation
+                && parts.matcher().keepsPriority(book, at, side.price, side.quantity)
+                && !(hasWholeQuotes()
+                        && swept.includes(Order.session(at), side.account, side.instrument, Order.orderId(at)));
     }
 
     private Outcome set(Market market, long book, Action side, int kept, Result result) {
@@ -116,12 +131,26 @@ final class Quotes {
             return Outcome.CANCELLED;
         }
         if (kept != NONE) {
-            return parts.matcher().shrink(book, kept, side, side.quantity, result);
+            return shrink(book, kept, side, result);
         }
         Matcher.describeNew(side, result);
-        // The bid's own fills may have tripped the protection.
-        return parts.protections().isFrozen(side.instrument, side.account)
+        if (side.reservation) {
+            return Outcome.CANCELLED_ON_ARRIVAL;
+        }
+        // The bid's own fills may have tripped the protection, which cancels an offer that enters.
+        return !hasWholeQuotes() && parts.protections().isFrozen(side.instrument, side.account)
                 ? Outcome.REFUSED_FROZEN
                 : parts.matcher().comeIn(market, book, NONE, side, side.quantity, result);
+    }
+
+    /** The ack goes only to the quote's session, so another that owns the side is told by a cut. */
+    private Outcome shrink(long book, int kept, Action side, Result result) {
+        long at = orders.at(kept);
+        long lost = Order.openQuantity(at) - side.quantity;
+        Outcome outcome = parts.matcher().shrink(book, kept, side, side.quantity, result);
+        if (lost > 0 && Order.session(at) != side.session && hasWholeQuotes()) {
+            parts.match().tellLoss(kept, lost, result);
+        }
+        return outcome;
     }
 }

@@ -45,6 +45,7 @@ final class ComparedShard {
     private final Map<Integer, SubscriberBook> published = new HashMap<>();
     private int fillIndex;
     private long groupsEnded;
+    private long lastDaysSweep;
 
     final OfflineShard engine = new OfflineShard(this::onEvent);
 
@@ -152,12 +153,14 @@ final class ComparedShard {
         if (action != null) {
             assertThat(action.problem()).isNull();
             action.write(out);
-        } else {
-            controlOf(input).write(out);
+            return;
         }
         if (input instanceof Input.EndOfDay) {
-            new Control.EndSweep(engine.state.position + 1).write(out);
+            // The last day's sweep lasts until now, since the reference book may still owe its cancels.
+            new Control.EndSweep(lastDaysSweep).write(out);
+            lastDaysSweep = engine.state.position + 2;
         }
+        controlOf(input).write(out);
     }
 
     /** Null if it is a control. */
@@ -180,6 +183,7 @@ final class ComparedShard {
         action.session = quote.owner().session();
         action.clientId.set(quote.owner().name());
         action.timeInForce = TimeInForce.DAY;
+        action.reservation = quote.isReserved();
         action.price = quote.bid();
         action.quantity = quote.bidSize();
         var terms = new OrderTerms();

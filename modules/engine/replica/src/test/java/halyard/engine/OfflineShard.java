@@ -35,13 +35,17 @@ final class OfflineShard {
     private @Nullable CheckpointWriter writer;
 
     OfflineShard(Consumer<EventReader> listener) {
+        this(FeatureLevel.CURRENT, listener);
+    }
+
+    OfflineShard(int featureLevel, Consumer<EventReader> listener) {
         var event = new EventReader();
         matcher = new BatchMatcher((block, length, offset) -> {
             for (event.wrapBlock(block, 0); event.next(); ) {
                 listener.accept(event);
             }
         });
-        var start = Batch.newStartRecord(FeatureLevel.CURRENT, 0, false);
+        var start = Batch.newStartRecord(featureLevel, 0, false);
         start.putInt(BATCH_LENGTH, start.capacity());
         matcher.match(state, start, 0);
     }

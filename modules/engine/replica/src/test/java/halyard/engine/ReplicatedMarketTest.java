@@ -69,7 +69,7 @@ class ReplicatedMarketTest {
             Action action = ComparedShard.actionOf(input);
             if (action != null) {
                 bringExpiryNear(action, entry.timeMicros());
-                inputs.put(action.clientId, input);
+                inputs.put(action.clientId, unreserved(input));
                 link.submit(action);
             } else if (!(input instanceof Input.Bust
                     || input instanceof Input.Cancel
@@ -314,6 +314,19 @@ class ReplicatedMarketTest {
         return event.control instanceof MarketControl.Tick tick
                 ? new Input.Tick(tick.instrument())
                 : inputs.get(event.control);
+    }
+
+    /** Here the primary decides what is reserved. */
+    private static Input unreserved(Input input) {
+        return input instanceof Input.Quote quote
+                ? new Input.Quote(
+                        quote.instrument(),
+                        quote.owner(),
+                        quote.bidSize(),
+                        quote.bid(),
+                        quote.offerSize(),
+                        quote.offer())
+                : input;
     }
 
     private void bringExpiryNear(Action action, long plannedMicros) {

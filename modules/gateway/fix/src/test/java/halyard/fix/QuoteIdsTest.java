@@ -41,6 +41,16 @@ class QuoteIdsTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aQuoteWithAReservedIdIsNotCalledRejectedSinceItRemovesTheLast() {
+        String symbol = venue().newSymbol();
+        try (var maker = venue().trader(NORTH)) {
+            maker.ask(quote("p", symbol)).has("297=0");
+            maker.ask("35=F|11=c|41=q|1=1|55=" + symbol).has("20007=RESERVED");
+            maker.ask(quote("q", symbol)).has("297=0|20051=CANCELLED_ON_ARRIVAL|20052=CANCELLED_ON_ARRIVAL");
+        }
+    }
+
     private static String quote(String id, String symbol) {
         return "35=i|117=%s|1=1|296=1|302=set|304=1|295=1|299=e|55=%s|132=2|133=9|134=5|135=5".formatted(id, symbol);
     }

@@ -4,6 +4,7 @@ import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
+import halyard.orders.FeatureLevel;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
@@ -36,6 +37,7 @@ final class Explanation {
     private final @Nullable List<FeedEvent> feed;
     private final boolean everyIdIsKnown;
     private final Action action = new Action();
+    private int featureLevel = FeatureLevel.CURRENT;
 
     Explanation(KnownBook book, MarketAudit market, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
         this.book = book;
@@ -52,6 +54,11 @@ final class Explanation {
         if (rulings.isEmpty()) {
             assumes = true;
             collect(true);
+        }
+        if (rulings.isEmpty() && ack.isOfQuote()) {
+            featureLevel = FeatureLevel.OLDEST_PEER;
+            collect(true);
+            featureLevel = FeatureLevel.CURRENT;
         }
         if (rulings.isEmpty() && market.assumeCallBegan()) {
             collect(true);
@@ -124,7 +131,8 @@ final class Explanation {
         }
         Outcome refusal = assuming ? possibleRefusal(named) : null;
         if (ack.isOfQuote()) {
-            return QuoteRules.decide(book, rules, terms, action, ack, refusal);
+            return new QuoteRules(orderId -> assuming && wasRemoved(orderId), featureLevel)
+                    .decide(book, rules, terms, action, ack, refusal);
         }
         if (ack.form == SeenAck.Form.TRIGGER) {
             return named != null && named.isParked()
@@ -132,6 +140,12 @@ final class Explanation {
                     : rules.decide(action, step.sequence, null);
         }
         return rules.decide(action, step.sequence, named, refusal);
+    }
+
+    private boolean wasRemoved(long orderId) {
+        return feed == null
+                ? step.cuts.stream().anyMatch(cut -> cut.orderId == orderId && cut.openQuantity == 0)
+                : feed.stream().anyMatch(event -> event.orderId() == orderId && event.kind() == FeedEventCode.REMOVE);
     }
 
     private boolean mayBeStoppedByBand(@Nullable RestingOrder named) {

@@ -3,6 +3,7 @@ package halyard.check;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
 import halyard.referencebook.Cause;
@@ -13,19 +14,28 @@ import halyard.referencebook.Ruling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rules on one side of a quote at a time, since each has a sequence number and an ack of its own. */
 final class QuoteRules {
-    private QuoteRules() {}
+    private final LongPredicate wasSwept;
+    private final boolean hasWholeQuotes;
+
+    /** A record shows neither every sweep nor the feature level, so the caller says what to assume. */
+    QuoteRules(LongPredicate wasSwept, int featureLevel) {
+        this.wasSwept = wasSwept;
+        hasWholeQuotes = featureLevel >= FeatureLevel.WHOLE_QUOTES;
+    }
 
     /** {@code side} is that side as a new order. It leaves the book as it was. */
-    static Ruling decide(
+    Ruling decide(
             KnownBook book, MatchingRules rules, Terms quote, Action side, SeenAck ack, @Nullable Outcome refusal) {
         long sequence = ack.stamp.sequence;
         RestingOrder standing = book.quoteOf(side.account, side.side);
-        Outcome ofBothSides =
-                side.reservation ? Outcome.CANCELLED_ON_ARRIVAL : ack.orderId == sequence ? null : refusal;
+        Outcome ofBothSides = side.reservation && !hasWholeQuotes
+                ? Outcome.CANCELLED_ON_ARRIVAL
+                : ack.orderId == sequence ? null : refusal;
         if (ofBothSides != null) {
             return new Ruling(
                     Decision.valueOf(ofBothSides.name()), BookChange.NONE, standing, List.of(), List.of(), false);
@@ -33,9 +43,10 @@ final class QuoteRules {
         var leaving = new ArrayList<RestingOrder>();
         if (side.side == Side.BUY) {
             Terms.Further further = Objects.requireNonNull(quote.further());
-            addIfItLosesItsPlace(standing, quote.price(), quote.quantity(), leaving);
-            addIfItLosesItsPlace(
-                    book.quoteOf(side.account, Side.SELL), further.offerPrice(), further.offerQuantity(), leaving);
+            long bidSize = side.reservation ? 0 : quote.quantity();
+            long offerSize = side.reservation ? 0 : further.offerQuantity();
+            addIfItLosesItsPlace(standing, quote.price(), bidSize, leaving);
+            addIfItLosesItsPlace(book.quoteOf(side.account, Side.SELL), further.offerPrice(), offerSize, leaving);
         }
         leaving.forEach(old -> book.orders.put(old.withOpen(0)));
         Ruling ruling = enter(rules, side, sequence, leaving.contains(standing) ? null : standing, refusal);
@@ -45,22 +56,24 @@ final class QuoteRules {
                 .toList());
     }
 
-    private static void addIfItLosesItsPlace(
-            @Nullable RestingOrder old, long price, long size, List<RestingOrder> leaving) {
-        if (old != null && (size == 0 || size > old.open() || price != old.price())) {
+    private void addIfItLosesItsPlace(@Nullable RestingOrder old, long price, long size, List<RestingOrder> leaving) {
+        if (old != null && (size == 0 || size > old.open() || price != old.price() || wasSwept.test(old.id()))) {
             leaving.add(old);
         }
     }
 
-    private static Ruling enter(
+    private Ruling enter(
             MatchingRules rules, Action side, long sequence, @Nullable RestingOrder kept, @Nullable Outcome refusal) {
         if (side.quantity == 0) {
             return new Ruling(Decision.CANCELLED, BookChange.NONE, null, List.of(), List.of(), false);
         }
-        if (kept != null) {
-            side.kind = ActionKind.REPLACE;
-            side.quantity += kept.filled();
+        if (kept == null) {
+            return rules.decide(side, sequence, null, refusal);
         }
-        return rules.decide(side, sequence, kept, refusal);
+        List<Ruling.Cut> cuts =
+                hasWholeQuotes ? MatchingRules.cutsOfKeptSide(kept, side.quantity, side.session) : List.of();
+        side.kind = ActionKind.REPLACE;
+        side.quantity += kept.filled();
+        return rules.decide(side, sequence, kept, refusal).afterCuts(cuts);
     }
 }

@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.TimeInForce;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a new, cancel, reduce, replace or trigger does. The rules only read the book, so a caller may just ask. */
@@ -108,6 +109,13 @@ public final class MatchingRules {
             return Ruling.ending(Decision.CANCELLED, order);
         }
         return Ruling.withoutTrades(order.isParked() ? Decision.PARKED : Decision.RESTED, order, order.withOpen(open));
+    }
+
+    /** A side that another session's quote makes smaller is cut, so that its own session hears of it. */
+    public static List<Ruling.Cut> cutsOfKeptSide(RestingOrder kept, long open, int quotingSession) {
+        return open < kept.open() && kept.owner().session() != quotingSession
+                ? List.of(new Ruling.Cut(kept.withOpen(open), kept.open() - open, Cause.QUOTE, 0))
+                : List.of();
     }
 
     /** Brings in an order that nothing refuses. {@code before} is how it was open until now, if it was. */

@@ -16,9 +16,7 @@ final class Quotes {
     }
 
     void enter(Input.Quote quote) {
-        Decision refusal = quote.isReserved()
-                ? Decision.CANCELLED_ON_ARRIVAL
-                : Decision.firstOf(refusal(quote, Side.BUY), refusal(quote, Side.SELL));
+        Decision refusal = Decision.firstOf(refusal(quote, Side.BUY), refusal(quote, Side.SELL));
         if (refusal != null) {
             BID_THEN_OFFER.forEach(side -> market.take(Cause.QUOTE, Ruling.unchanged(refusal, standing(quote, side))));
             return;
@@ -44,7 +42,7 @@ final class Quotes {
 
     /** Removing a side is always allowed. */
     private @Nullable Decision refusal(Input.Quote quote, Side side) {
-        if (quote.size(side) == 0) {
+        if (quote.size(side) == 0 || quote.isReserved()) {
             return null;
         }
         RestingOrder order = incoming(quote, side);
@@ -64,12 +62,19 @@ final class Quotes {
         var withdrawn = new ArrayList<Ruling.Cut>();
         for (Side side : BID_THEN_OFFER) {
             RestingOrder old = standing(quote, side);
-            if (old != null && (quote.size(side) == 0 || !old.keepsPriority(quote.price(side), quote.size(side)))) {
+            if (old != null && !keeps(quote, old)) {
                 market.orders.put(old.withOpen(0));
                 withdrawn.add(new Ruling.Cut(old.withOpen(0), old.open(), Cause.QUOTE, 0));
             }
         }
         return withdrawn;
+    }
+
+    private boolean keeps(Input.Quote quote, RestingOrder old) {
+        return quote.size(old.side()) > 0
+                && !quote.isReserved()
+                && !market.sweeps.covers(old)
+                && old.keepsPriority(quote.price(old.side()), quote.size(old.side()));
     }
 
     private Ruling rule(Input.Quote quote, Side side) {
@@ -78,12 +83,13 @@ final class Quotes {
         }
         RestingOrder kept = standing(quote, side);
         if (kept != null) {
-            return MatchingRules.shrink(kept, quote.size(side));
+            return MatchingRules.shrink(kept, quote.size(side))
+                    .afterCuts(MatchingRules.cutsOfKeptSide(
+                            kept, quote.size(side), quote.owner().session()));
         }
         RestingOrder order = incoming(quote, side);
-        // The bid's own fills may have tripped the protection.
-        return market.protection.isFrozen(quote.owner().account(), market.nowMicros())
-                ? Ruling.unchanged(Decision.REFUSED_FROZEN, order.withOpen(0))
+        return quote.isReserved()
+                ? Ruling.unchanged(Decision.CANCELLED_ON_ARRIVAL, order.withOpen(0))
                 : market.rules().enter(order, true, null);
     }
 

@@ -96,6 +96,13 @@ public final class ReferenceBooks {
         step.ruling().trades().forEach(trade -> fills.accept(trade.toFill()));
     }
 
+    /** For a mass cancel or a disconnect, whose cancels the caller makes. The instrument 0 is each. */
+    public void startSweep(int instrument, Predicate<RestingOrder.Owner> owners) {
+        for (Market market : instrument == 0 ? markets.values() : List.of(market(instrument))) {
+            market.sweeps.start(Cause.OPERATOR, order -> owners.test(order.owner()));
+        }
+    }
+
     public long nowMicros() {
         return shard.nowMicros;
     }

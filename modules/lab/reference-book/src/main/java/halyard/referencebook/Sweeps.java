@@ -23,6 +23,10 @@ final class Sweeps {
         }
     }
 
+    boolean covers(RestingOrder order) {
+        return owed.containsKey(order.id());
+    }
+
     List<Input.Cancel> owed() {
         owed.keySet().removeIf(orderId -> market.orders.find(orderId) == null);
         return List.copyOf(owed.values());

@@ -244,6 +244,9 @@ final class ControlAudit {
 
         private void start(EventReader event, CancelCause cause, int instrument, Predicate<RestingOrder.Owner> owners) {
             sweeps.put(event.position, new Sweep(cause, event.epoch, owners, instrument, Map.copyOf(sequences)));
+            if (cause == CancelCause.MASS_CANCEL || cause == CancelCause.DISCONNECT) {
+                books.startSweep(instrument, owners);
+            }
         }
 
         private void onSwept(EventReader event, Control.Swept swept) {

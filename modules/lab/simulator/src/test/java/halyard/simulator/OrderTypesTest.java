@@ -160,6 +160,20 @@ final class OrderTypesTest extends MarketScenario {
     }
 
     @Test
+    void aSessionHearsWhenAnothersQuoteShrinksItsSides() {
+        ReportLog owner = session(1);
+        ReportLog other = session(2);
+        owner.send(quote("q1", 1, 90));
+        owner.reports.clear();
+        Action smaller = quote("q2", 1, 90);
+        smaller.setQuote(90, 4, 100, 5);
+
+        assertThat(other.send(smaller)).containsExactly("RESTED 0, RESTED 0");
+        assertThat(other.send(smaller)).containsExactly("again RESTED 0, RESTED 0");
+        assertThat(owner.reports).containsExactly("q1 REQUOTE RESTED 4", "q1 REQUOTE RESTED 5");
+    }
+
+    @Test
     void anExpiryThatIsTooFarAheadIsInvalidAndLeavesTheIdFree() {
         ReportLog owner = session(1);
         Action order = with(

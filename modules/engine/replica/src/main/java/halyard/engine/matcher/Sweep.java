@@ -87,11 +87,13 @@ public final class Sweep {
 
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
     boolean covers(OpenOrder order, Directory directory) {
-        int index = Arrays.binarySearch(instruments, order.instrument);
-        return index >= 0
-                && order.orderId <= sequences[index]
-                && (order.forTheDay || cause != CancelCause.END_OF_DAY)
-                && reaches(order.account, directory);
+        return (order.forTheDay || cause != CancelCause.END_OF_DAY)
+                && coversDayOrder(order.account, order.instrument, order.orderId, directory);
+    }
+
+    boolean coversDayOrder(int account, int instrument, long orderId, Directory directory) {
+        int index = Arrays.binarySearch(instruments, instrument);
+        return index >= 0 && orderId <= sequences[index] && reaches(account, directory);
     }
 
     boolean coversNoBook() {

@@ -111,7 +111,7 @@ final class MassQuotes {
         Sent one = awaitingOffer[slotOf(event, repeat)];
         if (one != null) {
             awaitingOffer[slotOf(event, repeat)] = null;
-            one.entry.onOffer(event.result.outcome);
+            one.entry.onOffer(event.result);
             one.call.onEntryAnswered();
         }
     }

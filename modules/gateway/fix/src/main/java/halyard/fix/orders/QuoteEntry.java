@@ -6,6 +6,7 @@ import halyard.fix.wire.Draft;
 import halyard.fix.wire.Tag;
 import halyard.orders.Action;
 import halyard.orders.Outcome;
+import halyard.orders.Result;
 import org.jspecify.annotations.Nullable;
 
 /** One instrument's part of a MassQuote or QuoteCancel, and what has become of it. */
@@ -23,6 +24,7 @@ final class QuoteEntry {
 
     private boolean isAnswered;
     private boolean hasQuoted;
+    private boolean isRefused;
     private int reason;
     private String text = "";
     private @Nullable String retryCause;
@@ -43,7 +45,7 @@ final class QuoteEntry {
     }
 
     boolean isAccepted() {
-        return bid != null && !isRefusal(bid);
+        return offer != null && !isRefused;
     }
 
     boolean asksToQuote() {
@@ -57,17 +59,18 @@ final class QuoteEntry {
 
     void onBid(EventReader event) {
         hasQuoted = hasASide(event.action);
+        isRefused = isRefusal(event.result);
         bid = event.result.outcome;
         epoch = event.epoch;
         sequence = event.result.sequence;
     }
 
-    /** What refuses the bid refuses the offer too. */
-    void onOffer(Outcome outcome) {
-        offer = outcome;
+    void onOffer(Result result) {
+        offer = result.outcome;
         isAnswered = true;
-        if (isRefusal(outcome)) {
-            reason = Outcomes.rejectReason(outcome);
+        isRefused |= isRefusal(result);
+        if (isRefused) {
+            reason = Outcomes.rejectReason(result.outcome);
         }
     }
 
@@ -105,7 +108,8 @@ final class QuoteEntry {
         return quote.quantity > 0 || quote.terms().offerQuantity > 0;
     }
 
-    private static boolean isRefusal(Outcome outcome) {
-        return outcome.isRefusal() || outcome == Outcome.CANCELLED_ON_ARRIVAL;
+    /** Before level 7, a quote with a reserved ID left the standing sides open. */
+    private static boolean isRefusal(Result side) {
+        return side.outcome.isRefusal() || (side.outcome == Outcome.CANCELLED_ON_ARRIVAL && side.openQuantity > 0);
     }
 }

@@ -20,7 +20,8 @@ import halyard.venue.Instrument;
 public final class Restatements {
     public enum Reason {
         TRIGGER,
-        SELF_TRADE
+        SELF_TRADE,
+        REQUOTE
     }
 
     private Restatements() {}
@@ -48,7 +49,9 @@ public final class Restatements {
         OpenOrder order = event.cut.order;
         boolean stays = order.openQuantity > 0;
         JsonOut out = stays && isWanted
-                ? JsonOut.of("restated").name("reason", Reason.SELF_TRADE).id("client_id", order.clientId)
+                ? JsonOut.of("restated")
+                        .name("reason", event.action.isQuote() ? Reason.REQUOTE : Reason.SELF_TRADE)
+                        .id("client_id", order.clientId)
                 : JsonOut.of("ack")
                         .id("client_id", stays ? StandIns.idOf(event.reportNumber) : new ClientId())
                         .id("ref_id", order.clientId)

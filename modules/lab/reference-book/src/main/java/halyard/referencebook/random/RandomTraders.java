@@ -98,8 +98,9 @@ final class RandomTraders {
         long offer = perhapsAsBefore(open, account, Side.SELL, Math.max(one, other));
         long bidSize = draw.oneIn(8) ? 0 : draw.quantity();
         long offerSize = draw.oneIn(8) || bid >= offer ? 0 : draw.quantity();
-        var owner = new RestingOrder.Owner(account, Draws.sessionOf(account), nextId());
-        return new Input.Quote(instrument, owner, bidSize, bid, offerSize, offer);
+        int session = Draws.sessionOf(account) + (draw.oneIn(4) ? 1 : 0);
+        var owner = new RestingOrder.Owner(account, session, nextId());
+        return new Input.Quote(instrument, owner, bidSize, bid, offerSize, offer, draw.oneIn(50));
     }
 
     private long perhapsAsBefore(List<RestingOrder> open, int account, Side side, long otherwise) {

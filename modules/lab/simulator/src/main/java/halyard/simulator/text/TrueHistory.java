@@ -271,7 +271,9 @@ public final class TrueHistory {
 
     private void onCut(String firstId, long quantity) {
         Sequenced entry = Objects.requireNonNull(latest);
-        TrueOrder order = keep(order(firstId).cutBy(quantity));
+        // The step of a side that a quote has kept has already made it smaller.
+        TrueOrder found = order(firstId);
+        TrueOrder order = found.origin().orderId() == entry.orderId() ? found : keep(found.cutBy(quantity));
         owe(
                 new TrueReport.Cut(entry, order),
                 order.origin().session(),
