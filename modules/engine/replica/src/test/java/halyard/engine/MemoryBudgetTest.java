@@ -28,6 +28,8 @@ import org.junit.jupiter.api.io.TempDir;
 class MemoryBudgetTest {
     private static final long MB = 1 << 20;
     private static final long PARTLY_USED_PAGES = 2 * MB;
+    private static final long ROW_OF_A_SESSION = 64;
+    private static final int A_SESSION_FOR_EACH = Integer.MAX_VALUE;
     /** Books that were collected during a measurement would hide what it adds. */
     private static final List<Books> KEPT = new ArrayList<>();
 
@@ -62,10 +64,21 @@ class MemoryBudgetTest {
     void theCostliestOrdersTakeNoMoreThanIsBudgeted() {
         long before = directBytes();
 
-        Books books = costliestBooks(BookMemory.UNBOUNDED);
+        Books books = costliestBooks(BookMemory.UNBOUNDED, 1000);
 
         assertThat(directBytes() - before)
                 .isLessThan(books.openOrderCount() * Books.MOST_BYTES_AN_ORDER + PARTLY_USED_PAGES);
+    }
+
+    @Test
+    void aSessionForEachOrderAddsOnlyItsRow() {
+        long before = directBytes();
+
+        Books books = costliestBooks(BookMemory.UNBOUNDED, A_SESSION_FOR_EACH);
+
+        assertThat(directBytes() - before)
+                .isLessThan(
+                        books.openOrderCount() * (Books.MOST_BYTES_AN_ORDER + ROW_OF_A_SESSION) + PARTLY_USED_PAGES);
     }
 
     @Test
@@ -73,11 +86,12 @@ class MemoryBudgetTest {
         long budgeted = 10_000;
         long before = directBytes();
 
-        Books books = costliestBooks(new BookMemory(budgeted, new FileDisk(folder)::mapScratch));
+        Books books = costliestBooks(new BookMemory(budgeted, new FileDisk(folder)::mapScratch), A_SESSION_FOR_EACH);
 
         assertThat(directBytes() - before).isLessThan(budgeted * Books.MOST_BYTES_AN_ORDER + PARTLY_USED_PAGES);
         assertThat(books.stateHash())
-                .isEqualTo(costliestBooks(BookMemory.UNBOUNDED).stateHash());
+                .isEqualTo(
+                        costliestBooks(BookMemory.UNBOUNDED, A_SESSION_FOR_EACH).stateHash());
         assertThat(folder).isEmptyDirectory();
     }
 
@@ -127,7 +141,7 @@ class MemoryBudgetTest {
     }
 
     /** Each order has the longest ID, a trail and an account of its own, and its price needs a fork as well as a level. */
-    private static Books costliestBooks(BookMemory memory) {
+    private static Books costliestBooks(BookMemory memory, int sessions) {
         int orders = 1 << 12;
         int instruments = 64;
         var books = new Books(1, memory);
@@ -137,7 +151,7 @@ class MemoryBudgetTest {
             long price = 1L << 49 | Long.parseLong(Integer.toBinaryString(i % orders), 16);
             Action order = TestShard.order(1 + i, "%035dx".formatted(i), Side.SELL, 2, price);
             order.instrument = 1 + i / orders;
-            order.session = 1 + i % 1000;
+            order.session = 1 + i % sessions;
             books.apply(order, result, fill -> {});
             order.kind = ActionKind.REDUCE;
             order.refId.set(order.clientId);

@@ -24,11 +24,21 @@ class PastStampsTest {
     @ParameterizedTest
     @ValueSource(longs = {0, -900_000, -3_600_000_000L, 3_600_000_000L})
     void howeverThePrimarysClockIsSet(long jumpMicros) {
+        assertAMomentPartsTradesAcross(() -> loopOf(shard.primary()).jumpWallClock(jumpMicros));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-900_000, -3_600_000_000L, 3_600_000_000L})
+    void howeverAllClocksAreSet(long jumpMicros) {
+        assertAMomentPartsTradesAcross(() -> shard.loops.forEach(loop -> loop.jumpWallClock(jumpMicros)));
+    }
+
+    private void assertAMomentPartsTradesAcross(Runnable jump) {
         Stamp before = trade("before");
         ShardLink gateway = shard.connect(Site.WEST);
         Moment moment = gateway.tellClock();
 
-        shard.loops.forEach(loop -> loop.jumpWallClock(jumpMicros));
+        jump.run();
         Stamp after = trade("after");
 
         assertThat(shard.connect(Site.WEST).stampAt(moment)).isStrictlyBetween(before, after);
