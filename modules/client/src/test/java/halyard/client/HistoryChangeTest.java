@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
+import halyard.fakeruntime.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The session has seen 9 positions of shard 0, and has yet to hear shard 1. Era 1 voids all after position 1. */
@@ -45,6 +46,12 @@ class HistoryChangeTest {
     void anAckOfTheNewEraComesAgainIfItWasHeardBeforeTheCutWasTold() {
         assertThat(Cursors.parse(resumeFrom().toString()).haveUndone(0, 2, 1, TOLD_MICROS - 1))
                 .isTrue();
+    }
+
+    @Test
+    @KnownBug("new-era-order-called-void")
+    void evenIfTheLogonsTimeTrailedThatAcks() {
+        assertThat(resumeFrom().haveUndone(0, 2, 1, TOLD_MICROS + 10_000)).isTrue();
     }
 
     @Test
