@@ -8,9 +8,9 @@ import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.fakeruntime.KnownBug;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
-import halyard.fakeruntime.KnownBug;
 import org.junit.jupiter.api.Test;
 
 /** The session has seen 9 positions of shard 0, and has yet to hear shard 1. Era 1 voids all after position 1. */

@@ -30,6 +30,38 @@ class SessionOrderTest extends VenueTest {
     }
 
     @Test
+    void aPipelinedMassCancelWaitsForQueriesAndCancels() throws IOException {
+        north.post("/v1/orders", buy(105, "listed")).ok();
+        north.post("/v1/orders", buy(105, "single")).ok();
+        String status = RawSocket.get("/v1/orders/status?instrument=I3&account=105&client_id=listed");
+        String cancel = "{'account':105,'instrument':'I3','client_id':'c','ref_id':'single','session':64500}";
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(status.repeat(10)
+                    + RawSocket.get("/v1/orders?account=105")
+                    + RawSocket.post("/v1/orders/cancel", cancel)
+                    + massCancel(105));
+
+            for (int i = 0; i < 10; i++) {
+                assertThat(socket.response()).contains("\"status\":\"open\"");
+            }
+            assertThat(socket.response()).contains("\"listed\"");
+            assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
+            assertThat(socket.response()).contains("\"mass_cancelled\"");
+            assertThat(statusOf(105, "listed")).isEqualTo("cancelled");
+        }
+    }
+
+    @Test
+    void aMassCancelBehindQueriesOutlivesItsConnection() throws IOException {
+        north.post("/v1/orders", buy(106, "left")).ok();
+        try (var socket = new RawSocket(north.address())) {
+            socket.write(RawSocket.get("/v1/orders?account=106").repeat(10) + massCancel(106));
+        }
+
+        TestVenue.await(() -> statusOf(106, "left").equals("cancelled"));
+    }
+
+    @Test
     void anOrderOverHttpLeavesCancelOnDisconnectOn() {
         try (Stream guarded = north.stream("'session':7,'cancel_on_disconnect_ms':2000")) {
             guarded.awaitHeartbeat(shard -> true);
@@ -73,6 +105,12 @@ class SessionOrderTest extends VenueTest {
             assertHas(stream.ask(with(late, "'type':'reduce','client_id':'r','quantity':'1'")), "{'cause':'overload'}");
             assertHas(stream.ask(with(late, "'type':'cancel','client_id':'c'")), "{'outcome':'cancelled'}");
         }
+    }
+
+    private static String massCancel(int account) {
+        return RawSocket.post(
+                "/v1/orders/mass_cancel",
+                "{'client_id':'m" + account + "','scope':'account','account':" + account + "}");
     }
 
     private static String buy(int account, String id) {

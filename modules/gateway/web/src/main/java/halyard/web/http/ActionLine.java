@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts one connection's actions. They may be of several sessions, which nothing else keeps in order, so a mass cancel
- * starts once the orders before it are answered, and the orders behind it once it is.
+ * starts once the orders, cancels and queries before it are answered, and the orders behind it once it is.
  */
 final class ActionLine {
     private static final int RETRY_MS = 20;
@@ -16,16 +16,19 @@ final class ActionLine {
     /** A mass cancel with less time left would likely end in doubt, so it is rejected. */
     private static final long LEAST_CHANCE_NS = 500_000_000;
 
-    /** The kind of a mass cancel is null. */
-    private record Waiting(Exchange exchange, @Nullable ActionKind kind, Runnable start) {}
+    private enum Role {
+        ORDER,
+        MASS_CANCEL,
+        CANCEL_OR_QUERY
+    }
+
+    private record Waiting(Exchange exchange, Role role, Runnable start) {}
 
     private final Executor later;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private int waitingOrders;
-    /** Those that have been started and not answered: all orders, or all mass cancels. */
-    private int unanswered;
-
-    private boolean areMassCancels;
+    /** By role, those that have left the line and have no answer. */
+    private final int[] unanswered = new int[Role.values().length];
 
     ActionLine(Executor later) {
         this.later = later;
@@ -33,46 +36,56 @@ final class ActionLine {
 
     /** Returns whether it has to wait. A cancel does only behind an order, whose ID it may name. */
     boolean add(Exchange exchange, @Nullable ActionKind kind, Runnable start) {
+        Role role = kind == null ? Role.MASS_CANCEL : kind == ActionKind.CANCEL ? Role.CANCEL_OR_QUERY : Role.ORDER;
         if (kind == ActionKind.CANCEL && waitingOrders == 0) {
+            watch(exchange);
             start.run();
             return false;
         }
-        waitingOrders += isOrder(kind) ? 1 : 0;
-        waiting.add(new Waiting(exchange, kind, start));
+        waitingOrders += role == Role.ORDER ? 1 : 0;
+        waiting.add(new Waiting(exchange, role, start));
         advance();
         return !waiting.isEmpty();
     }
 
+    /** For a query or cancel that starts by itself. Mass cancels behind it still wait for its answer. */
+    void watch(Exchange exchange) {
+        waiting.add(new Waiting(exchange, Role.CANCEL_OR_QUERY, () -> {}));
+        advance();
+    }
+
     private void advance() {
-        while (!waiting.isEmpty() && mayStart(waiting.element().kind)) {
+        while (!waiting.isEmpty() && mayStart(waiting.element().role)) {
             Waiting next = waiting.remove();
-            waitingOrders -= isOrder(next.kind) ? 1 : 0;
-            if (next.kind == ActionKind.CANCEL) {
-                next.start.run();
-            } else if (next.kind == null
+            Role role = next.role;
+            waitingOrders -= role == Role.ORDER ? 1 : 0;
+            if (role == Role.MASS_CANCEL
                     && next.exchange.peer().clockNs() > next.exchange.deadline.answerByNs() - LEAST_CHANCE_NS) {
                 next.exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             } else {
-                areMassCancels = next.kind == null;
-                unanswered++;
-                next.exchange.onAnswered = this::onAnswered;
+                unanswered[role.ordinal()]++;
+                next.exchange.whenOver(() -> onAnswered(role));
                 next.start.run();
             }
         }
     }
 
-    private boolean mayStart(@Nullable ActionKind kind) {
-        return unanswered == 0 || kind == ActionKind.CANCEL || areMassCancels == (kind == null);
+    private boolean mayStart(Role role) {
+        return switch (role) {
+            case ORDER -> areAnswered(Role.MASS_CANCEL);
+            case MASS_CANCEL -> areAnswered(Role.ORDER) && areAnswered(Role.CANCEL_OR_QUERY);
+            case CANCEL_OR_QUERY -> true;
+        };
+    }
+
+    private boolean areAnswered(Role role) {
+        return unanswered[role.ordinal()] == 0;
     }
 
     /** Answers come from inside the core, which takes no request then. */
-    private void onAnswered() {
-        if (--unanswered == 0 && !waiting.isEmpty()) {
+    private void onAnswered(Role role) {
+        if (--unanswered[role.ordinal()] == 0 && !waiting.isEmpty()) {
             later.execute(this::advance);
         }
-    }
-
-    private static boolean isOrder(@Nullable ActionKind kind) {
-        return kind != null && kind != ActionKind.CANCEL;
     }
 }

@@ -146,6 +146,7 @@ public final class Api {
         if (!route.isAction()) {
             exchange.route = route;
             exchange.started = false;
+            exchange.connection.actions.watch(exchange);
         } else if (path.length() < exchange.request.uri().length()) {
             exchange.invalid("an action takes its fields in the body, and none in the URL");
         } else {

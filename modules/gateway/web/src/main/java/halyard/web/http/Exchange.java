@@ -64,8 +64,8 @@ final class Exchange implements Reply {
     @Nullable
     RequestNote note;
 
-    @Nullable
-    Runnable onAnswered;
+    private Runnable onOver = () -> {};
+    private boolean isOver;
 
     boolean started;
     boolean endsConnection;
@@ -122,14 +122,28 @@ final class Exchange implements Reply {
             status = how;
             answer = json;
             connection.onAnswered(json.length);
-            if (onAnswered != null) {
-                onAnswered.run();
-            }
+            markOver();
+        }
+    }
+
+    /** It has its answer, or will never have a whole one. */
+    void markOver() {
+        if (!isOver) {
+            isOver = true;
+            onOver.run();
+        }
+    }
+
+    void whenOver(Runnable step) {
+        onOver = step;
+        if (isOver) {
+            step.run();
         }
     }
 
     /** Sends the head of an answer that lasts as long as the connection. Returns false if that has closed, as it does after a HEAD. */
     boolean beginEndlessAnswer(CharSequence contentType) {
+        connection.abandonQueries();
         headers.add(HttpHeaderNames.CONTENT_TYPE, contentType)
                 .add(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE)
                 .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)

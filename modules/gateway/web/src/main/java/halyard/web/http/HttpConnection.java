@@ -167,7 +167,13 @@ public final class HttpConnection implements Peer.Protocol {
     /** Its actions go on, unanswered. */
     @Override
     public void onClosed() {
+        abandonQueries();
         exchanges.clear();
+    }
+
+    /** No mass cancel waits for them any longer. */
+    void abandonQueries() {
+        exchanges.stream().filter(exchange -> exchange.route != null).forEach(Exchange::markOver);
     }
 
     @Override
