@@ -51,6 +51,8 @@ class BackupTest {
     void aRestoredBackupCatchesUpFromItsPeers() throws IOException {
         List<Action> flow = Flow.random(7, 900);
         var shard = new TradingShard(root).trade(flow.subList(0, 300));
+        // A backup may wait for the journal's write, and the fake clock stands still meanwhile.
+        shard.world.runFor(20 * TradingShard.MS);
         Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));
         shard.trade(flow.subList(300, 600)).rest();
         restore(Site.WEST);
