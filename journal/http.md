@@ -97,7 +97,7 @@ rejected while there is none. A new primary gets [no orders from the port](bugs/
 
 ## Pages of fills
 
-A page is a short-lived drop copy, so the gateway keeps nothing between pages and the replicas need no index by firm. The cursor counts fills within a
+A page is a short-lived drop copy, so the replicas need no index by firm. The gateway keeps it for the next page only if it [ran out of time](bugs/large-sweep-stops-fill-pages.md). The cursor counts fills within a
 position, because one sweep may have more than a page holds. The price is that a first page reads from the venue's beginning.
 
 ## The Python client

@@ -24,6 +24,10 @@ final class TextCaller implements LinkHandler {
                 .connect(venue.gateway(site).port(service).address(), Integer.MAX_VALUE, this);
     }
 
+    void get(String target) {
+        write("GET " + target + " HTTP/1.1\r\nAuthorization: Bearer " + SimulatedVenue.KEY + "\r\n\r\n");
+    }
+
     void post(String path, String fields) {
         postTo("/v1/orders" + path, fields);
     }

@@ -1,5 +1,6 @@
 package halyard.web.http;
 
+import java.util.ArrayList;
 import halyard.adapter.Host;
 import halyard.adapter.HttpDate;
 import halyard.adapter.TextCore;
@@ -88,7 +89,7 @@ public final class Api {
         this.sockets = sockets;
         date = new HttpDate(loop);
         sessions = new SharedSessions(host.venue().current().shardCount(), chains, host.limits());
-        fillPages = new FillPage.Shared(sessions.shardCount, new Int2IntCounterMap(0), text::later);
+        fillPages = new FillPage.Shared(sessions.shardCount, new ArrayList<>(), text::later);
     }
 
     /** Returns whether the connection has become a WebSocket. */

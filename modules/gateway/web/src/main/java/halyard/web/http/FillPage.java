@@ -30,10 +30,12 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a firm's fills from a drop copy of its own. The cursor holds all the state between pages. */
+/**
+ * Reads one page of a firm's fills from a drop copy of its own. The cursor holds all the state between pages, but can't
+ * point into an action. So a page that runs out of time reads on, for the request that comes with its cursor.
+ */
 final class FillPage extends QuietClient {
     private static final int DEFAULT_LIMIT = 1000;
     private static final int MAX_LIMIT = 10_000;
@@ -43,64 +45,85 @@ final class FillPage extends QuietClient {
     /** The core takes 2 s to refuse a cursor that lies ahead, and can't while a replica is away. */
     private static final long START_LIMIT_NS = 3_000_000_000L;
 
+    private static final long WAIT_FOR_NEXT_NS = 10_000_000_000L;
+
     private static final int RETRY_MS = 100;
 
     /** What all pages share. The executor runs its tasks on their thread, outside any core. */
-    record Shared(int shardCount, Int2IntCounterMap pagesByFirm, Executor later) {}
+    record Shared(int shardCount, List<FillPage> pages, Executor later) {}
+
+    private record Question(GatewayCore core, Login login, Requests.Scope scope, int limit, List<FillCursor> from) {}
 
     private final Shared shared;
-    private final Exchange exchange;
     private final GatewayCore core;
     private final Firm firm;
     private final Requests.Scope scope;
     private final int limit;
     private final FillCursor[] cursors;
-    private final List<FillCursor> askedFrom;
     /** By shard: how many of the fills that come first were on the page before. */
     private final int[] toSkip;
     /** By shard: the position that covers all that was acked before the request. */
     private final long[] freshPositions;
 
-    private final long sinceNs;
-    private final JsonOut json = JsonOut.of("fills").array("fills");
     /** They have an array of their own, since a reader that knows no busts would book one as a fill. */
     private final List<Runnable> busts = new ArrayList<>();
 
     private final Session session;
+    private Question question;
+    /** Null while it reads ahead. */
+    private @Nullable Exchange exchange;
+
+    private JsonOut json = JsonOut.of("fills").array("fills");
+    private long sinceNs;
     private int count;
     private boolean ended;
 
-    private FillPage(Shared shared, Exchange exchange, Fields fields, GatewayCore core, Login login) {
+    private FillPage(Shared shared, Question question) {
         this.shared = shared;
-        this.exchange = exchange;
-        this.core = core;
-        firm = login.firm();
-        scope = Requests.scope(fields, core);
-        limit = (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT);
-        cursors = FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount);
-        askedFrom = List.of(cursors);
-        fields.requireAllRead();
-        if (scope.account() != 0 && !core.belongsTo(firm, scope.account())) {
-            throw new BadRequest("the account is not the firm's");
-        }
+        this.question = question;
+        core = question.core;
+        firm = question.login.firm();
+        scope = question.scope;
+        limit = question.limit;
+        cursors = question.from.toArray(FillCursor[]::new);
         toSkip = Arrays.stream(cursors).mapToInt(FillCursor::fills).toArray();
         freshPositions = new long[cursors.length];
-        Arrays.fill(freshPositions, Long.MAX_VALUE);
-        sinceNs = core.awakeNs();
-        session = core.open(login, 0, List.of(), this);
-        shared.pagesByFirm.incrementAndGet(firm.id());
+        session = core.open(question.login, 0, List.of(), this);
+        shared.pages.add(this);
+        for (int shard = 0; shard < cursors.length; shard++) {
+            session.restartReports(cursors[shard].forCore(shard));
+        }
     }
 
     /** Throws {@link BadRequest}. */
     static void start(Shared shared, Exchange exchange, Fields fields, GatewayCore core, Login login) {
-        if (core.isFullFor(login) || shared.pagesByFirm.get(login.firm().id()) >= MAX_PAGES_PER_FIRM) {
+        var question = new Question(
+                core,
+                login,
+                Requests.scope(fields, core),
+                (int) fields.number(Field.LIMIT, 1, MAX_LIMIT, DEFAULT_LIMIT),
+                List.of(FillCursor.parse(fields.optional(Field.CURSOR), shared.shardCount)));
+        fields.requireAllRead();
+        if (question.scope.account() != 0 && !core.belongsTo(login.firm(), question.scope.account())) {
+            throw new BadRequest("the account is not the firm's");
+        }
+        List<FillPage> firmsPages = shared.pages.stream().filter(page -> page.firm.id() == login.firm().id()).toList();
+        List<FillPage> ahead = firmsPages.stream().filter(page -> page.exchange == null).toList();
+        for (FillPage page : ahead) {
+            if (page.question.equals(question)) {
+                page.serve(exchange);
+                return;
+            }
+        }
+        boolean needsAPlace = firmsPages.size() >= MAX_PAGES_PER_FIRM;
+        if (core.isFullFor(login) || (needsAPlace && ahead.isEmpty())) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
             return;
         }
-        var page = new FillPage(shared, exchange, fields, core, login);
-        for (int shard = 0; shard < shared.shardCount; shard++) {
-            page.read(shard);
+        if (needsAPlace) {
+            ahead.get(0).end();
         }
+        new FillPage(shared, question).serve(exchange);
     }
 
     @Override
@@ -137,36 +160,44 @@ final class FillPage extends QuietClient {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        if (cause == EndCause.BAD_CURSOR) {
-            refuseCursor(reason);
+        if (cause == EndCause.BAD_CURSOR && exchange != null) {
+            refuseCursor(exchange, reason);
+            end();
         } else {
-            exchange.reject(RejectCause.UNREACHABLE, RETRY_MS, null);
+            fail(RejectCause.UNREACHABLE, null);
         }
-        end();
     }
 
-    private void refuseCursor(String reason) {
-        FillCursor[] good = askedFrom.toArray(FillCursor[]::new);
+    private void refuseCursor(Exchange asker, String reason) {
+        FillCursor[] good = question.from.toArray(FillCursor[]::new);
         List<Rewind> rewinds = Rewind.ofEach(
                 IntStream.range(0, good.length)
                         .mapToObj(shard -> good[shard].forCore(shard))
                         .toList(),
                 core);
         if (rewinds.isEmpty()) {
-            exchange.invalid(reason + "; start again without it");
+            asker.invalid(reason + "; start again without it");
             return;
         }
         rewinds.stream()
                 .map(Rewind::resume)
                 .forEach(from -> good[from.shard()] = new FillCursor(from.era(), from.position(), 0));
         JsonOut refusal = JsonOut.of("invalid").text("reason", reason).text("cursor", FillCursor.format(good));
-        exchange.respond(
+        asker.respond(
                 HttpResponseStatus.BAD_REQUEST,
                 Cuts.addRewinds(refusal, rewinds).finish());
     }
 
-    private void read(int shard) {
-        session.restartReports(cursors[shard].forCore(shard));
+    private void serve(Exchange asker) {
+        exchange = asker;
+        sinceNs = core.awakeNs();
+        Arrays.fill(freshPositions, Long.MAX_VALUE);
+        for (int shard = 0; shard < cursors.length; shard++) {
+            askFresh(shard);
+        }
+    }
+
+    private void askFresh(int shard) {
         session.queryFresh(shard, new Freshness() {
             @Override
             public void onConfirmed(long position) {
@@ -207,7 +238,11 @@ final class FillPage extends QuietClient {
     }
 
     private void finishIfDue() {
-        if (ended) {
+        long tookNs = core.awakeNs() - sinceNs;
+        if (exchange == null && tookNs > WAIT_FOR_NEXT_NS) {
+            end();
+        }
+        if (ended || exchange == null) {
             return;
         }
         boolean full = count == limit;
@@ -221,27 +256,41 @@ final class FillPage extends QuietClient {
             more |= position < freshPositions[shard];
             started &= position != Session.NO_POSITION && freshPositions[shard] != Long.MAX_VALUE;
         }
-        long tookNs = core.awakeNs() - sinceNs;
         if (full || !more || (started && tookNs > READ_LIMIT_NS)) {
             json.end().array("busts");
             busts.forEach(Runnable::run);
             exchange.answer(
                     json.end().text("cursor", FillCursor.format(cursors)).flag("more", more));
-            end();
+            if (full || !more) {
+                end();
+            } else {
+                readAhead();
+            }
         } else if (tookNs > START_LIMIT_NS) {
             fail(RejectCause.UNREACHABLE, null);
         }
     }
 
+    private void readAhead() {
+        question = new Question(core, question.login, scope, limit, List.of(cursors));
+        exchange = null;
+        json = JsonOut.of("fills").array("fills");
+        busts.clear();
+        count = 0;
+        sinceNs = core.awakeNs();
+    }
+
     private void fail(RejectCause cause, @Nullable Site trySite) {
-        exchange.reject(cause, RETRY_MS, trySite);
+        if (exchange != null) {
+            exchange.reject(cause, RETRY_MS, trySite);
+        }
         end();
     }
 
     private void end() {
         if (!ended) {
             ended = true;
-            shared.pagesByFirm.decrementAndGet(firm.id());
+            shared.pages.remove(this);
             shared.later.execute(session::close);
         }
     }
