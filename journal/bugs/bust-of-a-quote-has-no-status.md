@@ -15,4 +15,6 @@ Putting the quantities in the event lost, since the books keep no ended order.
 **Test.** `TextMarketTest`, with sides that are open, filled, requoted and cancelled.
 
 **A second fault,** found once the text simulator had busts: in a replay, the bust of an order that another session had replaced had the quantities from before that replace. A replay now also gets
-the order's present state if it has been amended, even where the amendment was the session's own and came later.
+the order's present state if it has been amended, even where the amendment was the session's own and came later. That [ended with level 7](live-bust-tells-the-future.md).
+
+**A third,** found by reading: OrdStatus B remained if the firm had lost the account, since the gateway refused its own question. A bust's lookup is now exempt, as it is about an order that the session sent. The test is `aBustHasItsOrdersStateThoughTheFirmHasLostTheAccount`.

@@ -37,4 +37,6 @@ public enum EventKind {
     static final int CUT_TAG = Action.FIRST_OTHER_TAG + 9;
     static final int LAST_CUT_TAG = Action.FIRST_OTHER_TAG + 10;
     static final int BUST_TAG = Action.FIRST_OTHER_TAG + 11;
+    /** A bust, and then its replacer's report number and its orders. */
+    static final int DESCRIBED_BUST_TAG = Action.FIRST_OTHER_TAG + 12;
 }

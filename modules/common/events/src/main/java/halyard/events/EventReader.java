@@ -1,5 +1,6 @@
 package halyard.events;
 
+import halyard.orders.BustedOrders;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
@@ -59,6 +60,10 @@ public final class EventReader {
     public int owner;
     /** The number of the taker's fill among the reports of that session on this shard. */
     public long ownerReportNumber;
+    /** The number of a bust among the reports of its trade's replacer, or {@link #NO_REPORT}. */
+    public long replacerReportNumber;
+    /** Of a bust. Null before {@link halyard.orders.FeatureLevel#DESCRIBED_BUSTS}. */
+    public @Nullable BustedOrders bustedOrders;
     /** Of an era's start: how many positions just before it may have held other events in the history that was lost. */
     public int positionsInDoubt;
 
@@ -204,6 +209,7 @@ public final class EventReader {
         var copy = new EventReader();
         copy.kind = kind;
         copy.control = bust();
+        copy.bustedOrders = bustedOrders;
         copy.action.instrument = action.instrument;
         copy.result.begin(result.sequence);
         copy.position = position;
@@ -230,7 +236,8 @@ public final class EventReader {
                 fill.quantity,
                 result.side,
                 takerBuys ? taker : maker,
-                takerBuys ? maker : taker);
+                takerBuys ? maker : taker,
+                owner == NO_OWNER ? MarketControl.Bust.NO_REPLACER : action.session);
     }
 
     /** The mass cancel that this event ends, if it ends one. */
@@ -279,8 +286,8 @@ public final class EventReader {
             cut.read(in);
             reportNumber = in.readVarLong();
             endsStep = tag == EventKind.LAST_CUT_TAG;
-        } else if (tag == EventKind.BUST_TAG) {
-            readBust();
+        } else if (tag == EventKind.BUST_TAG || tag == EventKind.DESCRIBED_BUST_TAG) {
+            readBust(tag == EventKind.DESCRIBED_BUST_TAG);
         } else {
             kind = EventKind.CONTROL;
             control = Control.read(in);
@@ -303,7 +310,7 @@ public final class EventReader {
         readResult();
     }
 
-    private void readBust() {
+    private void readBust(boolean isDescribed) {
         in.readByte();
         kind = EventKind.BUST;
         control = Control.read(in);
@@ -311,6 +318,8 @@ public final class EventReader {
         result.begin(in.readVarLong());
         reportNumber = in.readVarLong();
         makerReportNumber = in.readVarLong();
+        replacerReportNumber = isDescribed ? in.readVarLong() : NO_REPORT;
+        bustedOrders = isDescribed ? BustedOrders.read(in) : null;
     }
 
     private void readVenueAction(ActionKind actionKind) {

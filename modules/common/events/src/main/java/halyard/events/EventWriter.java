@@ -1,5 +1,7 @@
 package halyard.events;
 
+import halyard.orders.BustedOrders;
+import org.jspecify.annotations.Nullable;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
@@ -159,14 +161,18 @@ public final class EventWriter {
     }
 
     /** Returns where the event starts in its block. */
-    public int bust(MarketControl.Bust trade, long sequence, long buyerReportNumber, long sellerReportNumber) {
-        makeRoom(EXTENDED_LENGTH);
+    public int bust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders, long buyerReportNumber, long replacerReportNumber, long sellerReportNumber) {
+        makeRoom(EXTENDED_LENGTH + (orders == null ? 0 : BustedOrders.MAX_ENCODED_LENGTH));
         int start = out.offset();
-        out.writeByte(EventKind.BUST_TAG);
+        out.writeByte(orders == null ? EventKind.BUST_TAG : EventKind.DESCRIBED_BUST_TAG);
         trade.write(out);
         out.writeVarLong(sequence);
         out.writeVarLong(buyerReportNumber);
         out.writeVarLong(sellerReportNumber);
+        if (orders != null) {
+            out.writeVarLong(replacerReportNumber);
+            orders.write(out);
+        }
         endGroupIfDone();
         return start;
     }

@@ -1,5 +1,6 @@
 package halyard.events;
 
+import halyard.orders.BustedOrders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
@@ -77,12 +78,12 @@ class StepsTest {
                 Action.MAX_QUANTITY,
                 Side.SELL,
                 party,
-                party);
+                party, Integer.MAX_VALUE);
         assertThat(EncodedLists.encode(List.of(bust), Control::write).length)
                 .isLessThanOrEqualTo(MarketControl.MAX_ENCODED_LENGTH);
         EventKind kind = EventKind.values()[random.nextInt(1, EventKind.values().length)];
         switch (kind) {
-            case BUST -> writer.bust(bust, LARGE, LARGE, LARGE);
+            case BUST -> writer.bust(bust, LARGE, random.nextBoolean() ? null : new BustedOrders(null, null), LARGE, LARGE, LARGE);
             case CONTROL ->
                 writer.control(
                         random.nextBoolean()

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * with itself. The constructors throw {@link IllegalArgumentException} for values that make no sense.
  */
 public sealed interface MarketControl extends Control {
-    int MAX_ENCODED_LENGTH = 160;
+    int MAX_ENCODED_LENGTH = 168;
 
     /** In place of an account or instrument: each one that has no limit of its own. */
     int EVERY = 0;
@@ -122,6 +122,7 @@ public sealed interface MarketControl extends Control {
      *
      * @param position the trade's on its shard
      * @param epoch the trade's
+     * @param replacer the session whose replace of another's order made the trade, which is named from {@link FeatureLevel#DESCRIBED_BUSTS}
      */
     record Bust(
             int instrument,
@@ -133,13 +134,27 @@ public sealed interface MarketControl extends Control {
             long quantity,
             Side takerSide,
             Party buyer,
-            Party seller)
+            Party seller,
+            int replacer)
             implements OfInstrument {
+        public static final int NO_REPLACER = 0;
+
         public Bust {
             requireInstrument(instrument);
             requirePrice(price);
-            require(sequence >= 1 && index >= 0 && position >= 1, "there is no such trade");
+            require(sequence >= 1 && index >= 0 && position >= 1 && replacer >= 0, "there is no such trade");
             require(quantity >= 1 && quantity <= Action.MAX_QUANTITY, "the quantity must be 1 to 10^12 lots");
+        }
+
+        public Bust(int instrument, long sequence, int index, long position, int epoch, long price, long quantity, Side takerSide, Party buyer, Party seller) {
+            this(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller, NO_REPLACER);
+        }
+
+        /** In the form that every node of a shard at this level can read. */
+        public Bust forLevel(int featureLevel) {
+            return featureLevel >= FeatureLevel.DESCRIBED_BUSTS
+                    ? this
+                    : new Bust(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller);
         }
 
         /** Names the trade in the ack that a client of release 0.2.0 gets in place of a bust's report. */

@@ -17,6 +17,7 @@ final class MarketControlCodec {
     private static final int SET_INTERRUPTION = 8;
     private static final int CANCEL = 9;
     private static final int BUST = 10;
+    private static final int BUST_WITH_REPLACER = 32;
     private static final int DELIST = 11;
     private static final int PROTECT = 12;
     private static final int UNFREEZE = 13;
@@ -63,9 +64,10 @@ final class MarketControlCodec {
             cancel.id().write(out);
             out.writeVarLong(cancel.orderId());
         } else if (control instanceof MarketControl.Bust bust) {
+            boolean hasReplacer = bust.replacer() != MarketControl.Bust.NO_REPLACER;
             ControlCodec.write(
                     out,
-                    BUST,
+                    hasReplacer ? BUST_WITH_REPLACER : BUST,
                     bust.instrument(),
                     bust.sequence(),
                     bust.index(),
@@ -76,6 +78,9 @@ final class MarketControlCodec {
                     bust.takerSide().ordinal());
             writeParty(bust.buyer(), out);
             writeParty(bust.seller(), out);
+            if (hasReplacer) {
+                out.writeVarLong(bust.replacer());
+            }
         } else if (control instanceof MarketControl.Delist delist) {
             ControlCodec.write(out, DELIST, delist.instrument());
         } else if (control instanceof MarketControl.Protect protect) {
@@ -127,7 +132,7 @@ final class MarketControlCodec {
             case SET_INTERRUPTION -> new MarketControl.SetInterruption(in.readVarInt(), in.readVarLong());
             case CANCEL ->
                 new MarketControl.Cancel(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());
-            case BUST ->
+            case BUST, BUST_WITH_REPLACER ->
                 new MarketControl.Bust(
                         in.readVarInt(),
                         in.readVarLong(),
@@ -138,7 +143,8 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         readConstant(Side.values(), in),
                         readParty(in),
-                        readParty(in));
+                        readParty(in),
+                        kind == BUST ? MarketControl.Bust.NO_REPLACER : in.readVarInt());
             case DELIST -> new MarketControl.Delist(in.readVarInt());
             case PROTECT ->
                 new MarketControl.Protect(

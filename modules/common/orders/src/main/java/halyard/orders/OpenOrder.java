@@ -4,6 +4,8 @@ package halyard.orders;
 public final class OpenOrder {
     public static final int MAX_ENCODED_LENGTH = 112 + Trail.MAX_ENCODED_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
 
+    public static final long UNDESCRIBED = -1;
+
     public int instrument;
     public int account;
     public int session;
@@ -19,6 +21,9 @@ public final class OpenOrder {
     public long price;
     public long openQuantity;
     public long filledQuantity;
+    /** Only of an ending that has its {@link #price}: what the order had open until then. */
+    public long cancelledQuantity = UNDESCRIBED;
+
     public final Trail trail = new Trail();
 
     /** They exist if it has terms. */
@@ -80,7 +85,7 @@ public final class OpenOrder {
         }
     }
 
-    /** Of an order that has ended, a replica gives at most the value of its fills, and then its latest ID. */
+    /** Of an order that has ended, a replica gives at most the value of its fills, then its latest ID, and then for a bust its price and size. */
     public void readEnding(ByteReader in) {
         trail.latestId.clear();
         if (in.hasMore()) {
@@ -88,6 +93,10 @@ public final class OpenOrder {
         }
         if (in.hasMore()) {
             trail.latestId.read(in);
+        }
+        if (in.hasMore()) {
+            price = in.readVarLong();
+            cancelledQuantity = in.readVarLong();
         }
     }
 }

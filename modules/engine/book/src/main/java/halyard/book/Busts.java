@@ -1,5 +1,9 @@
 package halyard.book;
 
+import halyard.orders.FeatureLevel;
+import halyard.orders.OpenOrder;
+import halyard.orders.BustedOrders;
+import org.jspecify.annotations.Nullable;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.ByteReader;
@@ -30,7 +34,7 @@ final class Busts {
         this.steps = steps;
     }
 
-    void bust(long book, Bust bust) {
+    void bust(long book, Bust bust, int featureLevel) { 
         var trade = new Trade(bust.instrument(), bust.sequence(), bust.index());
         Long first = busted.get(trade);
         if (first != null) {
@@ -45,7 +49,10 @@ final class Busts {
             undo(book, bust, bust.seller(), Side.SELL);
             long sequence = resting.advanceSequence(bust.instrument(), book, 1);
             remember(trade, sequence);
-            steps.listener.onBust(bust, sequence);
+            BustedOrders orders = featureLevel >= FeatureLevel.DESCRIBED_BUSTS
+                    ? new BustedOrders(describe(bust, bust.buyer()), describe(bust, bust.seller()))
+                    : null;
+            steps.listener.onBust(bust, sequence, orders);
         }
     }
 
@@ -93,6 +100,16 @@ final class Busts {
         if (resting.exposures().counts(party.session(), bust.position())) {
             resting.exposures().addTrade(party.session(), party.account(), bust.instrument(), side, -bust.quantity());
         }
+    }
+
+    private @Nullable OpenOrder describe(Bust bust, MarketControl.Party party) {
+        int order = find(bust, party);
+        if (order == NONE) {
+            return null;
+        }
+        var state = new OpenOrder();
+        resting.read(order, state);
+        return state;
     }
 
     private int find(Bust bust, MarketControl.Party party) {

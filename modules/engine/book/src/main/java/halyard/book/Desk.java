@@ -91,7 +91,7 @@ final class Desk {
         } else if (control instanceof MarketControl.Cancel cancel) {
             cancel(book, cancel);
         } else if (control instanceof MarketControl.Bust bust) {
-            busts.bust(book, bust);
+            busts.bust(book, bust, rules.featureLevel());
         } else if (control instanceof MarketControl.Delist) {
             delist(market, book);
         } else {

@@ -1,5 +1,7 @@
 package halyard.book;
 
+import halyard.orders.BustedOrders;
+import org.jspecify.annotations.Nullable;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
 import halyard.orders.Cut;
@@ -19,7 +21,7 @@ public interface StepListener {
     /** Follows the step's fills and cuts, since its result is known only then. */
     default void onStep(StepKind kind, CancelCause cause, Action action, Result result) {}
 
-    default void onBust(MarketControl.Bust trade, long sequence) {}
+    default void onBust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders) {}
 
     default void onNotice(Notice notice) {}
 }

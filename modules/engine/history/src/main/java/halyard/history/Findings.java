@@ -1,5 +1,7 @@
 package halyard.history;
 
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Cut;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
@@ -18,6 +20,9 @@ final class Findings {
 
     private record EndedSide(long place, OrderEnding ending) {}
 
+    /** With the sequence number that the bust took. */
+    private record Undone(long sequence, MarketControl.Bust trade) {}
+
     private final OrderEnding firstAck = new OrderEnding();
     private final OrderEnding laterEnding = new OrderEnding();
     private long actionPlace = NONE;
@@ -25,7 +30,7 @@ final class Findings {
     private long endingPlace = NONE;
 
     /** By place, since one may be met twice. */
-    private final TreeMap<Long, MarketControl.Bust> busts = new TreeMap<>();
+    private final TreeMap<Long, Undone> busts = new TreeMap<>();
 
     /** If the ID is a quote's: its sides that have traded and ended, by their order IDs. */
     private final TreeMap<Long, EndedSide> sides = new TreeMap<>();
@@ -70,17 +75,19 @@ final class Findings {
                 laterEnding.set(OrderStatus.FILLED, fill.makerOrderId, fill.makerFilledQuantity, fill.makerTrail.value);
                 laterEnding.value.add(fill.price, fill.quantity);
                 laterEnding.latestId.set(fill.makerTrail.latestId);
+                laterEnding.describe(fill.makerPrice(), 0);
                 keepEnding(place, fill.makerDetails.terms.quote);
             }
         } else if (event.kind == EventKind.CUT) {
-            examineCut(key, place, event.cut.order);
+            examineCut(key, place, event.cut);
         } else if (event.kind == EventKind.BUST) {
-            examineBust(key, place, event.bust());
+            examineBust(key, place, event.bust(), result.sequence);
         } else if (Place.kind(place) == Place.ACTION) {
             if (key.is(action.account, action.instrument, action.clientId)) {
                 actionPlace = place;
                 if (action.kind == ActionKind.NEW && !action.isQuote()) {
                     firstAck.set(statusOnceClosed(result.outcome), result.orderId, result.filledQuantity, result.value);
+                    describeByStep(event, firstAck);
                 } else {
                     firstAck.set(action.isQuote() ? OrderStatus.QUOTE : OrderStatus.UNKNOWN);
                 }
@@ -95,6 +102,7 @@ final class Findings {
                         result.outcome == Outcome.CANCELLED || action.isByVenue()
                                 ? result.trail.latestId
                                 : action.clientId);
+                describeByStep(event, laterEnding);
                 keepEnding(place, action.isQuote() || result.details.terms.quote);
             }
         }
@@ -119,40 +127,54 @@ final class Findings {
     }
 
     /** For an order that is known not to be open. A quote's ID names two, and so neither unless {@code orderId} is one's. */
-    void describeEnding(long orderId, OrderEnding out) {
+    void describeEnding(long orderId, long lastBust, OrderEnding out) {
         if (actionPlace == NONE) {
             out.set(reserved ? OrderStatus.RESERVED : OrderStatus.UNKNOWN);
         } else if (firstAck.status == OrderStatus.QUOTE && orderId != 0) {
-            describeSide(orderId, out);
+            describeSide(orderId, lastBust, out);
         } else if (endingPlace != NONE && firstAck.orderId != 0) {
             out.set(laterEnding);
-            undoBusts(endingPlace, true, out);
+            undoBusts(endingPlace, lastBust, true, out);
         } else {
             out.set(firstAck);
-            undoBusts(actionPlace, false, out);
+            undoBusts(actionPlace, lastBust, false, out);
         }
     }
 
-    private void describeSide(long orderId, OrderEnding out) {
+    /** A step's own event doesn't say how much its order lost to decrements, nor an old cancel's what it took. */
+    private static void describeByStep(EventReader event, OrderEnding out) {
+        Result result = event.result;
+        boolean wasDecremented = result.cutCount > 0 && result.details.terms.selfTrade == SelfTradeMode.DECREMENT;
+        if (result.outcome == Outcome.TRADED) {
+            out.describe(event.price(), 0);
+        } else if (result.cancelledQuantity > 0) {
+            out.describe(result.orderPrice, result.cancelledQuantity);
+        } else if (event.action.hasPrice() && result.outcome != Outcome.CANCELLED && !wasDecremented) {
+            out.describe(event.price(), event.quantity() - result.filledQuantity);
+        }
+    }
+
+    private void describeSide(long orderId, long lastBust, OrderEnding out) {
         EndedSide side = sides.get(orderId);
         if (side == null) {
             out.set(OrderStatus.CANCELLED);
             out.orderId = orderId;
         } else {
             out.set(side.ending);
-            undoBusts(side.place, true, out);
+            undoBusts(side.place, lastBust, true, out);
         }
     }
 
     /** The event at the place knows of the busts before it. An order's first ack has only the fills of its own step. */
-    private void undoBusts(long place, boolean hasEveryFill, OrderEnding out) {
+    private void undoBusts(long place, long lastBust, boolean hasEveryFill, OrderEnding out) {
         if (busts.isEmpty() || out.orderId == 0) {
             return;
         }
-        for (MarketControl.Bust bust : busts.tailMap(place).values()) {
+        for (Undone undone : busts.tailMap(place).values()) {
+            MarketControl.Bust bust = undone.trade;
             boolean isParty =
                     bust.buyer().orderId() == out.orderId || bust.seller().orderId() == out.orderId;
-            if (isParty && (hasEveryFill || bust.sequence() == out.orderId)) {
+            if (isParty && undone.sequence <= lastBust && (hasEveryFill || bust.sequence() == out.orderId)) {
                 out.filledQuantity -= bust.quantity();
                 out.value.subtract(bust.price(), bust.quantity());
             }
@@ -170,22 +192,24 @@ final class Findings {
         }
     }
 
-    private void examineCut(IdKey key, long place, OpenOrder order) {
+    private void examineCut(IdKey key, long place, Cut cut) {
+        OpenOrder order = cut.order;
         if (key.is(order.account, order.instrument, order.clientId)) {
 
             laterEnding.set(OrderStatus.CANCELLED, order.orderId, order.filledQuantity, order.trail.value);
             laterEnding.latestId.set(order.trail.latestId);
+            laterEnding.describe(order.price, cut.quantity);
             keepEnding(place, order.details.terms.quote);
         }
     }
 
-    private void examineBust(IdKey key, long place, MarketControl.Bust bust) {
+    private void examineBust(IdKey key, long place, MarketControl.Bust bust, long sequence) {
         if (key.is(bust.buyer().account(), bust.instrument(), bust.buyer().id())
                 || key.is(
                         bust.seller().account(),
                         bust.instrument(),
                         bust.seller().id())) {
-            busts.put(place, bust);
+            busts.put(place, new Undone(sequence, bust));
         }
     }
 

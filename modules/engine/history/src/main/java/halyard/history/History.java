@@ -243,14 +243,14 @@ public final class History implements AutoCloseable {
 
     /** Tells what became of an ID whose order, if it made one, is not open. Returns false if that is pending. */
     public boolean readEnding(int account, int instrument, ClientId id, OrderEnding out) {
-        return readEnding(account, instrument, id, 0, out);
+        return readEnding(account, instrument, id, 0, Long.MAX_VALUE, out);
     }
 
-    /** The same, where an order ID other than 0 picks a side if the ID is a quote's. */
-    public boolean readEnding(int account, int instrument, ClientId id, long orderId, OrderEnding out) {
+    /** The same, where an order ID other than 0 picks a side if the ID is a quote's. Busts count up to the sequence number {@code lastBust}. */
+    public boolean readEnding(int account, int instrument, ClientId id, long orderId, long lastBust, OrderEnding out) {
         Findings findings = index.find(account, instrument, id);
         if (findings != null) {
-            findings.describeEnding(orderId, out);
+            findings.describeEnding(orderId, lastBust, out);
         }
         return findings != null;
     }

@@ -1,5 +1,6 @@
 package halyard.history;
 
+import halyard.orders.OpenOrder;
 import halyard.orders.ClientId;
 import halyard.orders.OrderStatus;
 import halyard.orders.TradedValue;
@@ -18,6 +19,11 @@ public final class OrderEnding {
     /** Of its last replace or reduce, other than one that cancelled it. Empty if it had none, or never traded. */
     public final ClientId latestId = new ClientId();
 
+    /** What it had open until it ended. If that is {@link OpenOrder#UNDESCRIBED}, so is its price. */
+    public long cancelledQuantity;
+
+    public long price;
+
     /** For an ID that made no order. */
     void set(OrderStatus status) {
         set(status, 0, 0, value);
@@ -30,10 +36,17 @@ public final class OrderEnding {
         this.status = status;
         this.orderId = orderId;
         this.filledQuantity = filledQuantity;
+        describe(0, OpenOrder.UNDESCRIBED);
+    }
+
+    void describe(long price, long cancelledQuantity) {
+        this.price = price;
+        this.cancelledQuantity = cancelledQuantity;
     }
 
     void set(OrderEnding other) {
         set(other.status, other.orderId, other.filledQuantity, other.value);
         latestId.set(other.latestId);
+        describe(other.price, other.cancelledQuantity);
     }
 }

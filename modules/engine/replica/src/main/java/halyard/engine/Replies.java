@@ -290,11 +290,15 @@ public final class Replies {
                 .limit());
     }
 
-    public void endedOrder(long request, long position, OrderEnding ending) {
+    public void endedOrder(long request, long position, ClientId firstId, OrderEnding ending, boolean isForBust) {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);
         ending.value.write(out);
-        if (!ending.latestId.isEmpty()) {
+        if (isForBust && ending.cancelledQuantity != OpenOrder.UNDESCRIBED) {
+            (ending.latestId.isEmpty() ? firstId : ending.latestId).write(out);
+            out.writeVarLong(ending.price);
+            out.writeVarLong(ending.cancelledQuantity);
+        } else if (!ending.latestId.isEmpty()) {
             ending.latestId.write(out);
         }
         link.commit(orderState(request, position, ending.status, ending.orderId, ending.filledQuantity)

@@ -1,5 +1,6 @@
 package halyard.simulator;
 
+import halyard.gateway.core.SharedLimits;
 import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.adapter.feed.FeedService;
@@ -53,6 +54,10 @@ final class SimulatedGateway {
         settings = other;
         loop.kill();
         startIfDown();
+    }
+
+    SharedLimits limits() {
+        return host.limits();
     }
 
     void startIfDown() {

@@ -1,5 +1,8 @@
 package halyard.simulator;
 
+import halyard.orders.AccountRanges;
+import halyard.orders.DirectoryChange;
+import halyard.orders.Directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
@@ -175,6 +178,109 @@ final class TextMarketTest extends MarketScenario {
         assertThat(bustsHeardBy(fix(1, REPLAY_ALL))).hasSize(2).allMatch(bust -> bust.contains("|39=4|"));
     }
 
+    @Test
+    void aBustHasItsOrderAsItLeftItHoweverLateItIsHeard() {
+        ReportLog owner = session(1);
+        ReportLog other = session(2);
+        owner.send(buy(1, "order", 100, 90));
+        other.send(sell(2, "a", 30, 90));
+        owner.core.close();
+        logOut(fix(1, EXACT), 1);
+        command(trades().get(0));
+        other.send(sell(2, "b", 20, 90), sell(2, "c", 5, 90));
+        command(new MarketControl.Cancel(1, 1, ClientId.of("order"), 0));
+        command(trades().get(1), trades().get(2));
+
+        for (String logon : List.of(EXACT, REPLAY_ALL)) {
+            TextCaller caller = fix(1, logon);
+            for (String type : List.of("H", "D")) {
+                assertThat(reportsHeardBy(caller, type))
+                        .satisfiesExactly(
+                                open -> assertThat(open).contains("|39=0|", "|38=70|40=2|44=90|151=70|14=0|"),
+                                ended -> assertThat(ended).contains("|39=4|", "|38=50|40=2|44=90|151=0|14=5|6=90|"),
+                                last -> assertThat(last).contains("|39=4|", "|38=45|40=2|44=90|151=0|14=0|"));
+            }
+            logOut(caller, 1);
+        }
+    }
+
+    @Test
+    void aSessionThatHeardAFillThroughItsReplaceHearsTheBust() {
+        session(1).send(buy(1, "order", 100, 80), sell(2, "a", 30, 90));
+        TextCaller replacer = fix(2, EXACT);
+        replacer.sendFix(2, "G", "11=moved|41=order|1=1|55=I1|54=1|38=100|40=2|44=95");
+        run(100);
+        command(trades().get(0));
+        session(3).send(sell(2, "b", 30, 95));
+        replacer.sendFix(2, "F", "11=ends|41=moved|1=1|55=I1");
+        run(100);
+
+        assertThat(bustsHeardBy(replacer)).singleElement().asString().contains("|11=moved|", "|151=70|14=0|");
+        assertThat(reportsHeardBy(replacer, "4")).singleElement().asString().contains("|14=30|6=95|");
+    }
+
+    @Test
+    void aBustThatASessionNeverHeardLeavesItNoStaleAveragePrice() {
+        ReportLog owner = session(1);
+        owner.send(sell(2, "a", 30, 90), buy(1, "order", 100, 95));
+        TextCaller amender = fix(2, EXACT);
+        amender.sendFix(2, "G", "11=less|41=order|1=1|55=I1|54=1|38=99|40=2|44=95");
+        run(100);
+        command(trades().get(0));
+        owner.send(sell(2, "b", 30, 95));
+        amender.sendFix(2, "F", "11=ends|41=less|1=1|55=I1");
+        run(100);
+
+        assertThat(reportsHeardBy(amender, "4")).singleElement().asString().contains("|14=30|6=95|");
+    }
+
+    @Test
+    void aBustHasItsOrdersStateThoughTheFirmHasLostTheAccount() {
+        ReportLog maker = session(1);
+        maker.send(quote("q", 1, 90));
+        maker.send(sell(2, "a", 7, 90), sell(2, "b", 493, 90), buy(2, "c", 5, 100));
+        maker.core.close();
+        logOut(fix(1, EXACT), 1);
+        var directory = new Directory();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange change) {
+                directory.append(change.edit());
+            }
+        });
+        directory.append(new DirectoryChange.Withdraw(1, new AccountRanges.Range(1, 1)));
+        command(directory.changesAfter(directory.number() - 1).get(0));
+        run(1000);
+        TextCaller later = fix(1, EXACT);
+        command(trades().get(0), trades().get(2));
+
+        assertThat(post("refused")).contains("the account is not the firm's");
+        assertThat(bustsHeardBy(later))
+                .satisfiesExactly(
+                        ended -> assertThat(ended).contains("|39=2|", "|151=0|14=493|"),
+                        open -> assertThat(open).contains("|39=0|", "|151=595|14=0|"));
+    }
+
+    @Test
+    void aFullGatewayKeepsATakerUntilItsLastFill() {
+        SimulatedGateway full = venue.gateway(Site.SOUTH);
+        full.limits().partOf("open FIX orders", 0);
+        full.serveText();
+        session(1).send(sell(2, "a", 1, 100), sell(2, "b", 1, 102), buy(1, "order", 2, 90));
+        run(500);
+        var caller = new TextCaller(venue, Site.SOUTH, Service.FIX);
+        run(5);
+        caller.sendFix(1, "A", "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY);
+        run(1000);
+        caller.sendFix(1, "G", "11=moved|41=order|1=1|55=I1|54=1|38=2|40=2|44=102");
+        run(300);
+
+        assertThat(reportsHeardBy(caller, "F"))
+                .filteredOn(fill -> fill.contains("-T1|"))
+                .singleElement()
+                .asString()
+                .contains("|11=moved|", "|14=2|6=101|");
+    }
+
     private Action replace(String firstId, String id, long quantity, long price) {
         Action replace = buy(1, id, quantity, price);
         replace.kind = ActionKind.REPLACE;
@@ -198,8 +304,12 @@ final class TextMarketTest extends MarketScenario {
     }
 
     private static List<String> bustsHeardBy(TextCaller caller) {
+        return reportsHeardBy(caller, "H");
+    }
+
+    private static List<String> reportsHeardBy(TextCaller caller, String execType) {
         return Stream.of(caller.heard.toString().split("8=FIX"))
-                .filter(message -> message.contains("|150=H|"))
+                .filter(message -> message.contains("|150=" + execType + "|"))
                 .toList();
     }
 

@@ -104,7 +104,11 @@ public final class DeskCommand {
                             busted.isRepeat() ? "was already busted" : "is busted",
                             busted.sequence()));
             out.println("It is reported to %s, and to %s."
-                    .formatted(nameOf(trade.buyer(), firms), nameOf(trade.seller(), firms)));
+                    .formatted(nameOf(trade.buyer().session(), firms), nameOf(trade.seller().session(), firms)));
+            if (trade.replacer() != MarketControl.Bust.NO_REPLACER) {
+                out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
+                        + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");
+            }
             out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
                     + trade.asRefId() + ", and keeps the trade in its position.");
         }
@@ -125,9 +129,8 @@ public final class DeskCommand {
             return id;
         }
 
-        private static String nameOf(MarketControl.Party party, Directory firms) {
-            return "session " + SessionKey.number(party.session()) + " of "
-                    + firms.nameOf(SessionKey.firm(party.session()));
+        private static String nameOf(int session, Directory firms) {
+            return "session " + SessionKey.number(session) + " of " + firms.nameOf(SessionKey.firm(session));
         }
     }
 }

@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import halyard.orders.BustedOrders;
 import halyard.book.StepListener;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;
@@ -99,11 +100,14 @@ final class GroupWriter implements StepListener {
     }
 
     @Override
-    public void onBust(MarketControl.Bust trade, long sequence) {
+    public void onBust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders) {
         joinGroup();
         long buyerReport = nextReportNumber(trade.buyer().session());
+        long replacerReport = orders == null || trade.replacer() == MarketControl.Bust.NO_REPLACER
+                ? EventReader.NO_REPORT
+                : nextReportNumber(trade.replacer());
         long sellerReport = nextReportNumber(trade.seller().session());
-        sink.note(trade, events.bust(trade, sequence, buyerReport, sellerReport));
+        sink.note(trade, events.bust(trade, sequence, orders, buyerReport, replacerReport, sellerReport));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+
 import halyard.book.Books;
 import halyard.engine.Replies;
 import halyard.history.OrderEnding;
@@ -29,6 +30,7 @@ final class Queries {
     private static final int MAX_VIEWS = 64;
     private static final int MAX_READS = 64;
     private static final int MAX_PAGE = 256 << 10;
+    private static final long EVERY_BUST = Long.MAX_VALUE;
 
     private final MatcherParts parts;
     private final ExcerptReads excerptReads;
@@ -114,7 +116,9 @@ final class Queries {
         var query = new OrderQuery(request, account, instrument);
         query.id.read(idAndNames);
         query.orderId = idAndNames.hasMore() ? idAndNames.readVarLong() : 0;
-        if (idAndNames.hasMore()) {
+        if (idAndNames.hasMore() && query.orderId != 0) {
+            query.lastBust = idAndNames.readVarLong();
+        } else if (idAndNames.hasMore()) {
             query.names.read(idAndNames);
         }
         DiskWaits waits = parts.matcher().diskWaits();
@@ -290,8 +294,8 @@ final class Queries {
                 ? state.books.findOpen(query.account, query.instrument, query.id, order)
                 : state.books.findOpen(query.account, query.instrument, query.id, query.orderId, order)) {
             replies.openOrder(query.request, state.position, order);
-        } else if (parts.history().readEnding(query.account, query.instrument, query.id, query.orderId, ending)) {
-            replies.endedOrder(query.request, state.position, ending);
+        } else if (parts.history().readEnding(query.account, query.instrument, query.id, query.orderId, query.lastBust, ending)) {
+            replies.endedOrder(query.request, state.position, query.id, ending, query.lastBust != EVERY_BUST);
         } else {
             return false;
         }
@@ -318,6 +322,8 @@ final class Queries {
 
         /** It tells a quote's sides apart, or is 0. */
         private long orderId;
+
+        private long lastBust = EVERY_BUST;
 
         OrderQuery(long request, int account, int instrument) {
             this.request = request;

@@ -133,6 +133,14 @@ public final class GroupReader {
         return own;
     }
 
+    /** The taker's side of that, for the session whose replace made the trade. */
+    public OwnFill bustedForReplacer() {
+        busted(event.bust().takerSide());
+        own.session = event.bust().replacer();
+        own.reportNumber = event.replacerReportNumber;
+        return own;
+    }
+
     public Progress save() {
         return new Progress(this);
     }

@@ -1,5 +1,6 @@
 package halyard.fix.reports;
 
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.ReportWriter.Delivery;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The refusal of an amendment doesn't say how its order ended, or whether there was one. Nor does one that is sent again
  * say what the client has heard since, and it has no ExecID to be dropped by. Such a refusal waits until the venue has
- * given its order's state, and the shard's later reports behind it. So does a bust, whose event has no quantities.
+ * given its order's state, and the shard's later reports behind it. So does a bust whose event lacks the order.
  */
 public final class HeldReports {
     /** Past this, the session's streams wait too. */
@@ -41,6 +42,7 @@ public final class HeldReports {
         @Nullable
         public Order order;
 
+        private @Nullable BustLookup bust;
         private boolean awaitsOrder;
 
         /** What a refusal names, until that has been sought among the {@link EarlierIds}. */
@@ -100,7 +102,7 @@ public final class HeldReports {
         List<Name> names = List.of();
         if (event.kind == EventKind.ACTION && delivery != Delivery.NONE) {
             names = ordersToAskAbout(event, delivery, !line.isEmpty());
-        } else if (event.kind == EventKind.BUST && own != null && delivery != Delivery.NONE) {
+        } else if (event.kind == EventKind.BUST && own != null && delivery != Delivery.NONE && (event.bustedOrders == null || event.bustedOrders.of(own.side) == null)) {
             names = List.of(
                     context.server().sharedCaches.name(own.account, event.action.instrument, own.orderName.copy()));
         }
@@ -118,6 +120,9 @@ public final class HeldReports {
             held.unsought = unsought;
             held.wasQueried = true;
             held.awaitsOrder = true;
+            if (own != null) {
+                held.bust = new BustLookup(own.orderId, event.bustedOrders == null ? BustLookup.NOW : event.result.sequence);
+            }
             askForFirstThatExists(names, held, line);
         }
         return true;
@@ -129,8 +134,7 @@ public final class HeldReports {
             return;
         }
         Name name = names.get(0);
-        long orderId = held.own == null ? 0 : held.own.orderId;
-        queries.ask(name, orderId, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
+        queries.ask(name, held.bust, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
             if (state.orderId == 0) {
                 askForFirstThatExists(names.subList(1, names.size()), held, line);
                 return;

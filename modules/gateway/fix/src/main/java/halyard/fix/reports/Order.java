@@ -92,6 +92,10 @@ public final class Order {
             case CANCELLED -> order.end(CANCELLED, state.filledQuantity);
             default -> order.end(REJECTED, 0);
         }
+        if (state.cancelledQuantity != OpenOrder.UNDESCRIBED) {
+            order.price = state.price;
+            order.quantity = order.filled + state.cancelledQuantity;
+        }
         order.takeValue(state.trail.value, order.filled);
         if (!state.trail.latestId.isEmpty()) {
             order.latestId = state.trail.latestId.copy();
@@ -150,10 +154,11 @@ public final class Order {
         return total == 0 || total == seenQuantity;
     }
 
+    /** Even for the quantity that it has seen, since a bust and a fill may have come between. */
     private void takeValue(TradedValue value, long total) {
-        if (value.isKnown() && total != seenQuantity) {
+        if (value.isKnown()) {
             seenQuantity = total;
-            seenValue = new BigDecimal(value.toBigInteger());
+            seenValue = total == 0 ? BigDecimal.ZERO : new BigDecimal(value.toBigInteger());
         }
     }
 

@@ -1,5 +1,8 @@
 package halyard.fix.reports;
 
+import halyard.gateway.core.uplink.BustLookup;
+
+import org.jspecify.annotations.Nullable;
 import halyard.fix.session.SessionContext;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Name;
@@ -43,12 +46,12 @@ public final class OrderQueries {
     /** It may be called from inside the core. The caller bounds how many wait. See {@link Session#queryOrder} for {@code from}. */
     public void ask(
             Name order,
-            long orderId,
+            @Nullable BustLookup bust,
             long from,
             BooleanSupplier isWanted,
             BiConsumer<OrderStatus, OpenOrder> listener) {
         add(new Query(
-                number -> session.queryOrder(number, order.account, order.instrument, order.id, orderId, from),
+                number -> session.queryOrder(number, order.account, order.instrument, order.id, bust, from),
                 isWanted,
                 listener));
     }

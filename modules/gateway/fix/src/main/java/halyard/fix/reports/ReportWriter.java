@@ -189,8 +189,12 @@ public final class ReportWriter {
                 .put(Tag.LAST_QTY, instrument.lot(), trade.quantity())
                 .put(Tag.LAST_PX, instrument.tick(), trade.price());
         send(out, event, own.session, own.reportNumber);
-        if (order.quantity != Order.UNKNOWN) {
-            out = execution(order, order, RESTATED, execId(event).append(party).append("-D"), order.latestId, "");
+    }
+
+    void restatedByBust(EventReader event, Order order, OwnFill own) {
+        if (delivery != Delivery.NONE) {
+            CharSequence execId = execId(event).append(own.maker ? "-M-D" : "-T-D");
+            Draft out = execution(order, order, RESTATED, execId, order.latestId, "");
             send(out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET), event, own.session, 0);
         }
     }

@@ -1,5 +1,6 @@
 package halyard.fix.reports;
 
+import halyard.orders.OrderStatus;
 import halyard.events.EventReader;
 import halyard.fix.session.SessionContext;
 import halyard.fix.session.SharedCaches;
@@ -35,6 +36,8 @@ public final class Reports {
     private final ReportWriter writer;
     /** By shard, the order of the repeat that is being sent. A repeat tells of the past, so it changes no open order. */
     private final @Nullable Order[] repeated;
+    /** By shard, the order of the latest step. A full cache may drop it between its fills, which don't describe it again. */
+    private final @Nullable Order[] takers;
 
     /** The latest sides of quotes that have traded, in case of a bust. Any other event of a side describes it in full. */
     private final Map<QuoteSide, Order> tradedQuotes = new LinkedHashMap<>() {
@@ -50,6 +53,7 @@ public final class Reports {
         this.writer = writer;
         this.context = context;
         repeated = new Order[context.shardCount()];
+        takers = new Order[context.shardCount()];
     }
 
     public void onAck(EventReader event, boolean repeat) {
@@ -126,6 +130,10 @@ public final class Reports {
         Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName);
         OrderTerms terms = (own.maker ? event.fill.makerDetails : event.result.details).terms;
         Order order = repeat ? repeated[context.shardOf(name.instrument)] : find(name, own.orderId, terms);
+        if (order == null && !repeat && !own.maker) {
+            Order taker = takers[context.shardOf(name.instrument)];
+            order = taker != null && taker.id == own.orderId && taker.name.equals(name) ? taker : null;
+        }
         if (order == null) {
             order = adopt(name, own.orderId, own.side, terms, event, repeat);
         }
@@ -175,18 +183,28 @@ public final class Reports {
         afterStep(event, order, false, false);
     }
 
-    /** {@code queried} is the order as it is now. It serves unless the reports have followed the order up to the bust. */
+    /** {@code queried} is the venue's answer about an order that the event doesn't have. */
     public void onBust(EventReader event, OwnFill own, @Nullable Order queried) {
         Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName.copy());
         Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, own.orderId), orders.open(name));
+        OpenOrder open = event.bustedOrders == null ? null : event.bustedOrders.of(own.side);
+        Order order = open == null ? queried : Order.asQueried(name, own.side, OrderStatus.OPEN, open, event.position);
         if (known != null && !known.isInherited) {
             known.undoFill(event.bust().price(), event.bust().quantity());
-            writer.bust(event, queried != null && isOutdated(known, queried) ? queried : known, own);
-            return;
+            // For a bust that describes no orders, the venue can only say how the order is now.
+            if (event.bustedOrders == null && (queried == null || !isOutdated(known, queried))) {
+                order = known;
+            }
         }
-        var order = new Order(name, own.orderId, own.side, event.position);
-        order.status = Order.CALCULATED;
-        writer.bust(event, queried != null && queried.id == own.orderId ? queried : order, own);
+        if (order == null || order.id != own.orderId) {
+            order = new Order(name, own.orderId, own.side, event.position);
+            order.status = Order.CALCULATED;
+        }
+        writer.bust(event, order, own);
+        // What only this connection knows must not decide it, or a replay would have a new ExecID.
+        if ((queried != null ? queried : order).quantity != Order.UNKNOWN && order.quantity != Order.UNKNOWN) {
+            writer.restatedByBust(event, order, own);
+        }
     }
 
     /** A session's reports don't show another's cancel or amendment. Its own later amendment looks the same, and also gets the present state. */
@@ -234,6 +252,9 @@ public final class Reports {
 
     private void afterStep(EventReader event, Order order, boolean endsItsAction, boolean repeat) {
         Result result = event.result;
+        if (!repeat && order.id == result.orderId) {
+            takers[context.shardOf(order.name.instrument)] = endsItsAction ? null : order;
+        }
         if (endsItsAction && order.open > 0 && result.outcome != Outcome.RESTED && result.outcome != Outcome.PARKED) {
             order.end(Order.CANCELLED, result.filledQuantity);
             writer.restCancelled(event, order);

@@ -94,24 +94,17 @@ final class FixReportAudit {
         }
     }
 
-    /** The quantities are those that it left, or the order's at some time since. */
     private void checkBust(FixMessage heard, TrueReport.Bust bust) {
-        if (restatesABust(heard)) {
-            expect(heard, Tag.EXEC_TYPE, 'D');
-        } else {
-            expect(heard, Tag.EXEC_TYPE, 'H');
+        TrueOrder order = bust.order();
+        // A cancel's ID is only in the cancel's own report.
+        TrueOrder lastOpen = history.stepsOf(order.origin().orderKey()).stream()
+                .filter(step -> order.open() == 0 && step.open() > 0)
+                .reduce(order, (earlier, later) -> later);
+        checkOrder(heard, restatesABust(heard) ? 'D' : 'H', order.amended(lastOpen.latestId(), order.price(), order.quantity()));
+        if (!restatesABust(heard)) {
             expect(heard, Tag.EXEC_REF_ID, bust.nameOfFill());
             expect(heard, Tag.LAST_PX, bust.trade().price());
             expect(heard, Tag.LAST_QTY, bust.trade().quantity());
-        }
-        expect(heard, Tag.ORDER_ID, publicIdOf(bust.order()));
-        expect(heard, Tag.SIDE, FixRequests.codeOf(bust.order().side()));
-        if (history.stepsOf(bust.order().origin().orderKey()).stream()
-                .dropWhile(step -> !step.equals(bust.order()))
-                .noneMatch(step -> hasStatusOf(heard, step)
-                        && heard.number(Tag.LEAVES_QTY) == step.open()
-                        && heard.number(Tag.CUM_QTY) == step.filled())) {
-            contradict(heard, bust.order().toString());
         }
     }
 

@@ -46,6 +46,9 @@ public final class TrueHistory {
     private final Map<String, TrueReport> reportsByName = new HashMap<>();
     private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
+    /** By instrument and sequence number, the session of each step that traded. */
+    private final Map<List<Long>, Integer> takingSessions = new HashMap<>();
+
     private @Nullable Sequenced latest;
     private int fillIndex;
     /** What the incoming order has lost to self-trade prevention since its last report. */
@@ -234,8 +237,10 @@ public final class TrueHistory {
         for (MarketControl.Party party : List.of(trade.buyer(), trade.seller())) {
             TrueOrder order =
                     keep(order(keyOf(party.id().toString(), party.orderId())).busted(trade.price(), trade.quantity()));
-            int session = order.origin().session();
-            owe(new TrueReport.Bust(entry, order, order.side() != trade.takerSide(), trade), session, session);
+            boolean isMaker = order.side() != trade.takerSide();
+            int owner = order.origin().session();
+            int taker = Objects.requireNonNull(takingSessions.get(List.of((long) trade.instrument(), trade.sequence())));
+            owe(new TrueReport.Bust(entry, order, isMaker, trade), isMaker ? owner : taker, owner);
         }
     }
 
@@ -260,6 +265,7 @@ public final class TrueHistory {
         tellDecrement(entry);
         TrueOrder taker = keep(order(entry.orderKey()).traded(price, quantity));
         TrueOrder maker = keep(order(makerId).traded(price, quantity));
+        takingSessions.put(List.of((long) entry.action().instrument, entry.sequence()), entry.session());
         int makerSession = maker.origin().session();
         owe(
                 new TrueReport.Fill(entry, taker, false, fillIndex, price, quantity),

@@ -178,7 +178,7 @@ public final class NameChecks {
         public void ask(ReplicaRequests replica, long id) {
             var name = new NameList();
             name.add(note.named());
-            replica.queryOrder(id, account, instrument, note.named(), 0, name);
+            replica.queryOrder(id, account, instrument, note.named(), null, name);
         }
 
         @Override

@@ -1,5 +1,7 @@
 package halyard.gateway.core.queries;
 
+import halyard.gateway.core.uplink.BustLookup;
+
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Permissions;
@@ -30,18 +32,19 @@ public final class SessionQueries {
             int account,
             int instrument,
             ClientId id,
-            long orderId,
+            @Nullable BustLookup bust,
             @Nullable RequestNote note,
             long from,
             Deadline deadline) {
         if (id.isEmpty()) {
             session.client.onInvalid(request, "the client ID must be 1 to 36 printable ASCII characters");
         } else if (permissions.admitReading(request)
-                && permissions.admitAccount(request, account)
+                // A session hears of its own orders' busts, even if its firm has lost the account.
+                && (bust != null || permissions.admitAccount(request, account))
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
             new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
-                    .withOrderId(orderId)
+                    .forBust(bust)
                     .start(from, core.context.answerByNs(deadline));
         }
     }

@@ -1,5 +1,7 @@
 package halyard.gateway.core.queries;
 
+import halyard.gateway.core.uplink.BustLookup;
+
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
@@ -23,8 +25,7 @@ final class StatusQuery extends AccountQuery {
 
     private final NameList names = new NameList();
 
-    /** It tells a quote's sides apart, or is 0. */
-    private long orderId;
+    private @Nullable BustLookup bust;
 
     StatusQuery(
             Session session,
@@ -39,8 +40,8 @@ final class StatusQuery extends AccountQuery {
         this.note = note;
     }
 
-    StatusQuery withOrderId(long id) {
-        orderId = id;
+    StatusQuery forBust(@Nullable BustLookup lookup) {
+        bust = lookup;
         return this;
     }
 
@@ -57,7 +58,7 @@ final class StatusQuery extends AccountQuery {
     @Override
     public void ask(ReplicaRequests replica, long id) {
         names.expected.clear();
-        replica.queryOrder(id, account, instrument, clientId, orderId, names.size() == 0 ? null : names);
+        replica.queryOrder(id, account, instrument, clientId, bust, names.size() == 0 ? null : names);
     }
 
     @Override

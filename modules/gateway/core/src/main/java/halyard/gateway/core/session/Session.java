@@ -1,5 +1,7 @@
 package halyard.gateway.core.session;
 
+import halyard.gateway.core.uplink.BustLookup;
+
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
@@ -238,20 +240,19 @@ public final class Session {
     }
 
     public void queryOrder(long request, int account, int instrument, ClientId id, Deadline deadline) {
-        queries.order(request, account, instrument, id, 0, null, NO_POSITION, deadline);
+        queries.order(request, account, instrument, id, null, null, NO_POSITION, deadline);
     }
 
     /**
-     * The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later. An order ID other
-     * than 0 picks a quote's side.
+     * The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later.
      */
-    public void queryOrder(long request, int account, int instrument, ClientId id, long orderId, long from) {
-        queries.order(request, account, instrument, id, orderId, null, from, deadlineFromNow());
+    public void queryOrder(long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, long from) {
+        queries.order(request, account, instrument, id, bust, null, from, deadlineFromNow());
     }
 
     /** Asks about the order that a text client's request means. The answer has its first ID. */
     public void queryOrder(long request, int account, int instrument, RequestNote note, Deadline deadline) {
-        queries.order(request, account, instrument, note.named(), 0, note, NO_POSITION, deadline);
+        queries.order(request, account, instrument, note.named(), null, note, NO_POSITION, deadline);
     }
 
     /**

@@ -158,10 +158,12 @@ public final class Scan {
         } else if (event.kind == EventKind.CUT) {
             reportRare(event.cut.order.session, event.reportNumber, tellCut);
         } else if (event.kind == EventKind.BUST) {
-            for (Side side : Side.values()) {
-                OwnFill own = group.busted(side);
-                reportRare(own.session, own.reportNumber, client -> client.onBust(event, own));
+            reportBust(group.busted(Side.BUY));
+            if (event.replacerReportNumber != EventReader.NO_REPORT) {
+                OwnFill own = group.bustedForReplacer();
+                sendRare(own.session, own.reportNumber, client -> client.onBust(event, own));
             }
+            reportBust(group.busted(Side.SELL));
         } else if (event.owner != EventReader.NO_OWNER) {
             // A drop copy gets each side of a trade once, so not the replacer's.
             sendFill(group.taker());
@@ -175,12 +177,20 @@ public final class Scan {
         }
     }
 
-    private void reportRare(int session, long reportNumber, Consumer<Client> report) {
+    private void reportBust(OwnFill own) {
+        reportRare(own.session, own.reportNumber, client -> client.onBust(event, own));
+    }
+
+    private void sendRare(int session, long reportNumber, Consumer<Client> report) {
         Reader reader = audience.reportsOf(session);
         if (reader != null && takes(reader, reportNumber)) {
             report.accept(reader.session.client);
             checkBacklog(reader);
         }
+    }
+
+    private void reportRare(int session, long reportNumber, Consumer<Client> report) {
+        sendRare(session, reportNumber, report);
         List<Reader> copies = audience.copiesOf(session);
         for (int i = 0; i < copies.size(); i++) {
             if (copies.get(i).lacks(event.position, offset)) {

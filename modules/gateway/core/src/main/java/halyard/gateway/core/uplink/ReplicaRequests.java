@@ -304,7 +304,7 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void queryOrder(
-            long request, int account, int instrument, ClientId id, long orderId, @Nullable NameList names) {
+            long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, @Nullable NameList names) {
         MutableDirectBuffer frame = claim(ROOM + NameList.MAX_ENCODED_LENGTH);
         var query = new QueryOrderEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
@@ -312,8 +312,10 @@ public final class ReplicaRequests extends LinkRequests {
                 .account(account)
                 .instrument(instrument);
         id.write(out.wrap(frame, query.limit() + LENGTH_PREFIX));
-        out.writeVarLong(orderId);
-        if (names != null) {
+        out.writeVarLong(bust == null ? 0 : bust.orderId());
+        if (bust != null && bust.sequence() != BustLookup.NOW) {
+            out.writeVarLong(bust.sequence());
+        } else if (names != null) {
             names.write(out);
         }
         commit(endWritten(frame, query.limit()));
