@@ -1,8 +1,8 @@
 package halyard.events;
 
-import halyard.orders.BustedOrders;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.BustedOrders;
 import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;

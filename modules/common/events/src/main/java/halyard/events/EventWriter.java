@@ -1,8 +1,7 @@
 package halyard.events;
 
-import halyard.orders.BustedOrders;
-import org.jspecify.annotations.Nullable;
 import halyard.orders.Action;
+import halyard.orders.BustedOrders;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.CancelCause;
@@ -14,6 +13,7 @@ import halyard.orders.Result;
 import halyard.orders.StepKind;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Packs events into blocks. The same calls always give the same bytes. */
 public final class EventWriter {
@@ -161,7 +161,13 @@ public final class EventWriter {
     }
 
     /** Returns where the event starts in its block. */
-    public int bust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders, long buyerReportNumber, long replacerReportNumber, long sellerReportNumber) {
+    public int bust(
+            MarketControl.Bust trade,
+            long sequence,
+            @Nullable BustedOrders orders,
+            long buyerReportNumber,
+            long replacerReportNumber,
+            long sellerReportNumber) {
         makeRoom(EXTENDED_LENGTH + (orders == null ? 0 : BustedOrders.MAX_ENCODED_LENGTH));
         int start = out.offset();
         out.writeByte(orders == null ? EventKind.BUST_TAG : EventKind.DESCRIBED_BUST_TAG);

@@ -1,10 +1,10 @@
 package halyard.events;
 
-import halyard.orders.BustedOrders;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.BustedOrders;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.Cut;
@@ -78,12 +78,15 @@ class StepsTest {
                 Action.MAX_QUANTITY,
                 Side.SELL,
                 party,
-                party, Integer.MAX_VALUE);
+                party,
+                Integer.MAX_VALUE);
         assertThat(EncodedLists.encode(List.of(bust), Control::write).length)
                 .isLessThanOrEqualTo(MarketControl.MAX_ENCODED_LENGTH);
         EventKind kind = EventKind.values()[random.nextInt(1, EventKind.values().length)];
         switch (kind) {
-            case BUST -> writer.bust(bust, LARGE, random.nextBoolean() ? null : new BustedOrders(null, null), LARGE, LARGE, LARGE);
+            case BUST ->
+                writer.bust(
+                        bust, LARGE, random.nextBoolean() ? null : new BustedOrders(null, null), LARGE, LARGE, LARGE);
             case CONTROL ->
                 writer.control(
                         random.nextBoolean()

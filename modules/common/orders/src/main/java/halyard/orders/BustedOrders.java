@@ -3,7 +3,8 @@ package halyard.orders;
 import org.jspecify.annotations.Nullable;
 
 /** The two orders of a trade, just after its bust. One that had ended by then is null. */
-public record BustedOrders(@Nullable OpenOrder buy, @Nullable OpenOrder sell) {
+public record BustedOrders(
+        @Nullable OpenOrder buy, @Nullable OpenOrder sell) {
     public static final int MAX_ENCODED_LENGTH = 2 * (1 + OpenOrder.MAX_ENCODED_LENGTH);
 
     public static BustedOrders read(ByteReader in) {

@@ -17,6 +17,14 @@ public final class HistoryCuts {
         return Collections.unmodifiableList(cuts);
     }
 
+    public HistoryCuts precededBy(List<HistoryCut> earlier) {
+        var joined = new HistoryCuts();
+        joined.cuts.addAll(earlier);
+        joined.cuts.addAll(cuts);
+        joined.barring = barring;
+        return joined;
+    }
+
     /** Or 0 if there is none. */
     public int latestEra() {
         return cuts.isEmpty() ? 0 : cuts.get(cuts.size() - 1).era();

@@ -146,7 +146,17 @@ public sealed interface MarketControl extends Control {
             require(quantity >= 1 && quantity <= Action.MAX_QUANTITY, "the quantity must be 1 to 10^12 lots");
         }
 
-        public Bust(int instrument, long sequence, int index, long position, int epoch, long price, long quantity, Side takerSide, Party buyer, Party seller) {
+        public Bust(
+                int instrument,
+                long sequence,
+                int index,
+                long position,
+                int epoch,
+                long price,
+                long quantity,
+                Side takerSide,
+                Party buyer,
+                Party seller) {
             this(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller, NO_REPLACER);
         }
 

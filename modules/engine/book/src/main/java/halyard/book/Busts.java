@@ -1,20 +1,20 @@
 package halyard.book;
 
-import halyard.orders.FeatureLevel;
-import halyard.orders.OpenOrder;
-import halyard.orders.BustedOrders;
-import org.jspecify.annotations.Nullable;
 import static halyard.book.Slab.NONE;
 
+import halyard.orders.BustedOrders;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.Bust;
 import halyard.orders.Notice;
+import halyard.orders.OpenOrder;
 import halyard.orders.Side;
 import halyard.orders.Trail;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Undoes trades, and remembers which, so that none is undone twice. */
 final class Busts {
@@ -34,7 +34,7 @@ final class Busts {
         this.steps = steps;
     }
 
-    void bust(long book, Bust bust, int featureLevel) { 
+    void bust(long book, Bust bust, int featureLevel) {
         var trade = new Trade(bust.instrument(), bust.sequence(), bust.index());
         Long first = busted.get(trade);
         if (first != null) {

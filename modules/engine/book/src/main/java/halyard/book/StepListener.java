@@ -1,8 +1,7 @@
 package halyard.book;
 
-import halyard.orders.BustedOrders;
-import org.jspecify.annotations.Nullable;
 import halyard.orders.Action;
+import halyard.orders.BustedOrders;
 import halyard.orders.CancelCause;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
@@ -10,6 +9,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.StepKind;
+import org.jspecify.annotations.Nullable;
 
 /** Hears all that a journal entry makes happen, in order. What it is given is reused after the call. It must not call the books. */
 @FunctionalInterface

@@ -1,17 +1,17 @@
 package halyard.history;
 
-import halyard.orders.SelfTradeMode;
-import halyard.orders.Cut;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.SelfTradeMode;
 import java.util.TreeMap;
 
 /** What the confirmed entries of one ID say. Mutable and reused. */

@@ -1,7 +1,7 @@
 package halyard.history;
 
-import halyard.orders.OpenOrder;
 import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.TradedValue;
 

@@ -6,6 +6,7 @@ import halyard.clientprotocol.sbe.AckDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.clientprotocol.sbe.CloseDecoder;
+import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.EntitlementsDecoder;
 import halyard.clientprotocol.sbe.FeedEventCode;
@@ -328,6 +329,7 @@ final class RawClient implements LinkHandler {
                 entitlements = told.role().name();
                 told.accounts().forEach(range -> entitlements += " " + range.first() + "-" + range.last());
             }
+            case CutDecoder.TEMPLATE_ID -> answers.add("cut");
             case CloseDecoder.TEMPLATE_ID -> {
                 var close = new CloseDecoder().wrapAndApplyHeader(frame, 0, in);
                 answers.add("close " + close.cause());

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
+import halyard.orders.Era;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
@@ -65,6 +66,27 @@ class ReportsTest {
         venue.run(5);
 
         assertThat(client.answers).containsExactly("repeat seen RESTED #1", "m2 RESTED #3", "m3 RESTED #4");
+    }
+
+    @Test
+    void cutsThatNoReplicaHasRecordedAreFoundInTheHistory() {
+        long[] kept = new long[2];
+        for (int era = 0; era < kept.length; era++) {
+            venue.restElsewhere(1, "era-" + era + "-", 500);
+            kept[era] = venue.shard.position;
+            venue.shard.epoch = Era.firstEpochAfter(venue.shard.epoch);
+            venue.shard.lead(Site.NORTH);
+        }
+        venue.restElsewhere(1, "later", 500);
+        venue.restartGateway();
+        venue.run(100);
+
+        for (int era = 0; era < kept.length; era++) {
+            RawClient client = venue.logOn(1, new Cursor(0, kept[era] + 5, 0, era, kept[era] + 5));
+            venue.run(1000);
+            assertThat(client.answers).containsExactly("cut", "close BAD_CURSOR");
+            assertThat(client.closeReason).contains("all after position " + kept[era] + " is void", "in era 2");
+        }
     }
 
     @Test

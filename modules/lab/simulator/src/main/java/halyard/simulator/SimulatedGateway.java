@@ -1,6 +1,5 @@
 package halyard.simulator;
 
-import halyard.gateway.core.SharedLimits;
 import halyard.adapter.GatewayProcess;
 import halyard.adapter.Host;
 import halyard.adapter.feed.FeedService;
@@ -9,6 +8,7 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.FixAdapter;
 import halyard.gateway.GatewaySettings;
+import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.feed.FeedSettings;
 import halyard.runtime.Address;
 import halyard.runtime.ChannelLoop;

@@ -23,7 +23,9 @@ final class FillPagesTest extends MarketScenario {
         venue.replica(Site.WEST, 0).kill();
         venue.gateway(Site.WEST).loop().kill();
         for (Site site : List.of(Site.NORTH, Site.SOUTH)) {
-            venue.replica(site, 0).loop().setWorkerLatency("excerpts", 600 * SimulatedVenue.MS, 600 * SimulatedVenue.MS);
+            venue.replica(site, 0)
+                    .loop()
+                    .setWorkerLatency("excerpts", 600 * SimulatedVenue.MS, 600 * SimulatedVenue.MS);
         }
         venue.gateway(Site.WEST).startIfDown();
         venue.gateway(Site.WEST).serveText();

@@ -1,16 +1,16 @@
 package halyard.simulator;
 
-import halyard.orders.AccountRanges;
-import halyard.orders.DirectoryChange;
-import halyard.orders.Directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
 import halyard.events.EventKind;
+import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
 import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.venue.Service;

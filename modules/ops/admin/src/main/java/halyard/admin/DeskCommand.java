@@ -104,7 +104,9 @@ public final class DeskCommand {
                             busted.isRepeat() ? "was already busted" : "is busted",
                             busted.sequence()));
             out.println("It is reported to %s, and to %s."
-                    .formatted(nameOf(trade.buyer().session(), firms), nameOf(trade.seller().session(), firms)));
+                    .formatted(
+                            nameOf(trade.buyer().session(), firms),
+                            nameOf(trade.seller().session(), firms)));
             if (trade.replacer() != MarketControl.Bust.NO_REPLACER) {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
                         + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");

@@ -1,10 +1,10 @@
 package halyard.engine.matcher;
 
-import halyard.orders.BustedOrders;
 import halyard.book.StepListener;
 import halyard.events.EventReader;
 import halyard.events.EventWriter;
 import halyard.orders.Action;
+import halyard.orders.BustedOrders;
 import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;

@@ -1,6 +1,5 @@
 package halyard.engine.matcher;
 
-
 import halyard.book.Books;
 import halyard.engine.Replies;
 import halyard.history.OrderEnding;
@@ -294,7 +293,8 @@ final class Queries {
                 ? state.books.findOpen(query.account, query.instrument, query.id, order)
                 : state.books.findOpen(query.account, query.instrument, query.id, query.orderId, order)) {
             replies.openOrder(query.request, state.position, order);
-        } else if (parts.history().readEnding(query.account, query.instrument, query.id, query.orderId, query.lastBust, ending)) {
+        } else if (parts.history()
+                .readEnding(query.account, query.instrument, query.id, query.orderId, query.lastBust, ending)) {
             replies.endedOrder(query.request, state.position, query.id, ending, query.lastBust != EVERY_BUST);
         } else {
             return false;

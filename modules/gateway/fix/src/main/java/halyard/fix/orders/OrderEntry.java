@@ -379,7 +379,11 @@ public final class OrderEntry extends QuietClient {
     /** The session's reports don't show whether another session has ended the order. */
     private void refuseWithStatusOf(Name meant, Request invalid) {
         queries.ask(
-                meant, null, marks.of(meant.instrument).toldUpTo(), () -> openRequests.has(invalid), (status, state) -> {
+                meant,
+                null,
+                marks.of(meant.instrument).toldUpTo(),
+                () -> openRequests.has(invalid),
+                (status, state) -> {
                     if (requests.take(invalid.number) != null) {
                         refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
                     }

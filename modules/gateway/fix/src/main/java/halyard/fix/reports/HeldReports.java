@@ -1,6 +1,5 @@
 package halyard.fix.reports;
 
-import halyard.gateway.core.uplink.BustLookup;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fix.reports.ReportWriter.Delivery;
@@ -9,6 +8,7 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.Action;
 import halyard.orders.Outcome;
 import java.util.ArrayDeque;
@@ -102,7 +102,10 @@ public final class HeldReports {
         List<Name> names = List.of();
         if (event.kind == EventKind.ACTION && delivery != Delivery.NONE) {
             names = ordersToAskAbout(event, delivery, !line.isEmpty());
-        } else if (event.kind == EventKind.BUST && own != null && delivery != Delivery.NONE && (event.bustedOrders == null || event.bustedOrders.of(own.side) == null)) {
+        } else if (event.kind == EventKind.BUST
+                && own != null
+                && delivery != Delivery.NONE
+                && (event.bustedOrders == null || event.bustedOrders.of(own.side) == null)) {
             names = List.of(
                     context.server().sharedCaches.name(own.account, event.action.instrument, own.orderName.copy()));
         }
@@ -121,7 +124,8 @@ public final class HeldReports {
             held.wasQueried = true;
             held.awaitsOrder = true;
             if (own != null) {
-                held.bust = new BustLookup(own.orderId, event.bustedOrders == null ? BustLookup.NOW : event.result.sequence);
+                held.bust = new BustLookup(
+                        own.orderId, event.bustedOrders == null ? BustLookup.NOW : event.result.sequence);
             }
             askForFirstThatExists(names, held, line);
         }

@@ -1,12 +1,10 @@
 package halyard.fix.reports;
 
-import halyard.gateway.core.uplink.BustLookup;
-
-import org.jspecify.annotations.Nullable;
 import halyard.fix.session.SessionContext;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.Action;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
@@ -15,6 +13,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the venue about orders that the session's reports have not shown, until it answers. The numbers are negative,

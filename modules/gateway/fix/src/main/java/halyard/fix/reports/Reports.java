@@ -1,6 +1,5 @@
 package halyard.fix.reports;
 
-import halyard.orders.OrderStatus;
 import halyard.events.EventReader;
 import halyard.fix.session.SessionContext;
 import halyard.fix.session.SharedCaches;
@@ -11,6 +10,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;

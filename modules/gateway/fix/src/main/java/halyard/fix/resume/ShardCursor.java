@@ -5,6 +5,7 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.KnownCuts;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.Objects;
@@ -144,7 +145,7 @@ public final class ShardCursor {
         if (found == null) {
             last = store.latest();
             searched = true;
-            if (origin != null) {
+            if (origin != null && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
                 writeAgain(origin);
             }
         } else if (!started && loggedOn) {
@@ -282,6 +283,10 @@ public final class ShardCursor {
         }
     }
 
+    private KnownCuts cuts() {
+        return context.core().shards[shard].cursors.cuts;
+    }
+
     private boolean needsMark() {
         return started
                 && (answered
@@ -300,12 +305,7 @@ public final class ShardCursor {
             return 0;
         }
         // A mark past a cut would vouch for what the client was told of the positions in doubt.
-        return context.core()
-                .definitionsOf(shard)
-                .cuts()
-                .deepestAfter(0)
-                .map(HistoryCut::position)
-                .orElse(record.position());
+        return cuts().soFar().deepestAfter(0).map(HistoryCut::position).orElse(record.position());
     }
 
     /** A ReplayAll moves the mark itself to the start, so the replay goes on over any later connection. */
@@ -321,8 +321,7 @@ public final class ShardCursor {
         firstNumber = context.logon().firstNumberOfAnswers(mark.ceiling());
         boolean replaysAll = context.logon().replaysAll() || mark.replays() < from.replays();
         // The client may have been told of a lost era's cut, and have voided reports that now stand again.
-        boolean mayKnowALostEra =
-                changed && context.core().definitionsOf(shard).cuts().skipsAnyAfter(last == null ? 0 : last.era());
+        boolean mayKnowALostEra = changed && cuts().soFar().skipsAnyAfter(last == null ? 0 : last.era());
         Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
         if (last != null && from.doubts(last) && mark.writer().firstPosition() < start.position()) {
             start = Mark.first(mark.writer().firstPosition());

@@ -42,7 +42,7 @@ final class CutNews {
             if (told[shard] == Marks.UNCHANGED) {
                 continue;
             }
-            for (HistoryCut cut : core.definitionsOf(shard).cuts().all()) {
+            for (HistoryCut cut : core.shards[shard].cursors.cuts.soFar().all()) {
                 long position = voidAfter(cut, told[shard]);
                 if (logon.codes() == Codes.RELEASED) {
                     beginReject(sender, shard, cut, position);

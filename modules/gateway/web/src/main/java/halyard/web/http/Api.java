@@ -1,11 +1,9 @@
 package halyard.web.http;
 
-import java.util.ArrayList;
 import halyard.adapter.Host;
 import halyard.adapter.HttpDate;
 import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.pool.PoolThread;
@@ -38,12 +36,12 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each request to what answers it. */
@@ -310,7 +308,7 @@ public final class Api {
 
     /** A gateway that is out of touch with a shard must not say that it has had no cut. */
     private void listCuts(Exchange exchange, GatewayCore core) {
-        if (Arrays.stream(core.shards).allMatch(Shard::knowsRules)) {
+        if (Arrays.stream(core.shards).allMatch(shard -> shard.knowsRules() && shard.cursors.cuts.includeAllAfter(0))) {
             exchange.answer(Cuts.all(core, sessions.shardCount));
         } else {
             exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);

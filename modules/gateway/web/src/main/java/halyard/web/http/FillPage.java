@@ -107,8 +107,11 @@ final class FillPage extends QuietClient {
         if (question.scope.account() != 0 && !core.belongsTo(login.firm(), question.scope.account())) {
             throw new BadRequest("the account is not the firm's");
         }
-        List<FillPage> firmsPages = shared.pages.stream().filter(page -> page.firm.id() == login.firm().id()).toList();
-        List<FillPage> ahead = firmsPages.stream().filter(page -> page.exchange == null).toList();
+        List<FillPage> firmsPages = shared.pages.stream()
+                .filter(page -> page.firm.id() == login.firm().id())
+                .toList();
+        List<FillPage> ahead =
+                firmsPages.stream().filter(page -> page.exchange == null).toList();
         for (FillPage page : ahead) {
             if (page.question.equals(question)) {
                 page.serve(exchange);

@@ -34,7 +34,7 @@ public final class Cuts {
         JsonOut out = JsonOut.of("cuts").array("cuts");
         for (int shard = 0; shard < shardCount; shard++) {
             Definitions journal = core.definitionsOf(shard);
-            for (HistoryCut cut : journal.cuts().all()) {
+            for (HistoryCut cut : core.shards[shard].cursors.cuts.soFar().all()) {
                 out.object()
                         .integer("shard", shard)
                         .integer("era", cut.era())

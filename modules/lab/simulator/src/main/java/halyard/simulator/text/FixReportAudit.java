@@ -100,7 +100,10 @@ final class FixReportAudit {
         TrueOrder lastOpen = history.stepsOf(order.origin().orderKey()).stream()
                 .filter(step -> order.open() == 0 && step.open() > 0)
                 .reduce(order, (earlier, later) -> later);
-        checkOrder(heard, restatesABust(heard) ? 'D' : 'H', order.amended(lastOpen.latestId(), order.price(), order.quantity()));
+        checkOrder(
+                heard,
+                restatesABust(heard) ? 'D' : 'H',
+                order.amended(lastOpen.latestId(), order.price(), order.quantity()));
         if (!restatesABust(heard)) {
             expect(heard, Tag.EXEC_REF_ID, bust.nameOfFill());
             expect(heard, Tag.LAST_PX, bust.trade().price());

@@ -239,7 +239,8 @@ public final class TrueHistory {
                     keep(order(keyOf(party.id().toString(), party.orderId())).busted(trade.price(), trade.quantity()));
             boolean isMaker = order.side() != trade.takerSide();
             int owner = order.origin().session();
-            int taker = Objects.requireNonNull(takingSessions.get(List.of((long) trade.instrument(), trade.sequence())));
+            int taker =
+                    Objects.requireNonNull(takingSessions.get(List.of((long) trade.instrument(), trade.sequence())));
             owe(new TrueReport.Bust(entry, order, isMaker, trade), isMaker ? owner : taker, owner);
         }
     }

@@ -1,7 +1,5 @@
 package halyard.gateway.core.queries;
 
-import halyard.gateway.core.uplink.BustLookup;
-
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Permissions;
@@ -9,6 +7,7 @@ import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.StatusWatch;
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.AccountRanges;
 import halyard.orders.ClientId;
 import halyard.orders.RejectCause;

@@ -1,10 +1,9 @@
 package halyard.gateway.core.queries;
 
-import halyard.gateway.core.uplink.BustLookup;
-
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;

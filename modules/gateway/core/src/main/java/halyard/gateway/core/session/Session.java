@@ -1,7 +1,5 @@
 package halyard.gateway.core.session;
 
-import halyard.gateway.core.uplink.BustLookup;
-
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
@@ -25,6 +23,7 @@ import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.core.streams.StatusWatch;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.streams.Subscription;
+import halyard.gateway.core.uplink.BustLookup;
 import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
@@ -246,7 +245,8 @@ public final class Session {
     /**
      * The same with no trip to a second site, unless {@code from} is {@link #NO_POSITION}: it is true there or later.
      */
-    public void queryOrder(long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, long from) {
+    public void queryOrder(
+            long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, long from) {
         queries.order(request, account, instrument, id, bust, null, from, deadlineFromNow());
     }
 

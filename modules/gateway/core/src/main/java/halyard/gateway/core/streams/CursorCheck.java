@@ -46,6 +46,7 @@ public final class CursorCheck {
     }
 
     public final Starts starts;
+    public final KnownCuts cuts;
 
     private final AwakeClock clock;
     private final Shard shard;
@@ -59,6 +60,7 @@ public final class CursorCheck {
         this.clock = context.clock();
         this.shard = shard;
         survey = new EraSurvey(clock, queries);
+        cuts = new KnownCuts(context, shard, queries);
         starts = new Starts(context, shard, this::startIfPlaced);
     }
 
@@ -87,6 +89,7 @@ public final class CursorCheck {
     /** Returns how long it can wait for its next turn. */
     public long work() {
         starts.work();
+        cuts.work();
         if (!claims.isEmpty() && clock.nowNs() >= nextLookNs) {
             nextLookNs = clock.nowNs() + Streams.POLL_NS;
             claims.removeIf(claim -> claim.reader.ended || (shard.streams.isStarted() && settle(claim)));
@@ -136,10 +139,14 @@ public final class CursorCheck {
     /** An override changes only a history's end, so what a client saw is intact if its last position lies before that. */
     private boolean settleEarlierEra(Reader reader, Cursor cursor) {
         if (survey.isKnownToBeAfter(cursor.era(), cursor.seen())) {
+            if (!cuts.includeAllAfter(cursor.era())) {
+                reader.onUnreadable(cursor.seen(), clock.nowNs()); // It is ended only if that lasts.
+                return false;
+            }
             return refuse(
                     reader,
                     "covers actions that were lost when an operator resumed the shard, or may have been"
-                            + Rewind.of(cursor, shard.rules.definitions.cuts())
+                            + Rewind.of(cursor, cuts.soFar())
                                     .map(Rewind::inWords)
                                     .orElse(""));
         }

@@ -8,6 +8,7 @@ import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.Query;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.orders.Era;
+import halyard.orders.HistoryCut;
 import halyard.orders.RejectCause;
 import java.util.HashMap;
 import java.util.Map;
@@ -57,10 +58,30 @@ final class EraSurvey {
     /** Reads one more page toward the answer, unless another is being read. The history reaches {@code end}. */
     void lookInto(Reader reader, int era, long position, long end) {
         long wanted = Math.min(position, end);
-        if (isKnown(wanted)) {
-            var next = firsts.higherEntry(era);
-            wanted = next == null ? end : (lastUpTo(era) + next.getValue()) / 2;
-        }
+        read(reader, isKnown(wanted) ? nearEndOf(era, end) : wanted);
+    }
+
+    /** The same toward {@link #cutAfter}. */
+    void lookForEndOf(int era, long end) {
+        read(null, nearEndOf(era, end));
+    }
+
+    /** As far as the history shows it. Null until the era's end is known. */
+    @Nullable
+    HistoryCut cutAfter(int era) {
+        Integer next = firsts.higherKey(era);
+        long kept = lastUpTo(era);
+        return next == null || !knowsEndOf(era)
+                ? null
+                : new HistoryCut(next, era, kept, doubts.getOrDefault(kept + 1, 0), 0, new TreeMap<>(), false);
+    }
+
+    private long nearEndOf(int era, long end) {
+        var next = firsts.higherEntry(era);
+        return next == null ? end : (lastUpTo(era) + next.getValue()) / 2;
+    }
+
+    private void read(@Nullable Reader reader, long wanted) {
         if ((read == null || read.state == Query.State.DONE) && wanted > 0 && !isKnown(wanted)) {
             read = new PageRead(reader, wanted);
             queries.start(read);
@@ -82,17 +103,17 @@ final class EraSurvey {
     }
 
     private final class PageRead extends Query {
-        private final Reader reader;
+        private final @Nullable Reader reader;
         private final long position;
 
-        PageRead(Reader reader, long position) {
+        PageRead(@Nullable Reader reader, long position) {
             this.reader = reader;
             this.position = position;
         }
 
         @Override
         public boolean isAbandoned() {
-            return reader.ended;
+            return reader != null && reader.ended;
         }
 
         @Override
@@ -122,7 +143,9 @@ final class EraSurvey {
         @Override
         public void onFailed(RejectCause cause) {
             retryLater();
-            reader.onUnreadable(position, clock.nowNs());
+            if (reader != null) {
+                reader.onUnreadable(position, clock.nowNs());
+            }
         }
     }
 }

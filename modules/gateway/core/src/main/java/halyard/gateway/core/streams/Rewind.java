@@ -15,7 +15,7 @@ import java.util.Optional;
 public record Rewind(long position, long timeMicros, Cursor resume) {
     public static List<Rewind> ofEach(List<Cursor> cursors, GatewayCore core) {
         return cursors.stream()
-                .flatMap(cursor -> of(cursor, core.definitionsOf(cursor.shard()).cuts()).stream())
+                .flatMap(cursor -> of(cursor, core.shards[cursor.shard()].cursors.cuts.soFar()).stream())
                 .toList();
     }
 

@@ -304,7 +304,12 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void queryOrder(
-            long request, int account, int instrument, ClientId id, @Nullable BustLookup bust, @Nullable NameList names) {
+            long request,
+            int account,
+            int instrument,
+            ClientId id,
+            @Nullable BustLookup bust,
+            @Nullable NameList names) {
         MutableDirectBuffer frame = claim(ROOM + NameList.MAX_ENCODED_LENGTH);
         var query = new QueryOrderEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
