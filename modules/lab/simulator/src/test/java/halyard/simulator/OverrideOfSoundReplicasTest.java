@@ -4,6 +4,7 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,6 +31,18 @@ final class OverrideOfSoundReplicasTest extends Scenario {
         assertThat(Era.of(Operator.withdrawOverride(venue, south))).isOne();
         assertThat(Era.of(Operator.withdrawOverride(venue, west))).isOne();
         restartWith(north, FakeDisk::wipe);
+    }
+
+    @Test
+    @KnownBug("withdrawn-override-uses-era")
+    void oneThatIsWithdrawnDuringItsElectionBeginsNoEra() {
+        Operator.resume(venue, south, Site.NORTH);
+        Operator.resume(venue, west, Site.NORTH);
+        network.heal();
+        runUntilLogged(south, "asks for epoch 1000000");
+        int said = Math.max(Operator.withdrawOverride(venue, south), Operator.withdrawOverride(venue, west));
+
+        assertThat(Era.of(trade(west, 1).epoch())).isEqualTo(Era.of(said));
     }
 
     @ParameterizedTest
