@@ -308,7 +308,9 @@ public final class GatewayCore implements Duty {
         }
         for (int i = 0; i < shards.length; i++) {
             if (shards[i].latestEra() > shards[i].era()) {
-                startAfresh(shards[i]);
+                startAfresh(shards[i], "an operator resumed");
+            } else if (shards[i].replicas.mayHaveBeenMisled()) {
+                startAfresh(shards[i], "a replica raised an alarm for");
             }
             waitNs = Math.min(waitNs, shards[i].work());
         }
@@ -438,9 +440,9 @@ public final class GatewayCore implements Duty {
     }
 
     /** Clients log on again, so that one check of cursors serves them and those who were away alike. */
-    private void startAfresh(Shard outdated) {
-        outdated.log("starts afresh in era " + outdated.latestEra() + ", because an operator resumed it");
-        String reason = "an operator resumed shard " + outdated.index + "; log on again with the cursors";
+    private void startAfresh(Shard outdated, String cause) {
+        outdated.log("starts afresh in era " + outdated.latestEra() + ", because " + cause + " it");
+        String reason = cause + " shard " + outdated.index + "; log on again with the cursors";
         for (Session session : List.copyOf(openSessions)) {
             if (session.isOpen()) {
                 session.end(EndCause.OUTDATED, reason);

@@ -115,9 +115,14 @@ public final class MassCancels {
         return number < FIRST_NUMBER / 2;
     }
 
-    /** A session may have only as many as are still free. */
+    /** A firm may have only as many as are still free. */
     public boolean admits(Session session) {
-        return session.pendingMassCancels < Math.min(MAX_OF_A_SESSION, MAX_PENDING - parts.size());
+        int free = MAX_PENDING - parts.size();
+        return session.pendingMassCancels < MAX_OF_A_SESSION && (parts.size() < free || countOf(session.firmId()) < free);
+    }
+
+    private long countOf(int firm) {
+        return parts.stream().filter(part -> part.session().firmId() == firm).count();
     }
 
     public void submit(MassCancelCall call) {

@@ -24,6 +24,7 @@ public final class Replicas {
     private final Pace[] paces = new Pace[Site.COUNT];
     private final Pace streamPace;
     private final KnownDefinitions knownDefinitions = new KnownDefinitions();
+    private final EnumSet<Site> followed = EnumSet.noneOf(Site.class);
     private boolean streamIsBehind;
     private @Nullable ReplicaLink primary;
     private @Nullable ReplicaLink source;
@@ -144,6 +145,16 @@ public final class Replicas {
         chooseSource();
     }
 
+    /** Whether a replica that it has had events from has raised an alarm. */
+    public boolean mayHaveBeenMisled() {
+        for (ReplicaLink link : links) {
+            if (link.phase == Phase.DIVERGED && followed.contains(link.site)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     public boolean allServe() {
         return Arrays.stream(links).allMatch(ReplicaLink::isServing);
     }
@@ -260,6 +271,7 @@ public final class Replicas {
             }
             source = best;
             if (best != null) {
+                followed.add(best.site);
                 eventFilter.sendAll(best.requests);
                 best.requests.follow(listener.streamOffset(), knownDefinitions.hash());
             }

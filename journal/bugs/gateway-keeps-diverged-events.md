@@ -1,0 +1,13 @@
+# After an alarm, a gateway still gave out the diverged replica's events
+
+**Found by** the model tester of the core.
+
+**How it showed.** The replica had stopped serving, but its gateway went on answering from what that had told it.
+
+**Cause.** The gateway followed another replica, and kept all that it had read.
+
+**Fix.** It starts that shard afresh, as after a cut. The trades in a node's candles and in a feed node's file of trades stay as they were.
+
+**Cost.** An alarm ends the sessions of the gateways that have followed that replica, and they log on again.
+
+**Test.** `DivergedSourceTest`.
