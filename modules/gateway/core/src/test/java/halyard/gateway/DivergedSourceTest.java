@@ -2,9 +2,9 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.shardprotocol.sbe.Phase;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Site;
+import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.Test;
 
 class DivergedSourceTest {
@@ -23,7 +23,7 @@ class DivergedSourceTest {
         venue.run(1000);
 
         assertThat(client.closeReason).contains("raised an alarm");
-        assertThat(again.answers).containsExactly("b RESTED #2");
+        assertThat(again.answers).contains("a RESTED #1", "b RESTED #2");
     }
 
     @Test

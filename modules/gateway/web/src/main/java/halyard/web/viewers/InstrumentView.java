@@ -9,8 +9,10 @@ import halyard.gateway.core.trades.TradeSummary;
 import halyard.orders.Sharding;
 import halyard.venue.Instrument;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What one viewer has been sent of one instrument. Viewers who stand at the same sequence number share each message. */
@@ -19,6 +21,9 @@ final class InstrumentView {
     private static final int CHANNELS = Channel.values().length;
 
     final int shard;
+
+    /** The channels whose present state has yet to be sent. */
+    final Set<Channel> unopened = EnumSet.noneOf(Channel.class);
 
     private final FeedHub hub;
     private final Instrument instrument;
@@ -35,6 +40,7 @@ final class InstrumentView {
     private @Nullable TradeMessages behindBurst;
 
     InstrumentView(FeedHub hub, Instrument instrument, Watch watch) {
+        unopened.addAll(watch.channels());
         this.hub = hub;
         this.instrument = instrument;
         shard = Sharding.shardOf(instrument.id(), hub.shardCount);

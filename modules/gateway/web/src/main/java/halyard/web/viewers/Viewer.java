@@ -101,6 +101,8 @@ public final class Viewer {
                 sent += send(view, watch.channels());
             } else if (view.isAmidBurst()) {
                 sent += send(view, ONLY_TRADES);
+            } else if (!view.unopened.isEmpty()) {
+                sent += send(view, List.copyOf(view.unopened));
             }
         }
         if (sent > 0) {
@@ -114,6 +116,7 @@ public final class Viewer {
         for (int i = 0; i < channels.size(); i++) {
             byte[] message = view.next(channels.get(i), watch.levels());
             if (message != null) {
+                view.unopened.remove(channels.get(i));
                 output.send(message);
                 sent++;
             }

@@ -53,6 +53,22 @@ class BurstTest implements Viewer.Output {
         assertThat(tickers).isEqualTo(2);
     }
 
+    @Test
+    void aPresentStateThatIsReadyLateDoesNotWaitForTheInterval() {
+        var twoShards = new FeedHub(FeedSettings.ofGateway(512 << 20, 2), 2);
+        var instruments = List.of(INSTRUMENT, new Instrument(2, "I2", Step.ONE, Step.ONE));
+        var viewer =
+                new Viewer(twoShards, new Watch(instruments, List.of(Channel.TICKER), 1, 600), this, () -> true, 0);
+
+        for (int shard = 0; shard < 2; shard++) {
+            var ready = new ShardTrades(twoShards, new FakeWorld(1).newLoop("keeper", 0), shard);
+            ready.begin(0, 0);
+            ready.advance(0, 0, 1);
+            viewer.serve(shard, new BitSet());
+            assertThat(tickers).isEqualTo(shard + 1);
+        }
+    }
+
     private void watch(List<Channel> channels, int intervalTicks, int ticks, int tradesATick) {
         var viewer = new Viewer(hub, new Watch(List.of(INSTRUMENT), channels, 1, intervalTicks), this, () -> true, 0);
         for (int tick = 0; tick < ticks; tick++) {

@@ -118,7 +118,8 @@ public final class MassCancels {
     /** A firm may have only as many as are still free. */
     public boolean admits(Session session) {
         int free = MAX_PENDING - parts.size();
-        return session.pendingMassCancels < MAX_OF_A_SESSION && (parts.size() < free || countOf(session.firmId()) < free);
+        return session.pendingMassCancels < MAX_OF_A_SESSION
+                && (parts.size() < free || countOf(session.firmId()) < free);
     }
 
     private long countOf(int firm) {
