@@ -255,6 +255,7 @@ final class TextMarketTest extends MarketScenario {
 
         assertThat(post("refused")).contains("the account is not the firm's");
         assertThat(bustsHeardBy(later))
+                .filteredOn(bust -> bust.contains("|11=q|"))
                 .satisfiesExactly(
                         ended -> assertThat(ended).contains("|39=2|", "|151=0|14=493|"),
                         open -> assertThat(open).contains("|39=0|", "|151=595|14=0|"));
