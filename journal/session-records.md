@@ -58,4 +58,4 @@ Two more early starts showed, in about 1 seed of 100. The only witness had resta
 So every status now has the replica's proven stamp, and a gateway waits 500 ms for all three answers before it settles for two.
 
 One case has no exact answer: nobody who saw the shard's latest epoch has kept a monotonic clock since the logon. Only a time of day is left then, and it may lose fills. So the start is the latest that is proven.
-The simulator makes every restart a reboot, so about 1 seed of 300 meets this. Its audit excuses just that case: every engine that had the earlier reports at the logon has stopped before the first report comes.
+The simulator makes every restart a reboot, so about 1 seed of 300 meets this. It is [an open bug](bugs/reports-start-early-after-reboots.md).

@@ -1,4 +1,4 @@
-# A first risk limit ignored the position of the day
+# Partly open: a first risk limit ignored the position of the day
 
 ## Found by
 

@@ -87,8 +87,8 @@ final class HeardStream {
                     },
                     () -> this + " never had " + report.name() + " of " + report.cause());
             venue.findings.require(
-                    start != Start.NOW || cannotBeDated || report.cause().position() > heardBeforeLogon,
-                    Promise.NO_EARLY_START,
+                    start != Start.NOW || report.cause().position() > heardBeforeLogon,
+                    cannotBeDated ? Promise.NO_EARLY_START_AFTER_REBOOTS : Promise.NO_EARLY_START,
                     () -> this + " had " + report.name() + " of " + report.cause() + ", though position "
                             + heardBeforeLogon + " was reported before its logon");
             venue.tally.add(Milestone.TEXT_REPORT_FROM_NOW, start == Start.NOW ? 1 : 0);
