@@ -17,7 +17,7 @@ A change is sent again after a doubt, perhaps elsewhere. Its first copy may lie 
 The whole request is the key, and not its ID alone. Otherwise an ID that a script uses twice would silently drop a block.
 A request's event is that of its plain control, so the checker and the reference book needed nothing.
 
-When protection trips, every gateway core sends the other shards the same request, named by the trip's position. So the first wins, and no core has to be chosen or to survive.
+Trips of protection are [numbered and stored](bugs/unseen-trip-leaves-quotes.md), and every gateway offers each shard those that it has yet to obey. So the first wins, and no gateway has to be chosen or to survive. Before feature level 7, each core that sees a trip sends it as a firm's request.
 
 ## Reports
 

@@ -167,6 +167,19 @@
     <field name="request" id="1" type="int64"/>
     <field name="verdict" id="2" type="uint8" description="The ordinal of FirmRequest.Verdict"/>
   </sbe:message>
+  <sbe:message name="QueryTrips" id="321" description="Answered by Trips, or by QueryFailed.">
+    <field name="request" id="1" type="int64"/>
+    <field name="after" id="2" type="int64" description="The number of a trip on this shard."/>
+  </sbe:message>
+  <sbe:message name="Trips" id="322">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64"/>
+    <data name="controls" id="3" type="Bytes" description="Control.write, of each of Trips.after"/>
+  </sbe:message>
+  <sbe:message name="CarryTrips" id="323" description="A gateway offers the primary another shard's next trips. There is no answer but their events.">
+    <field name="epoch" id="1" type="int32" description="Only the primary of this epoch takes them."/>
+    <data name="pulls" id="2" type="Bytes" description="Control.write, of each PullQuotes"/>
+  </sbe:message>
   <sbe:message name="QueryRisk" id="292" description="Answered by RiskState, or by QueryFailed.">
     <field name="request" id="1" type="int64"/>
     <field name="firm" id="2" type="int32"/>

@@ -40,7 +40,7 @@ public record FirmRequest(int firm, ClientId id, MarketControl control) implemen
             return protect.account();
         } else if (control instanceof MarketControl.Unfreeze reset) {
             return reset.account();
-        } else if (control instanceof MarketControl.PullQuotes pull) {
+        } else if (control instanceof MarketControl.PullQuotes pull && pull.trip() == 0) {
             return pull.account();
         }
         throw new IllegalArgumentException("that control is not the firm's to give");

@@ -207,10 +207,16 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** The account's protection has tripped on another shard. */
-    record PullQuotes(int account) implements MarketControl {
+    /** The account's protection has tripped on the shard {@code source}. It does nothing if that trip, or a later one, has been obeyed. */
+    record PullQuotes(int account, int source, long trip) implements MarketControl {
         public PullQuotes {
             requireAccount(account);
+            require(source >= 0 && trip >= 0 && (trip != 0 || source == 0), "there is no such trip");
+        }
+
+        /** For a trip that has no number. */
+        public PullQuotes(int account) {
+            this(account, 0, 0);
         }
     }
 

@@ -24,6 +24,7 @@ final class MarketControlCodec {
     private static final int PULL_QUOTES = 14;
     private static final int LIMIT_RISK = 15;
     private static final int BLOCK_ACCOUNT = 16;
+    private static final int NUMBERED_PULL = 17;
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
 
@@ -95,6 +96,8 @@ final class MarketControlCodec {
                     protect.freezeMicros());
         } else if (control instanceof MarketControl.Unfreeze unfreeze) {
             ControlCodec.write(out, UNFREEZE, unfreeze.instrument(), unfreeze.account());
+        } else if (control instanceof MarketControl.PullQuotes pull && pull.trip() != 0) {
+            ControlCodec.write(out, NUMBERED_PULL, pull.account(), pull.source(), pull.trip());
         } else if (control instanceof MarketControl.PullQuotes pull) {
             ControlCodec.write(out, PULL_QUOTES, pull.account());
         } else if (control instanceof MarketControl.LimitRisk risk) {
@@ -156,6 +159,7 @@ final class MarketControlCodec {
                         in.readVarLong());
             case UNFREEZE -> new MarketControl.Unfreeze(in.readVarInt(), in.readVarInt());
             case PULL_QUOTES -> new MarketControl.PullQuotes(in.readVarInt());
+            case NUMBERED_PULL -> new MarketControl.PullQuotes(in.readVarInt(), in.readVarInt(), in.readVarLong());
             case LIMIT_RISK ->
                 new MarketControl.LimitRisk(
                         readConstant(MarketControl.Authority.values(), in),

@@ -22,8 +22,12 @@ public sealed interface Notice extends Control {
     record OfficialPrice(int instrument, long sequence, CallKind kind, long price, long volume, long timeMicros)
             implements Notice {}
 
-    /** An account's protection has tripped. Only its firm may see this. */
-    record Freeze(int instrument, long sequence, int account) implements Notice {}
+    /**
+     * An account's protection has tripped. Only its firm may see this.
+     *
+     * @param trip rises with each on its shard, and is 0 before {@link FeatureLevel#STORED_TRIPS}
+     */
+    record Freeze(int instrument, long sequence, int account, long trip) implements Notice {}
 
     /** The instrument is halted for good. */
     record Delisting(int instrument, long sequence) implements Notice {}

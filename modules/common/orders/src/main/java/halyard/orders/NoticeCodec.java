@@ -12,6 +12,7 @@ final class NoticeCodec {
     private static final int DELISTING = 5;
     private static final int REPEATED_BUST = 6;
     private static final int DECLINED = 7;
+    private static final int NUMBERED_FREEZE = 8;
 
     private NoticeCodec() {}
 
@@ -49,6 +50,9 @@ final class NoticeCodec {
                     official.price());
             out.writeWord(official.volume(), Long.BYTES);
             out.writeVarLong(official.timeMicros());
+        } else if (notice instanceof Notice.Freeze freeze && freeze.trip() != 0) {
+            ControlCodec.write(
+                    out, NUMBERED_FREEZE, freeze.instrument(), freeze.sequence(), freeze.account(), freeze.trip());
         } else if (notice instanceof Notice.Freeze freeze) {
             ControlCodec.write(out, FREEZE, freeze.instrument(), freeze.sequence(), freeze.account());
         } else if (notice instanceof Notice.Delisting delisting) {
@@ -100,7 +104,9 @@ final class NoticeCodec {
                         in.readVarLong(),
                         in.readWord(Long.BYTES),
                         in.readVarLong());
-            case FREEZE -> new Notice.Freeze(in.readVarInt(), in.readVarLong(), in.readVarInt());
+            case FREEZE -> new Notice.Freeze(in.readVarInt(), in.readVarLong(), in.readVarInt(), 0);
+            case NUMBERED_FREEZE ->
+                new Notice.Freeze(in.readVarInt(), in.readVarLong(), in.readVarInt(), in.readVarLong());
             case DELISTING -> new Notice.Delisting(in.readVarInt(), in.readVarLong());
             case REPEATED_BUST -> new Notice.RepeatedBust(in.readVarInt(), in.readVarLong(), in.readVarLong());
             case DECLINED ->

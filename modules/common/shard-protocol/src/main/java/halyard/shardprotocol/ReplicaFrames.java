@@ -26,6 +26,7 @@ import halyard.shardprotocol.sbe.RiskStateDecoder;
 import halyard.shardprotocol.sbe.RiskVerdictDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
+import halyard.shardprotocol.sbe.TripsDecoder;
 import halyard.shardprotocol.sbe.UndecidedDecoder;
 import halyard.shardprotocol.sbe.UnguardedDecoder;
 import halyard.shardprotocol.sbe.ViewPageDecoder;
@@ -84,6 +85,7 @@ public final class ReplicaFrames {
             case SessionsDecoder.TEMPLATE_ID -> holds(frame, header, SessionsDecoder.BLOCK_LENGTH, BYTES);
             case RiskVerdictDecoder.TEMPLATE_ID -> holds(frame, header, RiskVerdictDecoder.BLOCK_LENGTH, NO_DATA);
             case RiskStateDecoder.TEMPLATE_ID -> holds(frame, header, RiskStateDecoder.BLOCK_LENGTH, BYTES);
+            case TripsDecoder.TEMPLATE_ID -> holds(frame, header, TripsDecoder.BLOCK_LENGTH, BYTES);
             case PastStampsDecoder.TEMPLATE_ID -> holds(frame, header, PastStampsDecoder.BLOCK_LENGTH, BYTES);
 
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);

@@ -15,6 +15,7 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
+import halyard.orders.Notice;
 import halyard.orders.OpenOrder;
 import halyard.orders.Result;
 import halyard.orders.Rules;
@@ -231,8 +232,8 @@ public final class Books {
                 position,
                 resting.exposures().use(session, account, instrument, Side.BUY).clamped(),
                 resting.exposures().use(session, account, instrument, Side.SELL).clamped(),
-                parts.refusals().setBy(MarketControl.Authority.FIRM).restrictionOf(firm, account, instrument),
-                parts.refusals().setBy(MarketControl.Authority.OPERATOR).restrictionOf(firm, account, instrument),
+                parts.refusals().restrictionOf(MarketControl.Authority.FIRM, firm, account, instrument),
+                parts.refusals().restrictionOf(MarketControl.Authority.OPERATOR, firm, account, instrument),
                 parts.protections().settingOf(instrument, account),
                 parts.protections()
                         .isFrozenAt(
@@ -258,6 +259,10 @@ public final class Books {
 
     public ObeyedCommands obeyedCommands() {
         return commands;
+    }
+
+    public Trips trips() {
+        return consequences.trips;
     }
 
     public ObeyedRequests obeyedRequests() {
@@ -415,6 +420,7 @@ public final class Books {
                 + parts.refusals().hash()
                 + parts.protections().hash()
                 + obeyed.hash()
+                + trips().hash()
                 + commands.hash()
                 + busts.hash();
     }
@@ -433,9 +439,10 @@ public final class Books {
         out.writeByte(0);
         EncodedLists.writeCounted(markets.all(), Markets::write, out);
         EncodedLists.writeCounted(
-                Stream.<Control>concat(
+                Stream.of(
                                 parts.refusals().limitsAndBlocks().stream(),
-                                Stream.concat(obeyed.all(), commands.all()))
+                                obeyed.all(), commands.all(), trips().after(0, Integer.MAX_VALUE))
+                        .<Control>flatMap(kept -> kept)
                         .toList(),
                 Control::write,
                 out);
@@ -460,6 +467,10 @@ public final class Books {
                 obeyed.add(request);
             } else if (kept instanceof CommandStep step) {
                 commands.advanceTo(step);
+            } else if (kept instanceof Notice.Freeze freeze) {
+                trips().add(freeze);
+            } else if (kept instanceof MarketControl.PullQuotes pull) {
+                trips().obey(pull);
             } else if (kept instanceof MarketControl row) {
                 parts.refusals().set(row);
             } else {

@@ -5,7 +5,6 @@ import static halyard.book.Slab.NONE;
 import halyard.orders.ActionKind;
 import halyard.orders.CancelCause;
 import halyard.orders.MarketControl;
-import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.Side;
@@ -16,6 +15,8 @@ import org.agrona.collections.IntArrayQueue;
 /** The venue's own steps around an entry: the expiries before it, and after a trade the tripped protections and the triggered stops. */
 final class Consequences {
     private static final Side[] SIDES = Side.values();
+
+    final Trips trips;
 
     private final RestingOrders resting;
     private final OrderTable orders;
@@ -36,6 +37,7 @@ final class Consequences {
         resting = parts.resting();
         orders = resting.table();
         rules = parts.rules();
+        trips = new Trips(rules);
         refusals = parts.refusals();
         protections = parts.protections();
         steps = parts.steps();
@@ -130,7 +132,7 @@ final class Consequences {
     private void pullTrippedQuotes(Market market, long book) {
         while (!trippedAccounts.isEmpty()) {
             int account = trippedAccounts.pollInt();
-            steps.listener.onNotice(new Notice.Freeze(market.instrument, Book.sequence(book), account));
+            steps.listener.onNotice(trips.next(market.instrument, Book.sequence(book), account));
             pullSides(market, book, account, CancelCause.PROTECTION);
             accountsToPull.addInt(account);
         }

@@ -43,7 +43,9 @@ final class Desk {
         } else if (control instanceof MarketControl.AnnounceState announce) {
             announceState(resting.markets().of(announce.instrument()));
         } else if (control instanceof MarketControl.PullQuotes pull) {
-            consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
+            if (consequences.trips.obey(pull)) {
+                consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
+            }
         } else if (!parts.refusals().hasRoomFor(control)) {
             steps.decline(0, Notice.Reason.TOO_MANY);
         } else {

@@ -1,5 +1,6 @@
 package halyard.book;
 
+import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.MarketControl;
@@ -169,7 +170,14 @@ final class Refusals {
         return exposures.lacksRoomFor(action) ? Outcome.REFUSED_TOO_MANY : null;
     }
 
-    RiskLimits setBy(MarketControl.Authority authority) {
+    /** The operator's block of a whole firm counts as one of each account. */
+    AccountRisk.Restriction restrictionOf(MarketControl.Authority by, int firm, int account, int instrument) {
+        AccountRisk.Restriction own = setBy(by).restrictionOf(firm, account, instrument);
+        boolean blocksFirm = by == MarketControl.Authority.OPERATOR && rules.isBlocked(firm);
+        return blocksFirm ? new AccountRisk.Restriction(own.limit(), true) : own;
+    }
+
+    private RiskLimits setBy(MarketControl.Authority authority) {
         return authority == MarketControl.Authority.FIRM ? ofFirms : ofOperator;
     }
 

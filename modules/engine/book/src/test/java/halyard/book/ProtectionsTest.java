@@ -58,6 +58,15 @@ class ProtectionsTest {
     }
 
     @Test
+    void aFirmsBlockShowsAsTheOperators() {
+        books.apply(new Setting.Block(1, true), IGNORE);
+
+        assertThat(books.riskOf(1, 1, 1, 1, 0).byOperator().isBlocked()).isTrue();
+        assertThat(books.riskOf(1, 1, 1, 1, 0).byFirm().isBlocked()).isFalse();
+        assertThat(books.riskOf(2, OTHERS_ACCOUNT, 1, 1, 0).byOperator().isBlocked()).isFalse();
+    }
+
+    @Test
     void aRemovalEndsNoFreeze() {
         protect(1, 1, 5);
         fillAQuote(6);

@@ -7,7 +7,9 @@ import halyard.history.StoredAction;
 import halyard.orders.AccountRisk;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.shardprotocol.sbe.TripsEncoder;
 import halyard.orders.FirmRequest;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
@@ -355,6 +357,16 @@ public final class Replies {
                 .wrapAndApplyHeader(claim(bytes.length), 0, header)
                 .request(request)
                 .putRisk(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void trips(long request, long position, List<Control> stored) {
+        byte[] bytes = EncodedLists.encode(stored, Control::write);
+        link.commit(new TripsEncoder()
+                .wrapAndApplyHeader(claim(bytes.length), 0, header)
+                .request(request)
+                .position(position)
+                .putControls(bytes, 0, bytes.length)
                 .limit());
     }
 

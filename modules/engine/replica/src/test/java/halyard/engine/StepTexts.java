@@ -180,7 +180,7 @@ final class StepTexts {
                     price.volume().longValue(),
                     price.timeMicros());
         } else if (step instanceof Step.Freeze freeze) {
-            return new Notice.Freeze(instrument, sequence, freeze.account());
+            return new Notice.Freeze(instrument, sequence, freeze.account(), freeze.trip());
         } else if (step instanceof Step.RepeatedBust bust) {
             return new Notice.RepeatedBust(instrument, sequence, bust.first().sequence());
         } else if (step instanceof Step.Declined declined) {

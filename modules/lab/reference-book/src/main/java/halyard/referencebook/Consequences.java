@@ -49,7 +49,7 @@ final class Consequences {
     private void pullTrippedQuotes() {
         while (!trippedAccounts.isEmpty()) {
             int account = trippedAccounts.remove();
-            market.publish(new Step.Freeze(market.instrument, market.sequence(), account));
+            market.publish(new Step.Freeze(market.instrument, market.sequence(), account, ++market.shard.trips));
             market.quotes.pull(account);
             market.shard.accountsToPull.add(account);
         }

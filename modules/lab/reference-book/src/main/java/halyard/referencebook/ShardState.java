@@ -19,6 +19,8 @@ final class ShardState {
 
     /** Those whose protection the present input has tripped. */
     final Queue<Integer> accountsToPull = new ArrayDeque<>();
+
+    long trips;
     /** Those of the present input. */
     List<Step> steps = new ArrayList<>();
     /** The highest stamp so far (G1). */

@@ -35,7 +35,7 @@ public sealed interface Step {
             implements Notice {}
 
     /** An account's protection has tripped. */
-    record Freeze(int instrument, long sequence, int account) implements Notice {}
+    record Freeze(int instrument, long sequence, int account, long trip) implements Notice {}
 
     /** The instrument is halted for good. */
     record Delisting(int instrument, long sequence) implements Notice {}

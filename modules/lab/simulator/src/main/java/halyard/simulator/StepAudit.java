@@ -20,7 +20,9 @@ import halyard.referencebook.RestingOrder;
 import halyard.referencebook.Ruling;
 import halyard.referencebook.Step;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ final class StepAudit {
     private final Tally tally;
     private final List<String> told = new ArrayList<>();
     private final List<String> due = new ArrayList<>();
+    private final Map<Integer, Long> lastTripBySource = new HashMap<>();
     private boolean hasEntry;
 
     StepAudit(Tally tally) {
@@ -54,7 +57,7 @@ final class StepAudit {
         Input entry = isSwept
                 ? new Input.Cancel(event.action.instrument, event.result.orderId, Cause.OPERATOR)
                 : entryOf(event);
-        if (entry != null) {
+        if (entry != null && !repeatsATrip(event)) {
             hasEntry = !isSwept;
             apply(event, entry);
         }
@@ -73,6 +76,16 @@ final class StepAudit {
             hasEntry = false;
         }
         return isSwept;
+    }
+
+    private boolean repeatsATrip(EventReader event) {
+        if (event.kind != EventKind.CONTROL
+                || !(event.control instanceof MarketControl.PullQuotes pull && pull.trip() != 0)) {
+            return false;
+        }
+        boolean isOld = pull.trip() <= lastTripBySource.getOrDefault(pull.source(), 0L);
+        lastTripBySource.merge(pull.source(), pull.trip(), Math::max);
+        return isOld;
     }
 
     private void note(EventReader event) {

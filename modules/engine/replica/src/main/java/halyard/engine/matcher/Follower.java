@@ -21,6 +21,7 @@ import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryRiskDecoder;
 import halyard.shardprotocol.sbe.QueryRulesDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
+import halyard.shardprotocol.sbe.QueryTripsDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.StopEventsDecoder;
@@ -117,6 +118,7 @@ final class Follower {
 
             case QueryMarketsDecoder.TEMPLATE_ID -> queries.queryMarkets(request.rest());
             case QueryRiskDecoder.TEMPLATE_ID -> queries.queryRisk(request.as(new QueryRiskDecoder()));
+            case QueryTripsDecoder.TEMPLATE_ID -> queries.queryTrips(request.as(new QueryTripsDecoder()));
             case QuerySessionsDecoder.TEMPLATE_ID ->
                 queries.querySessions(request.as(new QuerySessionsDecoder()).request(), request.rest());
             case ReadHistoryDecoder.TEMPLATE_ID -> queries.readHistory(request.as(new ReadHistoryDecoder()));

@@ -16,7 +16,9 @@ import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Topic;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
+import halyard.orders.TripLog;
 import halyard.shardprotocol.sbe.QueryRiskDecoder;
+import halyard.shardprotocol.sbe.QueryTripsDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import java.util.ArrayDeque;
@@ -164,6 +166,18 @@ final class Queries {
                             query.instrument(),
                             state.position,
                             parts.clock().microsAt(parts.loop().nanoTime())));
+        } else {
+            replies.queryFailed(query.request());
+        }
+    }
+
+    void queryTrips(QueryTripsDecoder query) {
+        MatchedState state = parts.matcher().state();
+        if (parts.isServing()) {
+            replies.trips(
+                    query.request(),
+                    state.position,
+                    state.books.trips().after(query.after(), TripLog.MAX_IN_A_MESSAGE).toList());
         } else {
             replies.queryFailed(query.request());
         }

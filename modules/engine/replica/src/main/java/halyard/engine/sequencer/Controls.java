@@ -68,6 +68,7 @@ public final class Controls {
     private final Guards guards;
     private final Leases leases;
     private final FirmRequests firmRequests;
+    private final CarriedTrips trips;
 
     private final ArrayDeque<Command> commands = new ArrayDeque<>();
     /** The epoch that the commands belong to, or 0. */
@@ -88,6 +89,7 @@ public final class Controls {
         this.admission = admission;
         guards = sequencer.guards();
         firmRequests = new FirmRequests(matcher, sequencer);
+        trips = new CarriedTrips(sequencer, shardCount);
         leases = new Leases(sequencer, admission);
     }
 
@@ -114,6 +116,18 @@ public final class Controls {
         if (isOpen()) {
             commands.add(new Command(entries, null));
         }
+    }
+
+    /** At once, so that they stay ahead of the orders that follow them on a link. */
+    void onTrips(int inEpoch, List<MarketControl.PullQuotes> pulls) {
+        if (isOpen() && inEpoch == epoch && isBetweenCommands()) {
+            trips.journal(pulls);
+        }
+    }
+
+    /** An operator's signature covers the controls that follow it. */
+    private boolean isBetweenCommands() {
+        return commands.stream().allMatch(command -> command.lastBatch == 0 || command.left.isEmpty());
     }
 
     void onFirmRequest(long number, int inEpoch, FirmRequest request, Replies replies, long nowNs) {
@@ -162,6 +176,7 @@ public final class Controls {
             commands.forEach(Command::abandon);
             commands.clear();
             firmRequests.abandon();
+            trips.onEpochEnded();
         }
         if (epoch == 0 && admission.isOpen()) {
             epoch = admission.epoch();
@@ -177,8 +192,7 @@ public final class Controls {
         long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
         if (!firmRequests.isEmpty()) {
             deadline = nowNs + RETRY_NS;
-            // An operator's signature covers the controls that follow it.
-            if (commands.stream().allMatch(command -> command.lastBatch == 0 || command.left.isEmpty())) {
+            if (isBetweenCommands()) {
                 firmRequests.work(nowNs);
             }
         }

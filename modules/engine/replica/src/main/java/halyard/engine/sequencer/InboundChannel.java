@@ -7,7 +7,11 @@ import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
+import halyard.orders.MarketControl.PullQuotes;
+import halyard.orders.TripLog;
+import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
@@ -168,6 +172,7 @@ final class InboundChannel {
             }
             case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
             case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);
+            case CarryTripsDecoder.TEMPLATE_ID -> onTrips(request.as(new CarryTripsDecoder()).epoch(), request.rest());
             case HeedsDecoder.TEMPLATE_ID -> {
                 HeedsDecoder message = request.as(new HeedsDecoder());
                 heeded = new DirectoryMark(message.changes(), message.revocations());
@@ -184,6 +189,14 @@ final class InboundChannel {
             }
         }
         return true;
+    }
+
+    private void onTrips(int epoch, ByteReader encoded) {
+        List<PullQuotes> pulls =
+                EncodedLists.readAll(encoded, TripLog.MAX_IN_A_MESSAGE, in -> Control.read(in, PullQuotes.class));
+        if (desk.replication().levels().inForce() >= FeatureLevel.STORED_TRIPS) {
+            desk.controls().onTrips(epoch, pulls);
+        }
     }
 
     private void onFirmRequest(ChangeRiskDecoder message, Request request, long nowNs) {

@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
@@ -56,6 +57,7 @@ final class Rights {
                     SubmitMassCancelDecoder.TEMPLATE_ID,
                     ChangeSessionsDecoder.TEMPLATE_ID,
                     ChangeRiskDecoder.TEMPLATE_ID,
+                    CarryTripsDecoder.TEMPLATE_ID,
                     PresenceDecoder.TEMPLATE_ID,
                     DefineDecoder.TEMPLATE_ID,
                     HeedsDecoder.TEMPLATE_ID -> WRITERS;

@@ -3,6 +3,7 @@ package halyard.engine.sequencer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
@@ -26,6 +27,7 @@ class RightsTest {
                         ChangeSessionsDecoder.TEMPLATE_ID,
                         ChangeRiskDecoder.TEMPLATE_ID,
                         ChangeRulesDecoder.TEMPLATE_ID,
+                        CarryTripsDecoder.TEMPLATE_ID,
                         PresenceDecoder.TEMPLATE_ID,
                         DefineDecoder.TEMPLATE_ID))
                 .noneMatch(request -> Rights.allow(Role.FEED::equals, request));

@@ -10,6 +10,7 @@ import halyard.gateway.core.feed.FeedRounds;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.queries.QuotePull;
+import halyard.gateway.core.queries.TripCarrier;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.NumberClaim;
@@ -60,6 +61,7 @@ public final class GatewayCore implements Duty {
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
 
     private final ArrayDeque<Session> failed = new ArrayDeque<>();
+    private @Nullable TripCarrier trips;
     private @Nullable RuntimeException damage;
 
     /** The {@link Logins#version} that all sessions have been held against. */
@@ -101,6 +103,13 @@ public final class GatewayCore implements Duty {
         presence = new Presence(clock, shards);
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, this::onRules, this::onControl));
         directory = new DirectoryCopies(context, logins, shards);
+        startCarryingTrips();
+    }
+
+    private void startCarryingTrips() {
+        if (context.uplink().isFirst && !logins.isOfFeedNode() && shards.length > 1) {
+            trips = new TripCarrier(context.clock(), shards);
+        }
     }
 
     /** The firm that a key logs on as, if any. */
@@ -299,6 +308,9 @@ public final class GatewayCore implements Duty {
         presence.work();
         // Most of a gateway's workers have no session, and a wake-up costs more than all that they then do.
         long waitNs = (openSessions.isEmpty() ? 2 : 1) * context.clock().tickNs();
+        if (trips != null) {
+            trips.work();
+        }
         heldLogons.work();
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
@@ -457,9 +469,13 @@ public final class GatewayCore implements Duty {
         instruments.forget(outdated.rules.definitions);
         shards[outdated.index] =
                 new Shard(context, outdated.index, outdated.latestEra(), named, this::onRules, this::onControl);
+        startCarryingTrips();
     }
 
     private void onControl(Shard shard, EventReader event) {
+        if (trips != null && event.control != null) {
+            trips.onControl(shard, event.control);
+        }
         if (!logins.isOfFeedNode()) {
             QuotePull.onControl(this, shard, event);
         }

@@ -10,7 +10,9 @@ import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.EncodedLists;
+import halyard.shardprotocol.sbe.TripsDecoder;
 import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
@@ -118,6 +120,7 @@ public final class Queries {
             case RiskVerdictDecoder.TEMPLATE_ID ->
                 onVerdict(new RiskVerdictDecoder().wrapAndApplyHeader(frame, 0, header));
             case RiskStateDecoder.TEMPLATE_ID -> onRisk(new RiskStateDecoder().wrapAndApplyHeader(frame, 0, header));
+            case TripsDecoder.TEMPLATE_ID -> onTrips(new TripsDecoder().wrapAndApplyHeader(frame, 0, header));
             case PastStampsDecoder.TEMPLATE_ID ->
                 onPastStamps(new PastStampsDecoder().wrapAndApplyHeader(frame, 0, header));
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
@@ -275,6 +278,15 @@ public final class Queries {
         Query query = waitingUnlessStale(answer.request(), risk.position());
         if (query != null) {
             query.onRisk(risk);
+        }
+    }
+
+    private void onTrips(TripsDecoder answer) {
+        in.wrap(answer.buffer(), answer.limit() + TripsDecoder.controlsHeaderLength(), answer.controlsLength());
+        List<Control> stored = EncodedLists.readAll(in, Integer.MAX_VALUE, Control::read);
+        Query query = waitingUnlessStale(answer.request(), answer.position());
+        if (query != null) {
+            query.onTrips(stored);
         }
     }
 

@@ -6,6 +6,7 @@ import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.AccountRisk;
 import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
+import halyard.orders.Control;
 import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
@@ -98,6 +99,8 @@ public abstract class Query {
     public void onVerdict(FirmRequest.Verdict verdict) {}
 
     public void onRisk(AccountRisk risk) {}
+
+    public void onTrips(List<Control> stored) {}
 
     public void onPastStamps(List<Stamp> stamps) {}
 

@@ -16,8 +16,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has another shard cancel the quotes of an account whose protection has tripped. Every core that sees the trip sends the same request, and
- * only the first takes effect.
+ * Does the {@link TripCarrier}'s job for a trip that has no number. Every core that sees the trip sends the same request, and only the first
+ * takes effect.
  */
 public final class QuotePull extends Query {
     /** It outlasts a takeover. Much later, the quotes would be ones that their owner has set since. */
@@ -35,7 +35,7 @@ public final class QuotePull extends Query {
 
     /** For each control in a shard's live stream. */
     public static void onControl(GatewayCore core, Shard source, EventReader event) {
-        if (event.control instanceof Notice.Freeze freeze) {
+        if (event.control instanceof Notice.Freeze freeze && freeze.trip() == 0) {
             var pull = new FirmRequest(
                     source.rules.directory().firmOf(freeze.account()),
                     ClientId.of("pull-" + source.index + "-" + Era.of(event.epoch) + "-" + event.position),

@@ -6,7 +6,10 @@ import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
+import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.MassCancel;
+import halyard.shardprotocol.sbe.CarryTripsEncoder;
+import halyard.shardprotocol.sbe.QueryTripsEncoder;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
@@ -263,6 +266,23 @@ public final class ReplicaRequests extends LinkRequests {
                 .request(request)
                 .epoch(epoch)
                 .putValues(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void queryTrips(long request, long after) {
+        commit(new QueryTripsEncoder()
+                .wrapAndApplyHeader(claim(ROOM), 0, header)
+                .request(request)
+                .after(after)
+                .limit());
+    }
+
+    public void carryTrips(int epoch, List<PullQuotes> pulls) {
+        byte[] bytes = EncodedLists.encode(pulls, PullQuotes::write);
+        commit(new CarryTripsEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .epoch(epoch)
+                .putPulls(bytes, 0, bytes.length)
                 .limit());
     }
 

@@ -1,0 +1,54 @@
+package halyard.book;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.FeatureLevel;
+import halyard.orders.HistoryCut;
+import halyard.orders.MarketControl.PullQuotes;
+import halyard.orders.Notice.Freeze;
+import java.util.TreeMap;
+import org.agrona.ExpandableArrayBuffer;
+import org.junit.jupiter.api.Test;
+
+class StoredTripsTest {
+    @Test
+    void aCheckpointKeepsEachAccountsLatestTripAndEachShardsLastPull() {
+        Books books = new Books(1);
+        books.trips().next(1, 1, 7);
+        books.trips().next(1, 2, 8);
+        books.trips().next(1, 3, 7);
+        books.trips().obey(new PullQuotes(9, 1, 5));
+        var bytes = new ExpandableArrayBuffer();
+        ByteWriter out = new ByteWriter().wrap(bytes, 0);
+        books.writeMarkets(out);
+
+        Books loaded = new Books(1);
+        loaded.readMarkets(new ByteReader().wrap(bytes, 0, out.offset()));
+
+        assertThat(loaded.stateHash()).isEqualTo(books.stateHash());
+        assertThat(loaded.trips().after(0, 9))
+                .containsExactly(new PullQuotes(9, 1, 5), new Freeze(1, 2, 8, 2), new Freeze(1, 3, 7, 3));
+        assertThat(loaded.trips().obey(new PullQuotes(9, 1, 5))).isFalse();
+        assertThat(loaded.trips().obey(new PullQuotes(9, 2, 5))).isTrue();
+    }
+
+    @Test
+    void aResumedShardUsesNoNumberOfItsLostHistory() {
+        long lost = new Books(1).trips().next(1, 1, 7).trip();
+        Books resumed = new Books(1);
+        resumed.rules().apply(new HistoryCut(1, 0, 0, 0, 0, new TreeMap<>(), false));
+
+        assertThat(resumed.trips().next(1, 1, 7).trip()).isGreaterThan(lost);
+    }
+
+    @Test
+    void nothingIsStoredBeforeTheRaise() {
+        var books = new Books(1);
+        books.rules().setFeatureLevel(FeatureLevel.STORED_TRIPS - 1);
+
+        assertThat(books.trips().next(1, 1, 7).trip()).isZero();
+        assertThat(books.stateHash()).isEqualTo(new Books(1).stateHash());
+    }
+}
