@@ -441,7 +441,9 @@ public final class Books {
         EncodedLists.writeCounted(
                 Stream.of(
                                 parts.refusals().limitsAndBlocks().stream(),
-                                obeyed.all(), commands.all(), trips().after(0, Integer.MAX_VALUE))
+                                obeyed.all(),
+                                commands.all(),
+                                trips().after(0, Integer.MAX_VALUE))
                         .<Control>flatMap(kept -> kept)
                         .toList(),
                 Control::write,

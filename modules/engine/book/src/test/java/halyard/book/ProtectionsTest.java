@@ -63,7 +63,8 @@ class ProtectionsTest {
 
         assertThat(books.riskOf(1, 1, 1, 1, 0).byOperator().isBlocked()).isTrue();
         assertThat(books.riskOf(1, 1, 1, 1, 0).byFirm().isBlocked()).isFalse();
-        assertThat(books.riskOf(2, OTHERS_ACCOUNT, 1, 1, 0).byOperator().isBlocked()).isFalse();
+        assertThat(books.riskOf(2, OTHERS_ACCOUNT, 1, 1, 0).byOperator().isBlocked())
+                .isFalse();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
 import halyard.fakeruntime.FakeLoop;
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
@@ -63,6 +64,16 @@ class DirectoryTest {
         assertThat(cold.authenticate(KEY)).isNull();
         assertThat(cold.isSurelyBad(KEY)).isFalse();
         assertThat(core.isSurelyBad("added meanwhile")).isFalse();
+    }
+
+    @Test
+    @KnownBug("revoked-key-reads-in-a-cut")
+    void aKeyThatIsRevokedOutOfItsReachStopsToo() {
+        become(Phase.SEEKING, first, second);
+        first.books.rules().apply(REVOCATION);
+        venue.run(10_000);
+
+        assertThat(core.authenticate(KEY)).isNull();
     }
 
     @Test

@@ -6,13 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.Reply;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
+import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
 import halyard.orders.RiskChange;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
-import halyard.orders.FirmRequest;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -77,11 +78,21 @@ final class TripsTest extends MarketScenario {
 
     @Test
     void itIsNotCountedAmongTheFirmsChanges() {
+        requireALateCopyToBeARepeatAfter(FirmRequest.REMEMBERED - 1);
+    }
+
+    @Test
+    @KnownBug("very-late-risk-change")
+    void aChangeIsKnownHoweverManyFollowIt() {
+        requireALateCopyToBeARepeatAfter(FirmRequest.REMEMBERED);
+    }
+
+    private void requireALateCopyToBeARepeatAfter(int changes) {
         ReportLog maker = session();
         var wereNew = new ArrayList<Boolean>();
         change(maker, "old", RiskChange.unblock(3), wereNew);
         run(200);
-        changeLimits(maker, FirmRequest.REMEMBERED - 2);
+        changeLimits(maker, changes - 1);
         change(maker, "new", RiskChange.block(3), wereNew);
         trip(maker);
         change(maker, "old", RiskChange.unblock(3), wereNew);

@@ -12,11 +12,11 @@ import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
 import halyard.orders.SessionRecord;
+import halyard.orders.TripLog;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Topic;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
-import halyard.orders.TripLog;
 import halyard.shardprotocol.sbe.QueryRiskDecoder;
 import halyard.shardprotocol.sbe.QueryTripsDecoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
@@ -177,7 +177,10 @@ final class Queries {
             replies.trips(
                     query.request(),
                     state.position,
-                    state.books.trips().after(query.after(), TripLog.MAX_IN_A_MESSAGE).toList());
+                    state.books
+                            .trips()
+                            .after(query.after(), TripLog.MAX_IN_A_MESSAGE)
+                            .toList());
         } else {
             replies.queryFailed(query.request());
         }

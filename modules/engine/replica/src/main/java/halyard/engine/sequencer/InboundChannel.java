@@ -9,17 +9,17 @@ import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
-import halyard.orders.MarketControl.PullQuotes;
-import halyard.orders.TripLog;
-import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.orders.MalformedDataException;
+import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
+import halyard.orders.TripLog;
 import halyard.runtime.AckStage;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
+import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.DefineDecoder;
@@ -172,7 +172,8 @@ final class InboundChannel {
             }
             case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
             case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);
-            case CarryTripsDecoder.TEMPLATE_ID -> onTrips(request.as(new CarryTripsDecoder()).epoch(), request.rest());
+            case CarryTripsDecoder.TEMPLATE_ID ->
+                onTrips(request.as(new CarryTripsDecoder()).epoch(), request.rest());
             case HeedsDecoder.TEMPLATE_ID -> {
                 HeedsDecoder message = request.as(new HeedsDecoder());
                 heeded = new DirectoryMark(message.changes(), message.revocations());

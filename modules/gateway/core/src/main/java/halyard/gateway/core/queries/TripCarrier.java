@@ -74,7 +74,8 @@ public final class TripCarrier {
                 .map(freeze -> new PullQuotes(freeze.account(), from, freeze.trip()))
                 .toList();
         primary.requests.carryTrips(primary.epoch, pulls);
-        target.offers[from] = new Offer(primary.epoch, pulls.get(pulls.size() - 1).trip(), clock.nowNs());
+        target.offers[from] =
+                new Offer(primary.epoch, pulls.get(pulls.size() - 1).trip(), clock.nowNs());
     }
 
     /** One shard's trips, made and obeyed, and the query that fetches those from before the stream. */
