@@ -20,7 +20,8 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         RANK
     }
 
-    private static final int MAX_TEXT_LENGTH = 96;
+    private static final int MAX_TEXT_LENGTH =
+            255; // Release 0.3.0 reads 96, so gateways write more only from feature level 7.
     private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
     private static final Pattern START = Pattern.compile("[0-9a-z]{1,12}");
     private static final Slot[] SLOTS = Slot.values();
@@ -30,7 +31,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
             throw new MalformedDataException("a session's value needs a session and a version");
         }
         if (text.length() > MAX_TEXT_LENGTH || !text.chars().allMatch(each -> each >= ' ' && each <= '~')) {
-            throw new MalformedDataException("a session's value is up to 96 printable ASCII characters");
+            throw new MalformedDataException("a session's value is up to 255 printable ASCII characters");
         }
     }
 

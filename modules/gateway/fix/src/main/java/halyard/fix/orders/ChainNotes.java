@@ -4,6 +4,7 @@ import com.paritytrading.philadelphia.FIXMessage;
 import halyard.events.EventReader;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.Orders;
+import halyard.fix.resume.FailedIds;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
@@ -26,8 +27,10 @@ final class ChainNotes {
     private final Orders orders;
     private final RequestReader reader;
     private final Notebook notebook;
+    private final FailedIds failedIds;
 
-    ChainNotes(SessionContext context, Orders orders, RequestReader reader) {
+    ChainNotes(SessionContext context, Orders orders, RequestReader reader, FailedIds failedIds) {
+        this.failedIds = failedIds;
         this.context = context;
         this.orders = orders;
         this.reader = reader;
@@ -43,6 +46,9 @@ final class ChainNotes {
         Action action = request.action;
         var own = new SpelledId(
                 action.account, context.instrument(action.instrument).symbol(), action.clientId);
+        if (request.isAction()) {
+            failedIds.onIdUsed(own);
+        }
         ClientId named = action.hasRef() ? action.refId : request.namedId;
         ClientId firstId = named == null ? null : reportedFirstId(own, named);
         if (!request.isQuestion()) {
@@ -63,6 +69,7 @@ final class ChainNotes {
         if (own == null) {
             return;
         }
+        failedIds.onIdUsed(own);
         ClientId named = Echo.amends(MsgType.of(message)) ? RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID) : null;
         if (named == null || named.isEmpty()) {
             notebook.onIdTaken(core, own);
@@ -70,6 +77,17 @@ final class ChainNotes {
             notebook.note(core, own, named, null).onUnsent(core);
         } else {
             notebook.noteForItself(core, own, named, reportedFirstId(own, named));
+        }
+    }
+
+    /** For a request that is being answered, with an ack or not. */
+    void onAnswered(Request request, RequestNote note) {
+        note.onUnsent(core);
+        if (note.isAmendment()
+                && !request.isQuestion()
+                && request.misfit == null
+                && note.hasFailed(context.server().loop.recentNanoTime())) {
+            failedIds.onFailed(note.own, request.action.instrument, request.number, note);
         }
     }
 

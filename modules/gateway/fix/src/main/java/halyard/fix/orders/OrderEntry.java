@@ -13,6 +13,7 @@ import halyard.fix.reports.ReportWriter;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.reports.ReportedIds;
 import halyard.fix.reports.Reports;
+import halyard.fix.resume.FailedIds;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
@@ -35,6 +36,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -93,7 +95,7 @@ public final class OrderEntry extends QuietClient {
         reportedIds = new ReportedIds(context);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
-        notes = new ChainNotes(context, orders, reader);
+        notes = new ChainNotes(context, orders, reader, marks.failedIds);
         requests =
                 new Requests(context, session, orders, openRequests, notes, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(context, session, requests, refusals);
@@ -123,7 +125,7 @@ public final class OrderEntry extends QuietClient {
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.server().loop.nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
-            noteShed(message, number, deadline);
+            noteUnsent(message, number, deadline, shed -> notes.onAnswered(shed, notes.note(shed)));
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
         }
@@ -142,6 +144,13 @@ public final class OrderEntry extends QuietClient {
         } catch (Refusals.Invalid e) {
             notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             refusals.invalid(message, number, e, isInUse(message));
+        }
+    }
+
+    /** For a resent message whose answer the client has confirmed. It may be one of the {@link FailedIds}. */
+    public void onAnsweredBefore(FIXMessage message, long number, Deadline deadline) {
+        if (!context.logon().dropCopy() && marks.mayHaveFailedIdAt(number)) {
+            noteUnsent(message, number, deadline, request -> notes.note(request).onUnsent(context.core()));
         }
     }
 
@@ -426,10 +435,10 @@ public final class OrderEntry extends QuietClient {
                 && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
     }
 
-    private void noteShed(FIXMessage message, long number, Deadline deadline) {
-        if (MsgType.of(message) == MsgType.REPLACE) {
+    private void noteUnsent(FIXMessage message, long number, Deadline deadline, Consumer<Request> noteAmendment) {
+        if (Echo.amends(MsgType.of(message))) {
             try {
-                notes.note(reader.read(message, number, deadline)).onUnsent(context.core());
+                noteAmendment.accept(reader.read(message, number, deadline));
             } catch (Refusals.Invalid e) {
                 notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
             } catch (Malformed e) {

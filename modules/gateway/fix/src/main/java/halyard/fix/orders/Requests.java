@@ -314,7 +314,7 @@ public final class Requests {
 
     private void endNote(Request request) {
         if (request.note != null) {
-            request.note.onUnsent(context.core());
+            notes.onAnswered(request, request.note);
         }
     }
 

@@ -45,7 +45,7 @@ public final class Orders {
 
     /** By the ID of its NewOrderSingle. */
     @Nullable
-    Order open(Name name) {
+    public Order open(Name name) {
         return shardOf(name).get(name);
     }
 

@@ -1,6 +1,8 @@
 package halyard.fix.resume;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
- * @param writer like {@code answered}, it is stored from feature level 7 on
+ * @param writer like {@code answered} and {@code failedIds}, it is stored from feature level 7 on
  */
 public record Mark(
         long position,
@@ -23,7 +25,8 @@ public record Mark(
         boolean changeUntold,
         long replays,
         Writer writer,
-        Answered answered) {
+        Answered answered,
+        List<FailedId> failedIds) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -38,11 +41,12 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
+        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE, List.of());
     }
 
     /** Null for a text that this release can't read. */
-    public static @Nullable Mark parse(String text) {
+    public static @Nullable Mark parse(String whole) {
+        String text = whole.split(" ", 2)[0];
         if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,9}")) {
             return null;
         }
@@ -59,11 +63,13 @@ public record Mark(
                 text.startsWith(CHANGE_UNTOLD),
                 numbers.length > 4 ? numbers[4] : 0,
                 numbers.length > 6 ? new Writer(numbers[5], numbers[6]) : Writer.UNKNOWN,
-                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
+                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE,
+                FailedId.parseAll(whole.substring(text.length())));
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered);
+        return new Mark(
+                position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered, failedIds);
     }
 
     /** It then confirms no more than {@code earlier} did. */
@@ -76,17 +82,19 @@ public record Mark(
                 changeUntold || earlier.changeUntold || hasHistoryChanged,
                 replays,
                 writer,
-                earlier.answered);
+                earlier.answered,
+                hasHistoryChanged ? List.of() : failedIds);
     }
 
     public String text() {
         return String.join(
-                ".",
-                textOfLevel6(),
-                Long.toString(writer.logonMicros(), RADIX),
-                Long.toString(writer.firstPosition(), RADIX),
-                Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
-                Long.toString(answered.beforeMillis(), RADIX));
+                        ".",
+                        textOfLevel6(),
+                        Long.toString(writer.logonMicros(), RADIX),
+                        Long.toString(writer.firstPosition(), RADIX),
+                        Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
+                        Long.toString(answered.beforeMillis(), RADIX))
+                + failedIds.stream().map(FailedId::text).collect(Collectors.joining());
     }
 
     /** Release 0.3.0 reads no more than this. */

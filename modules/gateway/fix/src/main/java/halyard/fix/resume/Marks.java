@@ -32,6 +32,8 @@ public final class Marks {
     private static final long NEVER = Long.MAX_VALUE;
     static final long ASK_AGAIN_NS = 5_000_000_000L;
 
+    public final FailedIds failedIds;
+
     private final SessionContext context;
     private final Session session;
     private final List<ShardCursor> shards;
@@ -58,8 +60,9 @@ public final class Marks {
     public Marks(SessionContext context, Session session, Orders orders) {
         this.session = session;
         this.context = context;
+        failedIds = new FailedIds(context, orders);
         shards = IntStream.range(0, context.shardCount())
-                .mapToObj(shard -> new ShardCursor(context, session, orders, shard))
+                .mapToObj(shard -> new ShardCursor(context, session, orders, failedIds, shard))
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
@@ -140,6 +143,11 @@ public final class Marks {
         return origin().answered().covers(number, firstSentMillis);
     }
 
+    /** Whether this answered request is late enough to have been asked for because of {@link FailedIds}. */
+    public boolean mayHaveFailedIdAt(long number) {
+        return number >= origin().answered().beforeNumber() - FailedIds.MAX_REREAD;
+    }
+
     /** Whether a later connection has the session. */
     public boolean areTakenOver() {
         return shards.stream().anyMatch(ShardCursor::isReplaced);
@@ -184,9 +192,13 @@ public final class Marks {
         if (awaitsReceipt ? waitedNs < ASK_AGAIN_NS : waitedNs < periodNs && !urgent) {
             return;
         }
-        if (!awaitsReceipt) {
+        if (!awaitsReceipt && !areSettled()) {
+            // What one shard has no room for holds back the marks of all.
+            List<List<FailedId>> failed = IntStream.range(0, shards.size())
+                    .mapToObj(failedIds::toStore)
+                    .toList();
             for (int i = 0; i < shards.size(); i++) {
-                awaitsReceipt |= shards.get(i).prepareMark(firstWithoutAnswer);
+                awaitsReceipt |= shards.get(i).prepareMark(firstWithoutAnswer, failed.get(i));
             }
         }
         if (awaitsReceipt) {

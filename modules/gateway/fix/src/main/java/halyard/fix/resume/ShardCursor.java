@@ -8,6 +8,7 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.KnownCuts;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
+import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ public final class ShardCursor {
     private final SessionContext context;
     private final Session session;
     private final Orders orders;
+    private final FailedIds failedIds;
     private final int shard;
     private final MarkStore store;
 
@@ -35,6 +37,9 @@ public final class ShardCursor {
     private @Nullable Origin origin;
 
     private @Nullable Mark atLogon;
+    /** Without that, the next gateway would answer whatever it asked for again. */
+    private boolean storesAnswered;
+
     private boolean askedForOrders;
     private boolean hasOrders;
     private boolean started;
@@ -61,7 +66,8 @@ public final class ShardCursor {
     /** A receipt has turned out false, and the journal may still have its mark. */
     private boolean owesWithdrawal;
 
-    ShardCursor(SessionContext context, Session session, Orders orders, int shard) {
+    ShardCursor(SessionContext context, Session session, Orders orders, FailedIds failedIds, int shard) {
+        this.failedIds = failedIds;
         this.orders = orders;
         this.context = context;
         this.session = session;
@@ -231,7 +237,7 @@ public final class ShardCursor {
     }
 
     /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
-    boolean prepareMark(long firstUnanswered) {
+    boolean prepareMark(long firstUnanswered, List<FailedId> failed) {
         long position = Math.min(session.reportPosition(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
         if (!needsMark() || position < askedUpTo) {
             return false;
@@ -242,12 +248,13 @@ public final class ShardCursor {
         asked = new Mark(
                 position,
                 rebuildFrom,
-                firstUnanswered,
+                storesAnswered ? failedIds.firstWanted(firstUnanswered) : firstUnanswered,
                 0,
                 false,
                 Objects.requireNonNull(atLogon).replays(),
                 atLogon.writer(),
-                Answered.NONE);
+                new Answered(firstUnanswered, 0),
+                failed);
         askedUpTo = position;
         answered = false;
         return true;
@@ -264,7 +271,8 @@ public final class ShardCursor {
                     false,
                     asked.replays(),
                     asked.writer(),
-                    new Answered(asked.firstUnanswered(), sentMillis));
+                    new Answered(asked.answered().beforeNumber(), sentMillis),
+                    asked.failedIds());
             owesWithdrawal = false;
             unwritten = true;
         }
@@ -334,7 +342,14 @@ public final class ShardCursor {
                 changed,
                 replaysAll ? from.replays() : mark.replays(),
                 new Writer(from.logonMicros(), start.position()),
-                from.answered());
+                from.answered(),
+                changed ? List.of() : mark.failedIds());
+        storesAnswered = store.record().namesHolders();
+        failedIds.inherit(atLogon);
+        if (mark.answered().equals(from.answered())
+                && mark.firstUnanswered() < mark.answered().beforeNumber()) {
+            failedIds.onUnstored(mark.firstUnanswered(), mark.answered().beforeNumber() - 1);
+        }
         store.write(atLogon);
     }
 

@@ -295,6 +295,8 @@ public final class FixSession implements Sequencing.Listener {
                 if (number > logon.number()
                         || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME))) {
                     orderEntry.onRequest(message, number, deadline);
+                } else {
+                    orderEntry.onAnsweredBefore(message, number, deadline);
                 }
             }
         }

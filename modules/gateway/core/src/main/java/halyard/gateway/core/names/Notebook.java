@@ -54,6 +54,13 @@ public final class Notebook {
         return write(core, ofFirm, note);
     }
 
+    /** Notes an amendment that failed at another gateway, unless this port has a note of its ID. */
+    public void noteFromElsewhere(GatewayCore core, SpelledId own, ClientId firstId) {
+        if (ofFirm.get(own) == null) {
+            note(core, own, firstId, firstId).onUnsent(core);
+        }
+    }
+
     /** Notes an invalid request, whose ID may mean another order to any other client. It counts as unsent. */
     public RequestNote noteForItself(
             GatewayCore core, SpelledId own, @Nullable ClientId named, @Nullable ClientId firstId) {

@@ -19,6 +19,9 @@ public final class RequestNote {
     /** Every request and query has been answered by then, unless it was lost with its core. */
     private static final long ANSWERED_NS = 2_000_000_000;
 
+    /** Checks keep chains shorter than this. */
+    private static final int MAX_LINKS_FOLLOWED = 64;
+
     private enum State {
         UNANSWERED,
         /** It was answered with anything but an ack. */
@@ -26,7 +29,7 @@ public final class RequestNote {
         ACKED
     }
 
-    final SpelledId own;
+    public final SpelledId own;
     /** 0 if the gateway knew of none with its symbol. */
     final int instrument;
     /** Its place among its port's requests. */
@@ -115,6 +118,21 @@ public final class RequestNote {
 
     public boolean isAmendment() {
         return named != null;
+    }
+
+    /** A sequenced ID of the order that it names, or null while that order is in any doubt. */
+    public @Nullable ClientId sequencedName(long nowNs) {
+        RequestNote note = this;
+        for (int links = 0; note != null && links < MAX_LINKS_FOLLOWED; links++) {
+            if (note.checkedFirstId != null) {
+                return note.via == null || note.checkedFirstId.equals(root) ? note.checkedFirstId : null;
+            }
+            if (note.namesFirstId || (note.via != null && note.via.isAcked(nowNs))) {
+                return note.named;
+            }
+            note = note.meantTheNote() ? note.via : null;
+        }
+        return null;
     }
 
     void listNames(NameList names, long nowNs) {
@@ -337,7 +355,7 @@ public final class RequestNote {
         return state == State.ACKED;
     }
 
-    private boolean hasFailed(long nowNs) {
+    public boolean hasFailed(long nowNs) {
         return !isAcked(nowNs) && !isUnanswered(nowNs);
     }
 

@@ -1,0 +1,86 @@
+package halyard.fix;
+
+import static halyard.fix.RawClient.order;
+import static halyard.fix.TestVenue.ACME_KEY;
+import static halyard.orders.Site.NORTH;
+import static halyard.orders.Site.SOUTH;
+
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Setting;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Replaces of the order "a" are rejected in North, and the session cancels it in South by the first of their IDs. */
+class FailedIdsTest extends SharedVenue {
+    /** By MsgSeqNum, which is also in each one's ClOrdID. */
+    private final TreeMap<Long, String> rejected = new TreeMap<>();
+
+    @AfterEach
+    void liftTheLimit() {
+        rejected.clear();
+        venue().operator().change(List.of(new Setting.Rate(1, 0)));
+    }
+
+    @Test
+    void theMarkHasTheLatest() {
+        cancelAfterAReset(3);
+    }
+
+    @Test
+    @KnownBug("fix-cancel-misses-after-failover")
+    void aResetLosesNoneOfTheOthers() {
+        cancelAfterAReset(40);
+    }
+
+    private void cancelAfterAReset(int rejects) {
+        String symbol = venue().newSymbol();
+        RawClient first = logOutAfterRejects(symbol, rejects);
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            again.ask(cancel(symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void theClientIsAskedForTheOthersAndGetsNoSecondAnswer() {
+        String symbol = venue().newSymbol();
+        RawClient first = logOutAfterRejects(symbol, 40);
+
+        try (var again = new RawClient(venue().address(SOUTH), first.session)) {
+            again.number = first.number;
+            again.logOn(ACME_KEY, "789=999|20037=Y").has("35=A|789=" + rejected.firstKey());
+            long next = again.number;
+            again.number = rejected.firstKey();
+            again.send(rejected.firstEntry().getValue() + "|43=Y");
+            again.send("35=4|43=Y|123=Y|36=" + next);
+            again.number = next;
+
+            again.send(cancel(symbol));
+
+            again.next().has("150=4|20010=a");
+        }
+    }
+
+    private RawClient logOutAfterRejects(String symbol, int count) {
+        RawClient client = venue().trader(NORTH);
+        client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+        venue().operator().change(List.of(new Setting.Rate(1, 1)));
+        while (rejected.size() < count) {
+            long number = client.number;
+            String replace = "35=G|11=r" + number + "|41=a|1=1|40=2|38=1|44=6|55=" + symbol;
+            client.send(replace);
+            if (client.next().get(20020).equals("RATE_LIMIT")) {
+                rejected.put(number, replace);
+            }
+        }
+        client.clock = () -> "20990101-00:00:00.000";
+        client.logOut();
+        return client;
+    }
+
+    private String cancel(String symbol) {
+        return "35=F|11=c|1=1|41=r" + rejected.firstKey() + "|55=" + symbol;
+    }
+}
