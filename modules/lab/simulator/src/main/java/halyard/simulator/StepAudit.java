@@ -53,6 +53,7 @@ final class StepAudit {
 
     /** Returns whether it is a sweep's cancel. */
     boolean onEvent(EventReader event) {
+        books.setClock(event.timeMicros); // An entry that no rule takes may still be the one that corrects the clock.
         boolean isSwept = event.kind == EventKind.ACTION && isSwept(event);
         Input entry = isSwept
                 ? new Input.Cancel(event.action.instrument, event.result.orderId, Cause.OPERATOR)
