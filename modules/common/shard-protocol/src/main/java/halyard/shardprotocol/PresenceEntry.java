@@ -37,6 +37,11 @@ public record PresenceEntry(int session, Kind kind, int graceMs, long logonNs, l
         return new PresenceEntry(session, Kind.GONE, 0, 0, 0, ProgramStart.UNKNOWN);
     }
 
+    /** The primary then asks to be told again. */
+    public PresenceEntry unarmed() {
+        return kind == Kind.ARMS ? new PresenceEntry(session, Kind.HERE, graceMs, logonNs, generation, start) : this;
+    }
+
     public static PresenceEntry read(ByteReader in) {
         return new PresenceEntry(
                 in.readVarInt(),

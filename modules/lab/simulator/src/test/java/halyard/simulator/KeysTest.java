@@ -21,7 +21,7 @@ final class KeysTest extends PlainScenario {
     private boolean isRevoked;
 
     @ParameterizedTest
-    @ValueSource(strings = {"order", "replace", "cancel", "mass cancel"})
+    @ValueSource(strings = {"order", "guard", "replace", "cancel", "mass cancel"})
     void nothingSentAfterARevocationIsSequenced(String kind) {
         PlainClient client = logOnWithOrder(Site.WEST);
         Operator.changeRules(
@@ -34,6 +34,7 @@ final class KeysTest extends PlainScenario {
 
         switch (kind) {
             case "order" -> client.buy("late");
+            case "guard" -> client.cancelOnDisconnect(500);
             case "replace" -> client.replace("late", "order");
             case "cancel" -> client.cancel("late", "order");
             default -> client.cancelAll("late");

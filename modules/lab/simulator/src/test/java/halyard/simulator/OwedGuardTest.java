@@ -3,6 +3,7 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +31,38 @@ final class OwedGuardTest extends PlainScenario {
         heal(withTakeover);
 
         assertThat(next.heard).containsExactly("new RESTED");
+    }
+
+    @Test
+    void orHasAskedForALongerGrace() {
+        askInACut(1000);
+        PlainClient next = logOn(Site.SOUTH);
+        next.cancelOnDisconnect(60_000);
+        run(500);
+        next.close();
+        run(3000);
+
+        assertHealingJournalsNothing();
+    }
+
+    @Test
+    void aGuardThatHasRunOutIsNotArmedAgain() {
+        PlainClient client = logOnWithOrder(Site.WEST);
+        client.cancelOnDisconnect(500);
+        run(200);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+        run(100);
+        client.close();
+        run(3000);
+
+        assertHealingJournalsNothing();
+    }
+
+    private void assertHealingJournalsNothing() {
+        long position = venue.replica(Site.NORTH, 0).replica().position();
+        heal(false);
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
     }
 
     private void askInACut(int afterMs) {

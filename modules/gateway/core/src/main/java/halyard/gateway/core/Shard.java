@@ -95,7 +95,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
         owedGuards = new OwedGuards(context.clock(), eventFilter);
-        lease = new ShardLease(context, connectionFence, owedGuards);
+        lease = new ShardLease(context, replicas, connectionFence, owedGuards);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -294,7 +294,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
             if (event.control instanceof Control.Disconnect gone) {
-                gone.sessions().forEach(owedGuards::onDisconnected);
+                gone.sessions().forEach(owedGuards::onSettled);
+            } else if (event.control instanceof Setting.Guard guard && guard.graceMs() != 0) {
+                owedGuards.onSettled(guard.session());
             }
             massCancels.onEvent(event);
             onControl.accept(this, event);

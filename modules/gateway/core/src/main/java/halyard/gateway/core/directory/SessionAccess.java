@@ -36,7 +36,7 @@ public final class SessionAccess {
         return turn < firstTrustedTurns[shard] || hasEnded();
     }
 
-    private boolean hasEnded() {
+    public boolean hasEnded() {
         int version = core.logins().version();
         if (version != checkedVersion) {
             checkedVersion = version;

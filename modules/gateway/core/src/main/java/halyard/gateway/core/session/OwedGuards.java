@@ -1,6 +1,7 @@
 package halyard.gateway.core.session;
 
 import halyard.gateway.core.AwakeClock;
+import halyard.gateway.core.directory.SessionAccess;
 import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.uplink.EventFilter;
 import halyard.shardprotocol.PresenceEntry;
@@ -20,6 +21,7 @@ public final class OwedGuards {
     public static final class Guard {
         public final LivenessProof livenessProof;
         public final ConnectionFence.News news;
+        final SessionAccess access;
 
         /** What to tell the primary, while its connection's own presence doesn't. */
         public @Nullable PresenceEntry request;
@@ -27,7 +29,8 @@ public final class OwedGuards {
         long leftNs;
         private long sentNs = UNSENT;
 
-        Guard(LivenessProof livenessProof, ConnectionFence.News news) {
+        Guard(LivenessProof livenessProof, SessionAccess access, ConnectionFence.News news) {
+            this.access = access;
             this.livenessProof = livenessProof;
             this.news = news;
         }
@@ -72,8 +75,8 @@ public final class OwedGuards {
         }
     }
 
-    /** The session's orders are cancelled. To send its request again would take later ones too. */
-    public void onDisconnected(int session) {
+    /** The session has a guard, or its orders are cancelled. To send a left request again would undo what came later. */
+    public void onSettled(int session) {
         Guard guard = of(session);
         if (guard != null && guard.request != null) {
             drop(session);

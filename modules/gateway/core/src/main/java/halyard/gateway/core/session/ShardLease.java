@@ -3,6 +3,7 @@ package halyard.gateway.core.session;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.uplink.ReplicaLink;
+import halyard.gateway.core.uplink.Replicas;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,7 @@ public final class ShardLease {
     private static final long RENEWAL_NS = 40_000_000;
 
     private final Context context;
+    private final Replicas replicas;
     private final OwedGuards owedGuards;
 
     private final ConnectionFence connectionFence;
@@ -35,14 +37,17 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(Context context, ConnectionFence connectionFence, OwedGuards owedGuards) {
+    public ShardLease(Context context, Replicas replicas, ConnectionFence connectionFence, OwedGuards owedGuards) {
+        this.replicas = replicas;
         this.context = context;
         this.owedGuards = owedGuards;
         this.connectionFence = connectionFence;
     }
 
     void oweGuard(Session session) {
-        owedGuards.add(session.key, new OwedGuards.Guard(session.livenessProof, connectionFence.newsOf(session)));
+        owedGuards.add(
+                session.key,
+                new OwedGuards.Guard(session.livenessProof, session.access, connectionFence.newsOf(session)));
     }
 
     void put(Presence.Entry entry) {
@@ -156,7 +161,9 @@ public final class ShardLease {
         OwedGuards.Guard owed = owedGuards.of(session);
         if (owed != null && owed.request != null) {
             ConnectionFence.Verdict verdict = connectionFence.judge(owed.livenessProof, owed.news, primary);
-            if (verdict == ConnectionFence.Verdict.GO) {
+            if (owed.access.hasEnded()) {
+                owedGuards.drop(session);
+            } else if (verdict == ConnectionFence.Verdict.GO && replicas.isCurrent()) {
                 add(owed.request, changes);
             } else if (verdict == ConnectionFence.Verdict.REFUSE && owed.livenessProof.hasEnded()) {
                 owedGuards.drop(session);

@@ -1,0 +1,13 @@
+# One disconnect cancelled twice, and took later orders
+
+**Found by** the model tester of the fixes.
+
+**How it showed.** A guard ran out while its gateway was cut off. When the cut healed, an order that had been sent since over HTTP was cancelled too.
+
+**Cause.** The gateway sent the [owed guard](option-at-logon-never-armed.md) again before its stream had shown the disconnect.
+
+**Fix.** A request whose connection has left waits until the stream has caught up with the primary.
+
+**Cost.** That wait.
+
+**Test.** `OwedGuardTest.aGuardThatHasRunOutIsNotArmedAgain`.
