@@ -9,6 +9,7 @@ import halyard.engine.matcher.MatchedState;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
@@ -36,6 +37,15 @@ class RaisedPositionsTest {
         trade(Side.SELL, 100);
 
         assertThat(longUseUnderAFirstLimit()).isZero();
+    }
+
+    @Test
+    @KnownBug("first-limit-ignores-position")
+    void theDayOfTheRaiseIsCountedWhole() {
+        trade(Side.BUY, 100);
+        raise();
+
+        assertThat(longUseUnderAFirstLimit()).isEqualTo(100);
     }
 
     @Test
