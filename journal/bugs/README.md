@@ -48,6 +48,11 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX cancel waited because another symbol's request had the ID that it named](same-id-elsewhere-holds-cancel.md) †
 - [Unchanged resends of a shed order and its replace held a cancel up](shed-order-resend-holds-cancel.md) †
 - [A deposed primary's miss gave a cancel a final refusal](stale-primary-loses-chain.md)
+- [`desk cancel` denied an open order that was named by its latest ID](desk-cancel-denies-open-order.md)
+- [Open: after a failover, a FIX cancel that names one of many rejected replaces can miss](fix-cancel-misses-after-failover.md)
+- [The manual let a refused cancel end the doubt about a replace](halted-cancel-ends-no-doubt.md)
+- [A cancel took a new order that had used the ID of a waiting replace](new-orders-ack-taken-for-replaces.md)
+- [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
 
 ## Firms, keys and listings from copied files
 
@@ -99,6 +104,16 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Thousands of firms that waited for shard 0 slowed a gateway's acks](waiting-firms-slow-gateway.md) †
 - [Two edits of a firm that waited out an outage landed on different shards](waiting-firms-split-the-shards.md)
 - [Listings that had waited out an outage landed together, one symbol on two shards](waiting-listings-land-on-two-shards.md) †
+- [A feed node's credentials could trade, and revoke any key](feed-credentials-trade.md)
+- [`firm show` gave only a firm's lowest range of accounts](firm-show-hides-accounts.md)
+- [`key add` with an old file brought a removed firm back](key-add-revives-removed-firm.md)
+- [Two `key add` commands wrote one key file](key-adds-share-one-file.md)
+- [Two key commands, one through a link, lost a change](linked-file-loses-revocation.md)
+- [After any revocation, `venue apply` needed every shard](old-revocation-fails-apply.md)
+- [A revoked key could have a session's orders cancelled](revoked-key-cancels-orders.md) †
+- [Open: a revoked key still reads at a gateway that is cut off](revoked-key-reads-in-a-cut.md)
+- [Orders sent after `key revoke` had succeeded entered the book](revoked-key-trades-after-pause.md)
+- [A gateway that woke from a pause called a new key bad](woken-gateway-refuses-new-key.md)
 
 ## The order of a session's actions, and who holds it
 
@@ -139,6 +154,22 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A dead connection switched cancel-on-disconnect back on](stale-presence-cancels-orders.md)
 - [A client that came back to a standby connection did not fence the one that it left](standby-raises-no-fence.md)
 - [A pull of quotes missed earlier quotes and took later ones](pull-of-quotes-out-of-order.md)
+- [`journal controls` wrote a firm's ID with no guard against formulas](controls-leave-id-unguarded.md)
+- [Of two programs that start close together, the earlier can stop the later](earlier-program-wins-close-start.md)
+- [A connected client lost its orders in a cut](equal-reach-loses-orders.md)
+- [Fills that a FIX client asked for again were never replayed](fix-resend-request-loses-fills.md)
+- [After a reset of FIX numbers, lost requests were never asked for](fix-reset-hides-lost-requests.md)
+- [A pipelined mass cancel passed the queries before it](mass-cancel-passes-query.md)
+- [Cancel-on-disconnect that was asked for during a cut left orders open](option-at-logon-never-armed.md)
+- [One disconnect cancelled twice, and took later orders](owed-guard-fires-twice.md) †
+- [A connection that was left cut its successor's grace short](owed-guard-shortens-grace.md) †
+- [A session's only program was told that a later one had taken over](program-is-its-own-rival.md)
+- [Removing a quote switched off a dead program's cancel-on-disconnect](pulling-quotes-drops-disconnect-guard.md)
+- [A replaced FIX connection confirmed fills that its successor never got](replaced-connection-confirms-fills.md)
+- [A replaced program traded again once its successor was gone](replaced-program-outlives-successor.md)
+- [A replaced program went on trading on other shards](replaced-program-trades-on.md)
+- [Losing a site stopped a sharing client in the surviving site](shared-session-stops-at-failover.md)
+- [A gateway that woke from a pause started a dead session's grace period again](woken-gateway-restarts-grace.md)
 
 ## Answers that name no request
 
@@ -174,6 +205,12 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A status request behind its own order said Rejected](status-passes-order.md)
 - [Over FIX, the bust of a quote's side had OrdStatus B and no quantities](bust-of-a-quote-has-no-status.md)
 - [A wholly busted order had two statuses and two IDs](wholly-busted-order-has-two-answers.md)
+- [A FIX refusal gave an ended order's first ID as OrigClOrdID](ended-order-has-first-id.md)
+- [An invalid FIX order with a quote's ID was in doubt for ever](invalid-order-in-doubt-for-ever.md)
+- [After a logon, a FIX session's own live order got OrdStatus 8](own-live-order-called-rejected.md)
+- [Requests with Parties were called invalid after a failover](parties-rejected-after-failover.md)
+- [A FIX session with the dictionary of 0.2.0 missed a halt](released-dictionary-misses-halt.md)
+- [A drop copy with the dictionary of 0.2.0 lost fills](released-drop-copy-loses-fills.md)
 
 ## Where a session's reports start
 
@@ -265,6 +302,15 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One firm's `instruments` requests froze the HTTP port](ws-instruments-freezes-port.md)
 - [A WebSocket client that read steadily was taken for silent](ws-pongs-wait-behind-stream.md)
 - [One firm could take all of a shard's protections](one-firm-takes-every-protection.md)
+- [One firm's mass cancels got another firm's rejected](busy-sessions-refuse-mass-cancel.md)
+- [Sessions that had ended ran the engines out of heap](ended-sessions-fill-engines.md)
+- [Failing fill-or-kill orders with `cancel_resting` stopped a shard](failing-fok-stalls-shard.md)
+- [Far stops made an idle venue reject small market orders](far-stops-reject-small-market-orders.md) †
+- [One mass quote against icebergs stopped a shard](iceberg-sweeps-stall-shard.md)
+- [Open: a thread that moves hundreds of TLS sessions answers its callers late](many-tls-sessions-answer-late.md)
+- [One firm's lists of open orders got another's refused](one-firms-lists-refuse-anothers.md)
+- [After many sessions had ended, a takeover stalled its shard](past-sessions-stall-takeover.md)
+- [Repeats used up the rate limit](repeats-use-up-rate-limit.md)
 
 ## Replication, storage and disaster recovery
 
@@ -309,6 +355,25 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A `moved` file in a running folder vouched for its later copies](stray-moved-vouches-for-copies.md)
 - [A replay beside a hung archive raised a false divergence alarm](unread-block-raises-alarm.md) †
 - [A wrong block of events could pass from one replica to another](wrong-history-spreads.md)
+- [An engine with a capital letter in its name couldn't be backed up](capital-name-stops-backup.md)
+- [A replica that was restored from a chain never finished its index](chain-keeps-lost-index.md)
+- [Converting the index of 0.2.0 took more disk than the upgrade asks for](conversion-needs-more-disk.md)
+- [A damaged slice of the index was never repaired](damaged-slice-never-repaired.md)
+- [`resume` and `recover` said "no effect", but had begun an era](failed-override-begins-era.md)
+- [`upgrade --finish` went ahead past a frozen gateway of the old release](finish-passes-running-gateway.md)
+- [After an alarm, a gateway still gave out the diverged replica's events](gateway-keeps-diverged-events.md)
+- [With a device for the journal, a hung data disk looked well](hung-data-disk-hidden-by-log-device.md)
+- [An increment saved a damaged file, and said that it was verified](increment-saves-damage.md)
+- [Setting `journal` to the log's own folder deleted the commit log](journal-setting-deletes-commit-log.md)
+- [The journal was trimmed on the word of a checkpoint that nobody had loaded](journal-trimmed-on-unloaded-checkpoint.md)
+- [An engine could not start on a newly mounted disk, and didn't say why](mounted-disk-belongs-to-root.md)
+- [The idle probe made a new engine pass for a used one](probe-halts-new-venue.md) †
+- [One failed read of the archive raised a divergence alarm](repaired-block-raises-alarm.md)
+- [A restore refused a disk that was mounted as the manual says](restore-refuses-mounted-disk.md)
+- [A restored venue made second orders, because its index was a lost history's](restored-index-of-lost-history.md)
+- [`--verify-only` passed a chain whose base had lost its files](verify-only-passes-lost-files.md)
+- [West's dead device for the journal looked well until West was needed](west-dead-log-device-looks-well.md)
+- [Open: an override that ends during its election still uses up an era](withdrawn-override-uses-era.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -367,6 +432,117 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
 - [A bust could undo the neighbouring trade](bust-counts-fills-from-one.md)
 
+## Auctions and prices
+
+- [A FIX order for the close sold in a circuit breaker's auction](at-the-close-trades-at-once.md)
+- [After `recover`, an auction uncrossed before `--open`](auction-trades-before-open.md)
+- [A busted trade's price became the official close](busted-price-becomes-official-close.md)
+- [With one shard down, `auction call --all` started no auction](closing-call-stops-at-down-shard.md)
+- [An order for the closing auction filled in the next opening](closing-order-fills-next-morning.md)
+- [After one delisting, every `auction uncross --all` failed](delisted-call-fails-every-uncross.md)
+- [The console called delisted instruments halted, and they hid real halts](delisted-shown-as-halted.md)
+- [An instrument that was halted over the close shut itself the next morning](halt-over-close-shuts-next-day.md)
+- [An auction's indicative notice gave away an iceberg's hidden size](indicative-price-shows-hidden-quantity.md)
+- [After an upgrade, one new listing made `open --all` open nothing](open-all-opens-nothing.md)
+- [Listing a delisted symbol reported success](relisting-says-listed.md)
+- [Running a failed closing call again closed the market the next morning](rerun-close-shuts-next-day.md)
+- [A takeover during `auction uncross` traded through the circuit breaker](takeover-uncrosses-twice.md)
+- [The upgrade from 0.2.0 forgot every last price](upgrade-forgets-last-price.md)
+
+## Clocks
+
+- [Clocks that were briefly behind ended every call and timed freeze](brief-setback-ends-calls.md) †
+- [A corrected clock left calls, freezes and protections wrong](clock-error-outlasts-its-fix.md)
+- [A primary's fast clock cancelled dated orders](fast-clock-expires-orders.md)
+- [One trade under a fast clock swallowed all later candles](fast-clock-freezes-candles.md)
+- [On a quiet shard, a freeze seemed never to end](freeze-reads-as-endless.md)
+- [A site's fast clock made a library of 0.2.0 drop fills](logon-time-ahead-of-stamps.md) †
+- [After a stall, a primary sequenced orders past their deadline](paused-primary-passes-deadline.md)
+- [A quiet shard kept a corrected clock's error](quiet-shard-keeps-wrong-time.md)
+- [After a restart, one slow clock became the shard's time](slow-clock-wins-after-restart.md) †
+
+## Feeds and streams
+
+- [A large burst cost a steady viewer the trades that followed it](burst-costs-steady-viewer-trades.md) †
+- [Open: a feed "from now" has actions that were acked before it](feed-from-now-starts-early.md)
+- [A new stream held the book back for a whole interval](first-depth-waits-a-whole-interval.md)
+- [A chained feed node waited for ever on a node that reached no engine](follower-waits-for-cut-off-feed-node.md)
+- [One large sweep stopped pages of fills for good](large-sweep-stops-fill-pages.md)
+- [The clearing loader couldn't resume in a database of the C locale](loader-cannot-resume-in-c-locale.md)
+- [A dead machine's clearing loader kept its lock for two hours](lost-loader-keeps-its-lock.md)
+- [A quiet market ran a feed node out of heap](quiet-market-fills-feed-heap.md)
+- [Open: a slow but steady clearing reader is closed as too slow](steady-clearing-reader-closed.md)
+- [The trades stream dropped every trade of a large uncross](trades-stream-drops-large-uncross.md)
+- [A short link fault cost a steady viewer most of its trades](trades-stream-gap-after-link-fault.md)
+- [After an order with over 100 fills, the trades stream started empty](trades-stream-starts-empty.md)
+- [A quiet stream came seconds late through ordinary HTTP clients](unchunked-stream-comes-late.md)
+
+## Busts and cuts
+
+- [After a FIX logon, a bust had AvgPx 0 and no Price](bust-after-logon-loses-avgpx.md)
+- [A clearing trade and its bust named different sessions](bust-names-another-session.md)
+- [A library that heard a fill through its replace was never told of the bust](bust-skips-replacing-session.md)
+- [A bust while a FIX session was away was subtracted twice](bust-while-away-counts-twice.md)
+- [Busts emptied the list of the latest trades](busts-empty-latest-trades.md)
+- [A waiting clearing reader was told to give up, and not told the cut](clearing-cut-ends-in-bad-cursor.md)
+- [The manual said that FIX replays a cut shard from its start](cut-shard-not-replayed-from-start.md)
+- [A cut that 0.2.0 made was in no News and no list](earlier-cut-is-never-told.md)
+- [The trade export counted a bust as a trade](export-counts-bust-as-trade.md)
+- [A full gateway forgot a taker between its fills](full-gateway-forgets-taker.md)
+- [A FIX bust told of its order's future](live-bust-tells-the-future.md)
+- [A firm's own refused reduce passed the manual's test for a bust](own-reduce-looks-like-bust.md)
+- [A FIX session without ExactCodes wasn't told where history was cut](plain-fix-session-loses-bust-and-cut.md) †
+- [A FIX session that replaced another's order got the fill, but not its bust](replacer-never-hears-bust.md)
+- [ReplayAll sent a bust's restatement under a new ExecID](replay-all-revives-busted-order.md)
+- [`journal trace` left out a bust that came over 10 s after the order had ended](trace-omits-bust.md)
+
+## Quotes and terms
+
+- [A FIX replace that repeated the reported ExpireTime was invalid](echoed-expiry-makes-replace-invalid.md)
+- [A FIX status request called a live quote rejected](fix-status-rejects-live-quote.md)
+- [A quote's bid traded although its offer was refused](half-refused-quote-trades.md)
+- [A gateway that rejoined cancelled fresh quotes for an old trip](late-gateway-pulls-fresh-quotes.md)
+- [A stop that was replaced by a limit order stayed a stop](limit-replace-stays-a-stop.md)
+- [Over HTTP, an open order with no limit had the price 0.00](market-stop-has-price-zero.md)
+- [A mass cancel took a quote that was sent after it](mass-cancel-takes-later-quote.md)
+- [A QuoteCancel with its quote's ID was acknowledged as cancelled](quote-cancel-says-cancelled.md)
+- [A FIX replace's self-trade mode was ignored](replace-ignores-self-trade-mode.md)
+- [A quote with a reserved ID called the standing sides cancelled, and they stayed](reserved-quote-acked-as-cancelled.md)
+- [A session wasn't told when another's quote shrank its side](shrunk-quote-untold-to-owner.md)
+- [QuickFIX for C++ with the stock dictionary rejects a mass quote's acknowledgement](stock-dictionary-rejects-quote-ack.md)
+
+## Risk limits and protections
+
+- [After an upgrade, a first limit gave a flat account a position](finish-invents-position.md) †
+- [A risk query said that an account of a blocked firm was not blocked](firm-block-missing-from-risk.md)
+- [Partly open: a first risk limit ignored the position of the day](first-limit-ignores-position.md)
+- [A large firm with any risk limit had its plain orders refused](many-positions-refuse-plain-orders.md)
+- [An order that tripped many protections stalled every shard](mass-trip-stalls-every-shard.md)
+- [A shard that was down for over 5 s kept a tripped account's quotes](trip-forgotten-while-shard-is-down.md)
+- [Trips made a shard forget a firm's changes](trips-revive-old-unblock.md)
+- [A trip that no gateway saw left the quotes on other shards](unseen-trip-leaves-quotes.md)
+- [Open: a very late copy of a risk change undoes a later one](very-late-risk-change.md)
+- [A protection with a window of 0 was accepted, and never tripped](zero-window-never-protects.md)
+
+## The libraries' restarts and order
+
+- [In a `ClientGroup`, a risk block waited up to a second](group-holds-back-block.md)
+- [After a kept quote and a restart, the Java client swallowed fills](kept-quote-swallows-fills.md)
+- [The steps after a cut left a lost bust applied](lost-bust-stays-applied.md)
+- [Open: on the old recipe, a restart after a cut voids live orders of the new era](new-era-order-called-void.md)
+- [A Python call returned its ack although its save had failed](python-ack-without-save.md) †
+- [A lost listing stopped a Python client's whole feed](python-feed-stops-after-lost-listing.md)
+- [Later calls passed a Python order for a new symbol](python-new-symbol-reorders.md)
+- [A Python quote passed an order in doubt](python-quote-passes-resend.md)
+- [After a cut, a Python program couldn't tell which quotes were void](python-quotes-cannot-be-undone.md)
+- [The Python client shuffled the orders that it resent](python-resends-shuffled.md)
+- [The restart recipe lost fills until a program had had its first](restart-before-first-fill.md)
+- [A restarted program wasn't told that its acks were lost](restart-hides-lost-acks.md)
+- [The restart recipe missed a bust, or applied it twice](restart-recipe-mishandles-busts.md)
+- [With `onSave`, a resubmission with many fills never ended](saved-resubmit-never-ends.md) †
+- [A program that saved each fill lost its orders after a large sweep](saving-fills-loses-orders.md)
+- [One session's takeover ended its whole `ClientGroup`](takeover-kills-whole-group.md)
+
 ## Single causes
 
 - [The Java client could move from gateway to gateway for ever](java-moves-before-its-start.md)
@@ -422,3 +598,11 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The feed would have shown parked stops and reserves](feed-shows-hidden-orders.md)
 - [The console showed two primaries, and didn't fit a phone](console-shows-two-primaries.md)
 - [A gateway refused every Python logon with a session](wants-generation-refused.md)
+- [A reloaded console didn't show a gateway that was added](console-never-shows-added-gateway.md)
+- [`journal controls` listed cancels that never happened](controls-list-cancels-that-never-were.md)
+- [A lookup's exception would stop one primary after another](failed-lookup-stops-engine.md)
+- [The nodes' JVM flags erased stack traces](flags-erase-stack-traces.md)
+- [Lookups of hosts ran on a pinned thread's core](lookups-run-on-pinned-core.md)
+- [One matcher's exception would stop every shard](matcher-exception-stops-venue.md)
+- [An engine would take its own fault for a malformed request](own-fault-blamed-on-caller.md)
+- [Open: after reboots, reports "from now" can start before the logon](reports-start-early-after-reboots.md)
