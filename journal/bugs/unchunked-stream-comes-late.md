@@ -6,8 +6,10 @@
 
 **Cause.** An endless body had no chunks, so readers waited to fill a buffer.
 
-**Fix.** Market and clearing streams are chunked, except for HTTP/1.0, and have `X-Accel-Buffering: no`.
+**Fix.** Market and clearing streams have `X-Accel-Buffering: no`, and are chunked if an HTTP/1.1 request has `Accept-Encoding`, as those of buffering libraries do.
 
-**Cost.** A program that reads a stream from a raw socket must decode chunks, or ask in HTTP/1.0.
+**Failed attempt.** Chunks for every HTTP/1.1 request broke programs that read lines from a bare socket, the testers' among them.
+
+**Cost.** A library that buffers and sends no such header must be given one.
 
 **Test.** `ViewersTest.theSameComesAsServerSentEvents`.

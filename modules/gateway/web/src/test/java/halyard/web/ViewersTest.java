@@ -82,6 +82,7 @@ class ViewersTest extends VenueTest {
         var request = HttpRequest.newBuilder(URI.create(
                         "http://" + north.address() + "/v1/market?instruments=I7&instruments=I9&channels=depth"))
                 .header("Authorization", "Bearer key-1")
+                .header("Accept-Encoding", "identity")
                 .build();
         var response = Caller.HTTP
                 .sendAsync(request, HttpResponse.BodyHandlers.ofLines())

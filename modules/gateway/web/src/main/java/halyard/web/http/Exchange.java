@@ -39,6 +39,9 @@ final class Exchange implements Reply {
     /** Its line alone. The headers could be most of what a long pipeline keeps. */
     final HttpRequest request;
 
+    /** HTTP libraries name their encodings. A program that reads lines from a bare socket doesn't. */
+    private final boolean takesChunks;
+
     final boolean showsKey;
     final boolean isPreflight;
     /** As of when it was read. */
@@ -76,6 +79,8 @@ final class Exchange implements Reply {
                 request.protocolVersion(), request.method(), request.uri(), EmptyHttpHeaders.INSTANCE, false);
         this.login = login;
         showsKey = request.headers().contains(HttpHeaderNames.AUTHORIZATION);
+        takesChunks = request.headers().contains(HttpHeaderNames.ACCEPT_ENCODING)
+                && !request.protocolVersion().equals(HttpVersion.HTTP_1_0);
         isPreflight = HttpRules.isPreflight(request);
         keptBytes = OWN_BYTES + request.method().name().length() + request.uri().length() + bodyBytes;
         deadline = connection.peer.newDeadline();
@@ -149,7 +154,7 @@ final class Exchange implements Reply {
                 .add(HttpHeaderNames.CONNECTION, HttpHeaderValues.CLOSE)
                 .add("x-accel-buffering", "no");
         // Clients and proxies pass a chunk on at once, where they would wait to fill a buffer.
-        if (!request.protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        if (takesChunks) {
             headers.add(HttpHeaderNames.TRANSFER_ENCODING, HttpHeaderValues.CHUNKED);
         }
         peer().write(new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK, headers), HEAD_BYTES);
