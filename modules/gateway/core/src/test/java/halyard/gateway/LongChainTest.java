@@ -80,7 +80,11 @@ class LongChainTest {
 
     @Test
     void ifThatUseMayHaveComeFirstNeitherOrderIsTouched() {
+        // It comes after the naming, and before any check. One in the very same instant may count as first.
+        venue.shard.in(WEST).isAlone = true;
+        venue.run(5);
         sequence(order("r150"));
+        venue.shard.in(WEST).isAlone = false;
 
         assertThat(endedByCancelOf("r200")).isEmpty();
         assertThat(client.answers).containsExactly("cancel invalid");
