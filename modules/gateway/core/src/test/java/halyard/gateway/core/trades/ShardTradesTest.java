@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.feed.FeedSettings;
 import halyard.gateway.core.streams.Cursor;
@@ -72,6 +73,17 @@ class ShardTradesTest {
         assertThat(file.read().get(0).summaries().values())
                 .singleElement()
                 .satisfies(read -> assertThat(read.latestTrades(200)).hasSize(100));
+    }
+
+    @Test
+    @KnownBug("busts-empty-latest-trades")
+    void anOlderTradeTakesABustedOnesPlaceAmongTheLatest() {
+        trade(1, 0, true, LongStream.rangeClosed(1, 150).toArray());
+        letSecondsPass(5);
+
+        trades.onNotice(new FeedNotice(2, 1, 0, 1, 2, new FeedNotice.Bust(new TradeId(1, 1, 149), 150, 2)));
+
+        assertThat(summary().latestTrades(100)).hasSize(100);
     }
 
     @Test
