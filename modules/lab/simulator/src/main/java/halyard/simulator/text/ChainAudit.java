@@ -209,6 +209,7 @@ final class ChainAudit {
         return request.action.kind == ActionKind.REPLACE
                 && request.connection instanceof FixConnection
                 && meant.stream()
+                        .filter(id -> !history.wasTriggeredBy(id, request.heardThrough))
                         .flatMap(id -> sent.usesOf(id).stream())
                         .anyMatch(use -> use.action.terms().hasStop());
     }

@@ -43,6 +43,7 @@ public final class TrueHistory {
     /** By instrument and order ID, since a later quote keeps a side without naming it. */
     private final Map<List<Long>, String> sideKeys = new HashMap<>();
 
+    private final Map<String, Long> triggerPositions = new HashMap<>();
     private final Map<String, TrueReport> reportsByName = new HashMap<>();
     private final Map<Stream, List<TrueReport>> streams = new HashMap<>();
     private final Map<Stream, List<TrueReport>> numberedStreams = new HashMap<>();
@@ -145,6 +146,10 @@ public final class TrueHistory {
         return state == null ? null : state.getValue();
     }
 
+    boolean wasTriggeredBy(String firstId, long position) {
+        return triggerPositions.getOrDefault(firstId, Long.MAX_VALUE) <= position;
+    }
+
     private NavigableMap<Long, TrueOrder> statesOf(String firstId) {
         return statesByFirstId.computeIfAbsent(firstId, first -> new TreeMap<>());
     }
@@ -186,6 +191,9 @@ public final class TrueHistory {
         if (action.isQuote()) {
             onQuoteSide(entry);
             return;
+        }
+        if (entry.isTrigger()) {
+            triggerPositions.put(entry.firstId(), entry.position());
         }
         TrueOrder before = orderAt(entry.orderKey(), entry.position());
         TrueOrder after = !action.hasRef() ? TrueOrder.of(entry) : before == null ? null : amend(before, entry);
