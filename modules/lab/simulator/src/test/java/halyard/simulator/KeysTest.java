@@ -46,6 +46,26 @@ final class KeysTest extends PlainScenario {
     }
 
     @Test
+    void anotherKeysRevocationLeavesCancelOnDisconnectWorking() {
+        PlainClient client = logOnWithOrder(Site.SOUTH);
+        Operator.changeRules(
+                venue,
+                venue.replica(Site.NORTH, 0),
+                List.of(Revocation.of(Firm.digestOf("another"))),
+                objection -> isRevoked = true);
+        venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
+        run(500);
+
+        client.cancelOnDisconnect(500);
+        run(200);
+        client.close();
+        PlainClient watcher = logOn(Site.NORTH);
+        run(2000);
+
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
+    @Test
     void aGatewayThatSleptForAsLongAsAddingAKeyTakesCallsNoKeyBad() {
         var core = new AtomicReference<GatewayCore>();
         FakeLoop loop = world.newLoop("sleeper", WEST);

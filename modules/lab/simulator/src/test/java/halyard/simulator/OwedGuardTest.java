@@ -3,6 +3,7 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import halyard.fakeruntime.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,11 +37,7 @@ final class OwedGuardTest extends PlainScenario {
     @Test
     void orHasAskedForALongerGrace() {
         askInACut(1000);
-        PlainClient next = logOn(Site.SOUTH);
-        next.cancelOnDisconnect(60_000);
-        run(500);
-        next.close();
-        run(3000);
+        leaveWithGrace(Site.SOUTH, 60_000);
 
         assertHealingJournalsNothing();
     }
@@ -57,6 +54,30 @@ final class OwedGuardTest extends PlainScenario {
         run(3000);
 
         assertHealingJournalsNothing();
+    }
+
+    @Test
+    @KnownBug("older-guard-drops-newer")
+    void aLaterShorterGraceReplacesOneFromEarlierInTheCut() {
+        logOnWithOrder(Site.NORTH).close();
+        run(500);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+        leaveWithGrace(Site.NORTH, 60_000);
+        leaveWithGrace(Site.WEST, 500);
+        PlainClient watcher = logOn(Site.SOUTH);
+
+        heal(false);
+
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
+    private void leaveWithGrace(Site site, int graceMs) {
+        PlainClient client = logOn(site);
+        client.cancelOnDisconnect(graceMs);
+        run(500);
+        client.close();
+        run(3000);
     }
 
     private void assertHealingJournalsNothing() {

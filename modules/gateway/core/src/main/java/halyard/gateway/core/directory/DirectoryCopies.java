@@ -134,7 +134,7 @@ public final class DirectoryCopies {
         if (!renewals.isEmpty()) {
             renewals.removeIf(renewal -> renewal.settle(nowNs));
         }
-        if (shards[0].replicas.source() != null && logins.lease.claimRenewal(nowNs)) {
+        if (context.uplink().isFirst && shards[0].replicas.source() != null && logins.lease.claimRenewal(nowNs)) {
             var renewal = new KeyLeaseRenewal(logins.lease, shards[0], nowNs);
             renewals.add(renewal);
             shards[0].queries.start(renewal);

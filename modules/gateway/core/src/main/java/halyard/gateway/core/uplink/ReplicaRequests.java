@@ -204,6 +204,7 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void presence(List<PresenceEntry> changes, boolean startsAnew, long asOfNs) {
+        tellHeeded();
         byte[] bytes = EncodedLists.encode(changes, PresenceEntry::write);
 
         commit(new PresenceEncoder()
