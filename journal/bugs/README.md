@@ -114,6 +114,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Open: a revoked key still reads at a gateway that is cut off](revoked-key-reads-in-a-cut.md)
 - [Orders sent after `key revoke` had succeeded entered the book](revoked-key-trades-after-pause.md)
 - [A gateway that woke from a pause called a new key bad](woken-gateway-refuses-new-key.md)
+- [After a revocation, a good key's cancel-on-disconnect was never armed](revocation-disarms-good-key.md) †
 
 ## The order of a session's actions, and who holds it
 
@@ -170,6 +171,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A replaced program went on trading on other shards](replaced-program-trades-on.md)
 - [Losing a site stopped a sharing client in the surviving site](shared-session-stops-at-failover.md)
 - [A gateway that woke from a pause started a dead session's grace period again](woken-gateway-restarts-grace.md)
+- [Open: in a cut, an earlier logon's grace period outlasts a later one's](older-guard-drops-newer.md) †
 
 ## Answers that name no request
 

@@ -1,4 +1,4 @@
-# An ID that another port took while an amendment was on its way redirected it
+# Partly open: an ID that another port took while an amendment was on its way redirected it
 
 **Found by** the [simulator's text clients](../text-simulator.md). It is what [resolving names at the primary](id-reused-elsewhere-redirects-request.md) left.
 

@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
@@ -80,7 +81,7 @@ class LongChainTest {
 
     @Test
     void ifThatUseMayHaveComeFirstNeitherOrderIsTouched() {
-        // It comes after the naming, and before any check. One in the very same instant may count as first.
+        // It comes after the naming, and before any check.
         venue.shard.in(WEST).isAlone = true;
         venue.run(5);
         sequence(order("r150"));
@@ -88,6 +89,14 @@ class LongChainTest {
 
         assertThat(endedByCancelOf("r200")).isEmpty();
         assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    @KnownBug(value = "rival-takes-id-in-flight", race = true)
+    void norIfItCameWithinTheErrorOfTheNamesDate() {
+        sequence(order("r150"));
+
+        assertThat(endedByCancelOf("r200")).isEmpty();
     }
 
     @Test

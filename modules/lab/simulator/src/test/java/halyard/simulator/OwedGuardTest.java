@@ -2,8 +2,8 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.orders.Site;
 import halyard.fakeruntime.KnownBug;
+import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -37,7 +37,7 @@ final class OwedGuardTest extends PlainScenario {
     @Test
     void orHasAskedForALongerGrace() {
         askInACut(1000);
-        leaveWithGrace(Site.SOUTH, 60_000);
+        leaveWithGrace(logOn(Site.SOUTH), 60_000);
 
         assertHealingJournalsNothing();
     }
@@ -61,10 +61,11 @@ final class OwedGuardTest extends PlainScenario {
     void aLaterShorterGraceReplacesOneFromEarlierInTheCut() {
         logOnWithOrder(Site.NORTH).close();
         run(500);
+        PlainClient later = logOn(Site.WEST);
         network.cut(WEST, NORTH);
         network.cut(WEST, Site.SOUTH.ordinal());
-        leaveWithGrace(Site.NORTH, 60_000);
-        leaveWithGrace(Site.WEST, 500);
+        leaveWithGrace(logOn(Site.NORTH), 60_000);
+        leaveWithGrace(later, 500);
         PlainClient watcher = logOn(Site.SOUTH);
 
         heal(false);
@@ -72,8 +73,7 @@ final class OwedGuardTest extends PlainScenario {
         assertThat(watcher.heard).containsExactly("order DISCONNECT");
     }
 
-    private void leaveWithGrace(Site site, int graceMs) {
-        PlainClient client = logOn(site);
+    private void leaveWithGrace(PlainClient client, int graceMs) {
         client.cancelOnDisconnect(graceMs);
         run(500);
         client.close();
