@@ -172,6 +172,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Losing a site stopped a sharing client in the surviving site](shared-session-stops-at-failover.md)
 - [A gateway that woke from a pause started a dead session's grace period again](woken-gateway-restarts-grace.md)
 - [Open: in a cut, an earlier logon's grace period outlasts a later one's](older-guard-drops-newer.md) †
+- [Open: a connection that was left can still cut its successor's grace short](owed-guard-still-shortens-grace.md) †
 
 ## Answers that name no request
 

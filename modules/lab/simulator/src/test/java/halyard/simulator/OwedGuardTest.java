@@ -73,6 +73,19 @@ final class OwedGuardTest extends PlainScenario {
         assertThat(watcher.heard).containsExactly("order DISCONNECT");
     }
 
+    @Test
+    @KnownBug("owed-guard-still-shortens-grace")
+    void aSuccessorKeepsAGraceThatTheSessionAlreadyHad() {
+        leaveWithGrace(logOnWithOrder(Site.NORTH), 60_000);
+        PlainClient left = logOn(Site.WEST);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+        leaveWithGrace(left, 500);
+        leaveWithGrace(logOn(Site.NORTH), 60_000);
+
+        assertHealingJournalsNothing();
+    }
+
     private void leaveWithGrace(PlainClient client, int graceMs) {
         client.cancelOnDisconnect(graceMs);
         run(500);
