@@ -78,7 +78,8 @@ class LauncherTest {
     void aSecondCommandWaitsForTheFirstOnesBuild() throws IOException {
         write("second", "MIDWAY= ./halyard 9>&- 2>&1 | tee said & until [ -s said ]; do sleep 0.01; done");
 
-        assertThat(shell("MIDWAY='timeout --foreground 20 ./second 9>&-' ./halyard"))
+        // Java stops reading once the shell exits, so cat keeps it alive until both commands have ended.
+        assertThat(shell("MIDWAY='timeout --foreground 20 ./second 9>&-' ./halyard 2>&1 | cat"))
                 .containsOnlyOnce("building")
                 .containsSubsequence("waiting for another build", RAN, RAN);
     }
