@@ -6,10 +6,11 @@
 
 **Cause.** The ID index had an entry for an order's end only if it had traded.
 
-**Fix.** An amended order's end gets one too. The index is derived from the events, and 0.3.0 reads such entries, so this needs no feature level.
+**Fix.** From level 7, an amended order's end gets one too. A bit in each block's header says so, since any stretch of the index may be rebuilt by itself.
+At first it had no level, so replicas of two releases stored different indexes for the same events.
 
 The first attempt missed a replace that self-trade prevention ends at once, whose event a scan only skimmed. Text seed 49 found that.
 
-**Cost.** One more entry for each amended order that never trades. An order that 0.3.0 indexed may still be given its first ID.
+**Cost.** One more entry for each amended order that never trades. An order that ended before the raise may still be given its first ID.
 
-**Test.** `ChainsTest.origClOrdIdIsTheOrdersLastAcceptedIdLiveAndInAReplay`. The simulator's `TrueHistory` no longer excuses such orders.
+**Test.** `ChainsTest.origClOrdIdIsTheOrdersLastAcceptedIdLiveAndInAReplay`. The simulator's `TrueHistory` no longer excuses such orders. `UntradedEndingsTest` has the raise and a rebuild.

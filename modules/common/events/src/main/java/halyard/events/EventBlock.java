@@ -26,6 +26,8 @@ public final class EventBlock {
     private static final int CONTINUES = 30;
     // An excerpt keeps its span above the lowest bit of CONTINUES.
     private static final int SPAN_SHIFT = 1;
+    /** The highest bit of GROUPS_ENDED. */
+    private static final short UNTRADED_ENDINGS = Short.MIN_VALUE;
 
     private final CRC32C crc = new CRC32C();
     private final byte[] scratch = new byte[MAX_LENGTH];
@@ -48,7 +50,15 @@ public final class EventBlock {
 
     /** The last position whose group is complete at the end of this block. */
     public static long lastCompletePosition(DirectBuffer buffer, int block) {
-        return position(buffer, block) + buffer.getShort(block + GROUPS_ENDED) - 1;
+        return position(buffer, block) + (buffer.getShort(block + GROUPS_ENDED) & ~UNTRADED_ENDINGS) - 1;
+    }
+
+    /**
+     * Whether its batch began with {@link halyard.orders.FeatureLevel#UNTRADED_ENDINGS} in force. Each block says so,
+     * since any stretch of the index may be rebuilt by itself.
+     */
+    public static boolean indexesUntradedEndings(DirectBuffer buffer, int block) {
+        return (buffer.getShort(block + GROUPS_ENDED) & UNTRADED_ENDINGS) != 0;
     }
 
     /** Whether the block starts with fills of a group that began in an earlier one. */
@@ -99,8 +109,8 @@ public final class EventBlock {
         header.putShort(CONTINUES, (short) ((header.getShort(CONTINUES) & 1) | span << SPAN_SHIFT));
     }
 
-    void seal(MutableDirectBuffer block, int length, int groupsEnded) {
-        block.putShort(GROUPS_ENDED, (short) groupsEnded);
+    void seal(MutableDirectBuffer block, int length, int groupsEnded, boolean indexesUntradedEndings) {
+        block.putShort(GROUPS_ENDED, (short) (groupsEnded | (indexesUntradedEndings ? UNTRADED_ENDINGS : 0)));
         seal(block, length);
     }
 

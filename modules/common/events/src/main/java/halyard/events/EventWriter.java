@@ -36,6 +36,7 @@ public final class EventWriter {
     private int epoch;
     private long timeMicros;
     private int groupsEnded;
+    private boolean indexesUntradedEndings;
 
     /** The fills and cuts that the latest step still needs. */
     private int partsLeft;
@@ -51,6 +52,11 @@ public final class EventWriter {
         this.position = firstPosition;
         this.epoch = epoch;
         this.timeMicros = timeMicros;
+    }
+
+    /** For the blocks that follow. See {@link EventBlock#indexesUntradedEndings}. */
+    public void indexUntradedEndings(boolean indexes) {
+        indexesUntradedEndings = indexes;
     }
 
     /**
@@ -195,7 +201,7 @@ public final class EventWriter {
     public void flush() {
         int length = out.offset();
         if (length > 0) {
-            header.seal(block, length, groupsEnded);
+            header.seal(block, length, groupsEnded, indexesUntradedEndings);
             out.wrap(block, 0);
             sink.onBlock(block, length);
         }

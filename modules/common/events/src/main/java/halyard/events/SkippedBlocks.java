@@ -39,7 +39,7 @@ public final class SkippedBlocks {
         out.wrap(excerpt, EventBlock.HEADER_LENGTH).writeByte(EventKind.SKIP_TAG);
         out.writeVarLong(groups);
         EventBlock.markAsExcerpt(excerpt, span);
-        header.seal(excerpt, out.offset(), groups);
+        header.seal(excerpt, out.offset(), groups, false);
         into.putBytes(at, excerpt, 0, out.offset());
         span = 0;
         return out.offset();

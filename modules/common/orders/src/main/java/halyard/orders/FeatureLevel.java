@@ -46,6 +46,9 @@ public final class FeatureLevel {
     /** A quote's answer is true of the sides that it replaces, and it keeps none that a sweep covers. */
     public static final int WHOLE_QUOTES = 7;
 
+    /** The ID index has the end of an order that was amended or has expired, even if it never traded. */
+    public static final int UNTRADED_ENDINGS = 7;
+
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 

@@ -24,6 +24,9 @@ public final class OpenOrder {
     /** Only of an ending that has its {@link #price}: what the order had open until then. */
     public long cancelledQuantity = UNDESCRIBED;
 
+    /** Likewise only of an ending. */
+    public boolean hasExpired;
+
     public final Trail trail = new Trail();
 
     /** They exist if it has terms. */
@@ -85,7 +88,7 @@ public final class OpenOrder {
         }
     }
 
-    /** Of an order that has ended, a replica gives at most the value of its fills, then its latest ID, and then for a bust its price and size. */
+    /** Of an order that has ended, a replica gives at most the value of its fills, then its latest ID, then for a bust or an expiry its price and size, and last a mark if it expired. */
     public void readEnding(ByteReader in) {
         trail.latestId.clear();
         if (in.hasMore()) {
@@ -98,5 +101,6 @@ public final class OpenOrder {
             price = in.readVarLong();
             cancelledQuantity = in.readVarLong();
         }
+        hasExpired = in.hasMore() && in.readByte() != 0;
     }
 }

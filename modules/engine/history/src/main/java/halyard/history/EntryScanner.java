@@ -10,6 +10,7 @@ import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderDetails;
+import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.Side;
@@ -30,6 +31,9 @@ final class EntryScanner {
     final long[] hashes = new long[MAX_ENTRIES];
     final long[] places = new long[MAX_ENTRIES];
     int count;
+
+    /** Of the present block. See {@link EventBlock#indexesUntradedEndings}. */
+    boolean takesUntradedEndings;
 
     private final IdHasher hasher;
     private final @Nullable IdListener listener;
@@ -52,6 +56,7 @@ final class EntryScanner {
     /** Replaces the entries with those of one block. */
     void scan(DirectBuffer buffer, int block, long blockOffset) {
         count = 0;
+        takesUntradedEndings = EventBlock.indexesUntradedEndings(buffer, block);
         events.wrapBlock(buffer, block);
         while (true) {
             long place = Place.of(blockOffset, events.offset() - block, 0);
@@ -81,7 +86,7 @@ final class EntryScanner {
 
     void addCut(Cut cut, long place) {
         OpenOrder order = cut.order;
-        if (order.openQuantity == 0 && (order.filledQuantity > 0 || wasAmended(order.trail, order.details))) {
+        if (order.openQuantity == 0 && needsEnding(order.filledQuantity, wasAmended(order.trail, order.details))) {
             add(order.account, order.clientId, place, Place.ENDING);
         }
     }
@@ -100,15 +105,22 @@ final class EntryScanner {
         }
         if (result.outcome == Outcome.RESERVED) {
             add(action.account, action.refId, place, Place.RESERVATION);
-        } else if (result.openQuantity == 0 && (action.hasRef() || action.isQuote()) && hasMoreToTell(action, result)) {
+        } else if (result.openQuantity == 0
+                && (action.hasRef() || action.isQuote())
+                && needsEnding(result.filledQuantity, hasMoreToTell(action, result))) {
             add(action.account, action.hasRef() ? action.refId : action.clientId, place, Place.ENDING);
         }
     }
 
     /** The end of any other order follows from its first ack. */
+    private boolean needsEnding(long filledQuantity, boolean hasMoreToTell) {
+        return filledQuantity > 0 || (takesUntradedEndings && hasMoreToTell);
+    }
+
     private static boolean hasMoreToTell(Action action, Result ended) {
+        boolean mayHaveExpired = action.isByVenue() && ended.details.terms.expiresMicros != OrderTerms.NEVER;
         boolean endsAsItIsReplaced = ended.outcome == Outcome.CANCELLED_SELF_TRADE && action.hasRef();
-        return ended.filledQuantity > 0 || wasAmended(ended.trail, ended.details) || endsAsItIsReplaced;
+        return mayHaveExpired || wasAmended(ended.trail, ended.details) || endsAsItIsReplaced;
     }
 
     private static boolean wasAmended(Trail trail, OrderDetails details) {

@@ -4,6 +4,7 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.CancelCause;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
@@ -103,6 +104,7 @@ final class Findings {
                                 ? result.trail.latestId
                                 : action.clientId);
                 describeByStep(event, laterEnding);
+                laterEnding.hasExpired = event.cancelCause == CancelCause.EXPIRY;
                 keepEnding(place, action.isQuote() || result.details.terms.quote);
             }
         }

@@ -111,6 +111,11 @@ public final class History implements AutoCloseable {
         return log.backfill.isForeign();
     }
 
+    /** Tells what the next blocks for {@link #appendNoted} will have as their {@link EventBlock#indexesUntradedEndings}. */
+    public void noteUntradedEndings(boolean areIndexed) {
+        index.noted().takesUntradedEndings = areIndexed;
+    }
+
     /** Tells of an event in the block that is being made for {@link #appendNoted}, which spares reading it again. */
     public void note(Action action, Result result, int startInBlock) {
         index.noted().addAction(action, result, Place.of(end(), startInBlock, 0));

@@ -16,13 +16,16 @@ public final class OrderEnding {
     /** Of its fills. */
     public final TradedValue value = new TradedValue();
 
-    /** Of its last replace or reduce, other than one that cancelled it. Empty if it had none, or never traded. */
+    /** Of its last replace or reduce, other than one that cancelled it. Empty if it had none, or ended untraded before level 7. */
     public final ClientId latestId = new ClientId();
 
     /** What it had open until it ended. If that is {@link OpenOrder#UNDESCRIBED}, so is its price. */
     public long cancelledQuantity;
 
     public long price;
+
+    /** Its status is then {@link OrderStatus#CANCELLED}. */
+    public boolean hasExpired;
 
     /** For an ID that made no order. */
     void set(OrderStatus status) {
@@ -33,6 +36,7 @@ public final class OrderEnding {
     void set(OrderStatus status, long orderId, long filledQuantity, TradedValue value) {
         this.value.set(value);
         latestId.clear();
+        hasExpired = false;
         this.status = status;
         this.orderId = orderId;
         this.filledQuantity = filledQuantity;
@@ -47,6 +51,7 @@ public final class OrderEnding {
     void set(OrderEnding other) {
         set(other.status, other.orderId, other.filledQuantity, other.value);
         latestId.set(other.latestId);
+        hasExpired = other.hasExpired;
         describe(other.price, other.cancelledQuantity);
     }
 }

@@ -8,7 +8,7 @@ final class Place {
     static final int ACTION = 0;
     /** A cancel that reserved the ID. */
     static final int RESERVATION = 1;
-    /** The event that ended an order which had rested, and which has filled something or been amended. */
+    /** The event that ended an order which had rested, and which has filled something. From level 7, an amendment or an expiry will do. */
     static final int ENDING = 2;
     /** Events of any kind, somewhere in the stretch that starts at the offset. See {@link ThinFormat}. */
     static final int STRETCH = 3;

@@ -296,10 +296,13 @@ public final class Replies {
         var bytes = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(bytes, 0);
         ending.value.write(out);
-        if (isForBust && ending.cancelledQuantity != OpenOrder.UNDESCRIBED) {
+        if ((isForBust || ending.hasExpired) && ending.cancelledQuantity != OpenOrder.UNDESCRIBED) {
             (ending.latestId.isEmpty() ? firstId : ending.latestId).write(out);
             out.writeVarLong(ending.price);
             out.writeVarLong(ending.cancelledQuantity);
+            if (ending.hasExpired) {
+                out.writeByte(1);
+            }
         } else if (!ending.latestId.isEmpty()) {
             ending.latestId.write(out);
         }

@@ -160,6 +160,8 @@ public final class ShardLink implements LinkHandler {
     private boolean heardRules;
     private long attempts;
 
+    private final OpenOrder ending = new OpenOrder();
+
     ShardLink(TestShard shard, Site site) {
         this(
                 shard,
@@ -449,6 +451,13 @@ public final class ShardLink implements LinkHandler {
                 .limit());
     }
 
+    OpenOrder endingOf(Action order) {
+        long before = orderStates;
+        queryOrder(order);
+        shard.await(() -> orderStates > before);
+        return ending;
+    }
+
     private void askForNextPage() {
         if (takesPages) {
             send(next -> new NextPageEncoder()
@@ -532,6 +541,10 @@ public final class ShardLink implements LinkHandler {
                 var state = new OrderStateDecoder().wrapAndApplyHeader(frame, 0, in);
                 orderState = OrderStatus.values()[state.state()] + " " + state.filledQuantity();
                 orderStates++;
+                if (state.state() != OrderStatus.OPEN.ordinal()) {
+                    state.wrapOpenOrder(bytes);
+                    ending.readEnding(new ByteReader().wrap(bytes, 0, bytes.capacity()));
+                }
             }
             case QueryFailedDecoder.TEMPLATE_ID -> failedQueries++;
             case ViewPageDecoder.TEMPLATE_ID -> {

@@ -69,19 +69,8 @@ class StoredFormatsTest {
     @ParameterizedTest
     @MethodSource("formats")
     void theBooksAndEveryFirstOutcomeAreStillThere(int format, @TempDir Path folder) throws IOException {
-        unzip(archive(format), folder);
-        // From format 5 a replica knows a copy of its folder.
-        for (Site site : Site.values()) {
-            if (format >= 5) {
-                Files.createFile(folder.resolve(site + "/journal/moved"));
-            }
-        }
-        var shard = new TestShard(
-                world,
-                Stream.of(Site.values())
-                        .map(site -> new FileDisk(folder.resolve(site.toString())))
-                        .toList(),
-                ReplicaSettings.tiny());
+        unpack(format, folder);
+        TestShard shard = open(world, folder);
         shard.trade(List.of());
         assertThat(world.logs())
                 .noneMatch(line -> line.text().matches(".*(damaged|ignores|copies|starts at position 0).*"));
@@ -154,6 +143,25 @@ class StoredFormatsTest {
                 }
             }
         }
+    }
+
+    static void unpack(int format, Path folder) throws IOException {
+        unzip(archive(format), folder);
+        // From format 5 a replica knows a copy of its folder.
+        for (Site site : Site.values()) {
+            if (format >= 5) {
+                Files.createFile(folder.resolve(site + "/journal/moved"));
+            }
+        }
+    }
+
+    static TestShard open(FakeWorld world, Path folder) {
+        return new TestShard(
+                world,
+                Stream.of(Site.values())
+                        .map(site -> new FileDisk(folder.resolve(site.toString())))
+                        .toList(),
+                ReplicaSettings.tiny());
     }
 
     private static Path archive(int format) {

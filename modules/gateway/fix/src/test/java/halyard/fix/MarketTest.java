@@ -70,6 +70,8 @@ class MarketTest extends SharedVenue {
             venue().operator().journal(List.of(new MarketControl.Uncross(idOf(symbol))));
             stock.await("11=auction|150=4|20016=END_OF_AUCTION");
             stock.await("11=gtd|150=C|39=C|126=" + soon);
+            stock.send("35=H|11=gtd|1=1|54=1|55=" + symbol);
+            stock.await("11=gtd|150=I|39=C");
             assertThat(stock.complaints).isEmpty();
         }
     }

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 public final class BatchMatcher {
     /** Hears each event that names an ID, with its start in its block, and then that block. */
     public interface Sink {
+        /** See {@link EventBlock#indexesUntradedEndings}. */
+        default void beginBatch(boolean indexesUntradedEndings) {}
+
         default void note(Action action, Result result, int startInBlock) {}
 
         default void note(Fill fill, int startInBlock) {}
@@ -77,6 +80,9 @@ public final class BatchMatcher {
         current = state;
         int length = Batch.length(buffer, batch);
         events.begin(state.position + 1, Batch.epoch(buffer, batch), Batch.timeMicros(buffer, batch));
+        boolean indexesUntradedEndings = state.featureLevel() >= FeatureLevel.UNTRADED_ENDINGS;
+        events.indexUntradedEndings(indexesUntradedEndings);
+        sink.beginBatch(indexesUntradedEndings);
         if (Batch.isStartRecord(buffer, batch)) {
             events.epochStart(Batch.positionsInDoubt(buffer, batch));
             sink.noteControl();

@@ -8,6 +8,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.Definitions;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
@@ -312,6 +313,7 @@ final class Queries {
             replies.openOrder(query.request, state.position, order);
         } else if (parts.history()
                 .readEnding(query.account, query.instrument, query.id, query.orderId, query.lastBust, ending)) {
+            ending.hasExpired &= state.featureLevel() >= FeatureLevel.UNTRADED_ENDINGS;
             replies.endedOrder(query.request, state.position, query.id, ending, query.lastBust != EVERY_BUST);
         } else {
             return false;

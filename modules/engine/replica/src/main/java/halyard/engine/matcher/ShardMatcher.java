@@ -159,6 +159,11 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     }
 
     @Override
+    public void beginBatch(boolean indexesUntradedEndings) {
+        history.noteUntradedEndings(indexesUntradedEndings);
+    }
+
+    @Override
     public void note(Action action, Result result, int startInBlock) {
         history.note(action, result, startInBlock);
         if (action.isByVenue() && action.kind == ActionKind.REPLACE) {

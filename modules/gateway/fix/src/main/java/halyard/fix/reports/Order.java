@@ -89,7 +89,7 @@ public final class Order {
                 order.setQuantities(state.filledQuantity, state.openQuantity);
             }
             case FILLED -> order.setQuantities(state.filledQuantity, 0);
-            case CANCELLED -> order.end(CANCELLED, state.filledQuantity);
+            case CANCELLED -> order.end(state.hasExpired ? EXPIRED : CANCELLED, state.filledQuantity);
             default -> order.end(REJECTED, 0);
         }
         if (state.cancelledQuantity != OpenOrder.UNDESCRIBED) {

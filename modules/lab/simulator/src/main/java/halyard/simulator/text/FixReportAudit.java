@@ -194,11 +194,8 @@ final class FixReportAudit {
         };
     }
 
-    /** Only its own report must tell an expiry from a cancel. */
     private static boolean hasStatusOf(FixMessage heard, TrueOrder order) {
-        boolean mayBeCalledCancelled = order.status() == Status.EXPIRED && !heard.has(Tag.CANCEL_CAUSE);
-        String said = heard.text(Tag.ORD_STATUS);
-        return said.equals(String.valueOf(codeOf(order.status()))) || (mayBeCalledCancelled && said.equals("4"));
+        return heard.text(Tag.ORD_STATUS).equals(String.valueOf(codeOf(order.status())));
     }
 
     private void expectStatus(FixMessage heard, @Nullable TrueOrder order) {
