@@ -34,6 +34,7 @@ public final class ClientCore implements Duty {
     private final Loop loop;
     private final ClientSettings settings;
     private final ClientListener listener;
+    private final Patience patience;
     private final Submissions submissions;
     private final ReportStream reports;
     private final Queries queries;
@@ -68,10 +69,12 @@ public final class ClientCore implements Duty {
         this.settings = settings;
         this.listener = listener;
         generations = new Generations(loop);
-        submissions = new Submissions(loop, settings, listener, observer, this::maySendFor, this::onActed);
+        patience = new Patience(settings);
+        submissions = new Submissions(loop, settings, patience, listener, observer, this::maySendFor, this::onActed);
         savePoints = new SavePoints(loop, listener, () -> onNews.run());
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck, savePoints);
-        queries = new Queries(loop, settings, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
+        queries = new Queries(
+                loop, settings, patience, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
         feed = new FeedSubscription(() -> --lastRequest);
         finder = new GatewayFinder(loop, settings, reports::cursors, reports.stakes, new Session());
     }
@@ -250,6 +253,7 @@ public final class ClientCore implements Duty {
     }
 
     private long takeTurn(long nowNs) {
+        patience.onTurn(dueNs, nowNs);
         long finderNs = finder.work(nowNs);
         dueNs = Math.min(finderNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
         return dueNs;

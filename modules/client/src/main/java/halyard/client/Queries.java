@@ -37,6 +37,7 @@ final class Queries {
 
     private final Loop loop;
     private final ClientSettings settings;
+    private final Patience patience;
     private final LongSupplier requests;
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
     private final List<Query<?>> open = new ArrayList<>();
@@ -53,6 +54,7 @@ final class Queries {
     Queries(
             Loop loop,
             ClientSettings settings,
+            Patience patience,
             LongSupplier requests,
             Overtaking overtaking,
             IntPredicate isUnconfirmed) {
@@ -60,6 +62,7 @@ final class Queries {
         this.overtaking = overtaking;
         this.loop = loop;
         this.settings = settings;
+        this.patience = patience;
         this.requests = requests;
     }
 
@@ -78,7 +81,7 @@ final class Queries {
             return;
         }
         var query = new MassCancelQuery(cancel, reply);
-        query.expiryNs = loop.nanoTime() + settings.patienceNs();
+        query.expiryNs = loop.nanoTime() + patience.ns();
         start(query);
         if (connection != null && !isUnconfirmed.test(query.instrument)) {
             send(query, connection);

@@ -31,6 +31,7 @@ final class Submissions {
     private final IntConsumer onActed;
 
     private final ClientSettings settings;
+    private final Patience patience;
     private final ClientListener listener;
     private final AttemptObserver observer;
     private final IntPredicate maySendFor;
@@ -57,6 +58,7 @@ final class Submissions {
     Submissions(
             Loop loop,
             ClientSettings settings,
+            Patience patience,
             ClientListener listener,
             AttemptObserver observer,
             IntPredicate maySendFor,
@@ -64,6 +66,7 @@ final class Submissions {
         this.onActed = onActed;
         this.loop = loop;
         this.settings = settings;
+        this.patience = patience;
         this.listener = listener;
         this.observer = observer;
         this.maySendFor = maySendFor;
@@ -278,7 +281,7 @@ final class Submissions {
 
     /** Looks at the old ones alone: ends those whose patience is over, and leaves a gateway that owes an answer. */
     private long sweep(long nowNs) {
-        long oldAfterNs = Math.min(settings.patienceNs(), Connection.LIMIT_AFTER_STALL_NS);
+        long oldAfterNs = Math.min(patience.ns(), Connection.LIMIT_AFTER_STALL_NS);
         Submission oldest = table.oldest();
         if (oldest == null) {
             return NEVER;
@@ -297,7 +300,7 @@ final class Submissions {
             if (old.state == Submission.State.IN_FLIGHT) {
                 oldestSentNs = Math.min(oldestSentNs, old.sentNs);
             }
-            if (old.state != Submission.State.DONE && nowNs - old.submittedNs >= settings.patienceNs()) {
+            if (old.state != Submission.State.DONE && nowNs - old.submittedNs >= patience.ns()) {
                 expire(old);
             }
         }
@@ -368,7 +371,7 @@ final class Submissions {
 
     private void resendAt(Submission submission, long notBeforeNs) {
         boolean late = notBeforeNs >= submission.deadlineNs && !submission.inDoubt;
-        if (late || notBeforeNs - submission.submittedNs >= settings.patienceNs()) {
+        if (late || notBeforeNs - submission.submittedNs >= patience.ns()) {
             stopSending(submission);
             return;
         }

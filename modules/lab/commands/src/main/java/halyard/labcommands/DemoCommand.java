@@ -40,6 +40,9 @@ public final class DemoCommand implements Callable<Integer> {
         DemoSize size = new DemoSize(
                 Objects.requireNonNullElse(rate, base.rate()), Objects.requireNonNullElse(seconds, base.seconds()));
         return scratch.run(
-                "demo", spec.commandLine().getOut(), (cluster, narrator) -> new Demo(cluster, size, narrator).run());
+                "demo",
+                scratch.plan.plan().withGatewaysFitting(Machine.here()),
+                spec.commandLine().getOut(),
+                (cluster, narrator) -> new Demo(cluster, size, narrator).run());
     }
 }

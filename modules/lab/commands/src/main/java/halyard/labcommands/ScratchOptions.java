@@ -1,6 +1,7 @@
 package halyard.labcommands;
 
 import halyard.admin.LocalFolder;
+import halyard.testbed.ClusterPlan;
 import halyard.testbed.ScratchCluster;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -40,8 +41,11 @@ final class ScratchOptions {
 
     /** Returns the exit status. A run that fails leaves its logs behind. */
     int run(String name, PrintWriter out, Trial trial) throws IOException {
-        try (ScratchCluster scratch =
-                new ScratchCluster(parent, name, plan.plan().withFeeds(feeds))) {
+        return run(name, plan.plan(), out, trial);
+    }
+
+    int run(String name, ClusterPlan planned, PrintWriter out, Trial trial) throws IOException {
+        try (ScratchCluster scratch = new ScratchCluster(parent, name, planned.withFeeds(feeds))) {
             if (keep) {
                 scratch.keep(ScratchCluster.Kept.EVERYTHING);
             }

@@ -88,7 +88,7 @@ public final class ClusterFolder {
         Machine machine = Machine.here();
         Ports ports = plan.ports(machine);
         List<SiteLink> links = plan.links(ports);
-        NewVenue made = DefaultVenue.create(ports, machine);
+        NewVenue made = DefaultVenue.create(ports, plan.gateways(), machine);
         // Checked before anything is written, so that the same folder can be tried with other ports.
         Node.all(made.venue(), links).forEach(node -> node.requireFreePorts("choose another --base-port"));
         try {

@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param nearRoundTripMs between North and South
  * @param farRoundTripMs between West and either of them
  * @param feeds feed nodes in each site; by default none
+ * @param gateways in each site of a new cluster
  */
 public record ClusterPlan(
         @Nullable Integer shards,
         @Nullable Integer basePort,
         @Nullable Double nearRoundTripMs,
         @Nullable Double farRoundTripMs,
-        @Nullable Integer feeds) {
+        @Nullable Integer feeds,
+        int gateways) {
     public static final ClusterPlan DEFAULT = new ClusterPlan(null, null, null, null);
 
     static final double NEAR_MS = 2;
@@ -30,11 +32,17 @@ public record ClusterPlan(
             @Nullable Integer basePort,
             @Nullable Double nearRoundTripMs,
             @Nullable Double farRoundTripMs) {
-        this(shards, basePort, nearRoundTripMs, farRoundTripMs, null);
+        this(shards, basePort, nearRoundTripMs, farRoundTripMs, null, Ports.GATEWAYS_PER_SITE);
     }
 
     public ClusterPlan withFeeds(@Nullable Integer inEachSite) {
-        return new ClusterPlan(shards, basePort, nearRoundTripMs, farRoundTripMs, inEachSite);
+        return new ClusterPlan(shards, basePort, nearRoundTripMs, farRoundTripMs, inEachSite, gateways);
+    }
+
+    /** For a run that needs no second gateway in a site. A tiny machine is then spared three processes. */
+    public ClusterPlan withGatewaysFitting(Machine machine) {
+        return new ClusterPlan(
+                shards, basePort, nearRoundTripMs, farRoundTripMs, feeds, machine.isTiny() ? 1 : gateways);
     }
 
     /** The same plan on ports that are free now, unless it names its own. */
@@ -42,7 +50,7 @@ public record ClusterPlan(
         int base = basePort == null
                 ? Ports.freeBase(shardsOn(Machine.here()), Objects.requireNonNullElse(feeds, 0))
                 : basePort;
-        return new ClusterPlan(shards, base, nearRoundTripMs, farRoundTripMs, feeds);
+        return new ClusterPlan(shards, base, nearRoundTripMs, farRoundTripMs, feeds, gateways);
     }
 
     Ports ports(Machine machine) {

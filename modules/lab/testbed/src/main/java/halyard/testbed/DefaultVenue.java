@@ -20,11 +20,11 @@ import java.util.stream.IntStream;
 final class DefaultVenue {
     private DefaultVenue() {}
 
-    static NewVenue create(Ports ports, Machine machine) {
+    static NewVenue create(Ports ports, int gatewaysInASite, Machine machine) {
         return new NewVenue(
                 ports.shards(),
                 engines(ports),
-                gateways(ports),
+                gateways(ports, gatewaysInASite),
                 new MarketDataPlan(feeds(ports), true),
                 routes(ports),
                 machine.tuning(ports.shards()));
@@ -38,10 +38,10 @@ final class DefaultVenue {
                 .toList();
     }
 
-    private static List<GatewayNode> gateways(Ports ports) {
+    private static List<GatewayNode> gateways(Ports ports, int inASite) {
         List<GatewayNode> gateways = new ArrayList<>();
         for (Site site : Site.values()) {
-            for (int index = 0; index < Ports.GATEWAYS_PER_SITE; index++) {
+            for (int index = 0; index < inASite; index++) {
                 gateways.add(new GatewayNode(
                         site + "-gateway-" + (index + 1),
                         site,

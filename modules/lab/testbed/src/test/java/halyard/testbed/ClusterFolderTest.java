@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import halyard.node.Machine;
 import halyard.orders.Site;
 import halyard.venue.Firm;
+import halyard.venue.GatewayNode;
 import halyard.venue.Instrument;
 import halyard.venue.Step;
 import halyard.venue.Venue;
@@ -21,6 +22,17 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterFolderTest {
     @TempDir
     Path path = Path.of("");
+
+    @Test
+    void aTinyMachineGetsOneGatewayInEachSite() {
+        ClusterFolder folder = ClusterFolder.openOrCreate(path, shards(2).withGatewaysFitting(new Machine(2, 24_576)));
+
+        assertThat(folder.venue().gateways())
+                .extracting(GatewayNode::name)
+                .containsExactly("north-gateway-1", "south-gateway-1", "west-gateway-1");
+        assertThat(ClusterPlan.DEFAULT.withGatewaysFitting(new Machine(4, 24_576)))
+                .isEqualTo(ClusterPlan.DEFAULT);
+    }
 
     @Test
     void theDefaultVenueHasEveryInstrumentAndAccountAndNoSharedPort() {

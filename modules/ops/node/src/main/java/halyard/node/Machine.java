@@ -12,6 +12,8 @@ public record Machine(int cores, long memoryMb) {
     private static final int CORES_TO_SPIN = 24;
 
     private static final int SPIN_MICROS = 50;
+    /** A starting replica clears part of it, which takes seconds from the sites that serve. */
+    private static final int TINY_ID_MEMORY_MB = 128;
 
     public static Machine here() {
         long bytes =
@@ -24,6 +26,11 @@ public record Machine(int cores, long memoryMb) {
         return cores < 8;
     }
 
+    /** The nodes' own starts, compilers and heartbeats take most of so few cores. */
+    public boolean isTiny() {
+        return cores < 4;
+    }
+
     public int defaultShards() {
         return isSmall() ? 2 : 4;
     }
@@ -34,7 +41,7 @@ public record Machine(int cores, long memoryMb) {
         return new Tuning(
                 isSmall() ? 400 : usual.takeoverTimeoutMs(),
                 cores < CORES_TO_SPIN ? usual.spinMicros() : SPIN_MICROS,
-                (int) Math.max(16, Math.min(usual.idMemoryMb(), idShareMb)),
+                (int) Math.max(16, Math.min(isTiny() ? TINY_ID_MEMORY_MB : usual.idMemoryMb(), idShareMb)),
                 isSmall() ? 8 : usual.journalSegmentMb(),
                 cores < 16 ? 0 : usual.warmUpSeconds());
     }

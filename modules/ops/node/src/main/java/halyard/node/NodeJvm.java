@@ -66,10 +66,10 @@ public final class NodeJvm {
         List<String> flags = flags(
                 kind,
                 machine,
-                8,
+                machine.isTiny() ? 32 : 8,
                 share(machine.memoryMb() / 32, 256, 2048),
                 (machine.memoryMb() - OTHER_NODES_MB) / Site.COUNT);
-        if (machine.cores() < 4) {
+        if (machine.isTiny()) {
             // Twelve optimizing compilers would take these cores from the work that they are meant to speed up.
             flags.add("-XX:TieredStopAtLevel=1");
         }
