@@ -30,7 +30,7 @@ A checkpoint before format 6 has no positions, so its own stands in. That is onl
 
 ## From now
 
-A logon without a cursor is answered once each shard has given a fresh position. If one gives none, the gateway must later find where it stood.
+A logon without a cursor, or a subscription with neither cursor nor snapshot, is answered once each shard has given a fresh position. If one gives none, the gateway must later find where it stood.
 
 | option | verdict |
 | --- | --- |

@@ -1,13 +1,15 @@
-# Open: a feed "from now" has actions that were acked before it
+# A feed "from now" had actions that were acked before it
 
 **Found by** a test's race, after which the manual was given a caveat.
 
-**How it showed.** A subscriber with no cursor and no snapshot gets updates that another site had acked just before the subscription.
+**How it showed.** A subscriber with no cursor and no snapshot got updates that another site had acked just before the subscription.
 
-**Cause.** "Now" is as far as the gateway has read.
+**Cause.** "Now" was as far as the gateway had read.
 
-**Tried.** Starting where `PastPositions` dates the subscription's moment. That errs early by a link's delay, so West still got the update, and the feed began up to 500 ms later.
+**Fix.** Such a feed starts [as a session's reports do](../session-records.md#from-now): `Subscribed` waits for each shard's fresh position, and a shard that gives none starts at the moment of that answer. What the connection sends behind its `Subscribe` is always in the feed.
 
-**Left to try.** Hold `Subscribed` back until each shard has given a fresh position, as [a logon's answer](../session-records.md) is. Without the hold, that position could be late.
+**Tried first.** Dating the subscription's moment with no wait. That errs early by a link's delay, so West still got the update.
 
-**Test.** `FeedNodeTest.aFeedFromNowHasNothingThatWasAckedBefore` is expected to fail.
+**Cost.** `Subscribed` takes a round trip to the nearest other site, or 200 ms while a shard is away. Snapshots and cursors don't wait.
+
+**Test.** `FeedNodeTest.aFeedFromNowHasNothingThatWasAckedBefore`, and the three after it.

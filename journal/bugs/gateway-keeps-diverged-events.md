@@ -6,8 +6,8 @@
 
 **Cause.** The gateway followed another replica, and kept all that it had read.
 
-**Fix.** It starts that shard afresh, as after a cut. The trades in a node's candles and in a feed node's file of trades stay as they were.
+**Fix.** It starts that shard afresh, as after a cut. The first fix left the candles and the latest trades as they were. Those are now made anew from the recent history too.
 
-**Cost.** An alarm ends the sessions of the gateways that have followed that replica, and they log on again.
+**Cost.** An alarm ends the sessions of the gateways that have followed that replica, and they log on again. Their candles then reach only as far back as a new node's.
 
-**Test.** `DivergedSourceTest`.
+**Test.** `DivergedSourceTest` and `MisledCandlesTest`.

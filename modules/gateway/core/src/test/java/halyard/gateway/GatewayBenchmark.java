@@ -167,7 +167,7 @@ final class GatewayBenchmark implements Loop {
                         .wrapAndApplyHeader(frame, 0, header)
                         .snapshot(Bool.NO);
                 subscribe.instrumentsCount(0);
-                subscribe.cursorsCount(0);
+                subscribe.cursorsCount(1).next().shard(0).position(0).era(0).seen(0);
                 client.hear(frame, subscribe.limit());
             }
         }

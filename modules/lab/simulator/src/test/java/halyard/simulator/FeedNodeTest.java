@@ -6,7 +6,6 @@ import halyard.adapter.feed.FeedKeeper;
 import halyard.adapter.feed.FeedService;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.feed.FeedHub;
@@ -18,6 +17,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Loop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -125,16 +125,9 @@ final class FeedNodeTest {
     }
 
     @Test
-    @KnownBug("feed-from-now-starts-early")
     void aFeedFromNowHasNothingThatWasAckedBefore() {
-        FakeLoop loop = world.newLoop("far", Site.WEST.ordinal());
-        GatewayCore far = newCore(Site.WEST, loop);
-        loop.start(self -> far);
-        sell(1, 1);
-        world.runFor(2000 * MS);
         var subscriber = new Onlooker();
-        Session session = logOn(far, 0, subscriber);
-        world.runFor(500 * MS);
+        Session session = logOnInWest(0, subscriber);
 
         world.after(20 * MS, () -> session.subscribe(1, new int[] {1}, List.of(), false));
         sell(1, 1);
@@ -144,6 +137,65 @@ final class FeedNodeTest {
         assertThat(subscriber.heard).isEqualTo(updates(3, 3));
     }
 
+    @Test
+    void itHasWhatItsOwnConnectionSentRightBehindIt() {
+        var subscriber = new Onlooker();
+        Session session = logOnInWest(2, subscriber);
+
+        session.subscribe(1, new int[] {1}, List.of(), false);
+        sell(session, 1, 1);
+        world.runFor(2000 * MS);
+
+        assertThat(subscriber.heard).containsExactlyInAnyOrder("ack s2", "update 1:2");
+    }
+
+    @Test
+    void inACutItIsAnsweredAndStartsAtThatAnswer() {
+        var subscriber = new Onlooker();
+        Session session = logOnInWest(0, subscriber);
+        var answered = new ArrayList<Long>();
+        subscriber.whenSubscribed = answered::add;
+        Stream.of(Site.NORTH, Site.SOUTH).forEach(site -> world.network().cut(Site.WEST.ordinal(), site.ordinal()));
+        sell(1, 1);
+
+        session.subscribe(1, new int[] {2}, List.of(), false);
+        session.subscribe(2, new int[] {1}, List.of(), false);
+        world.runFor(400 * MS);
+        assertThat(answered).containsExactly(1L, 2L);
+        sell(1, 1);
+        world.network().heal();
+        world.runFor(5000 * MS);
+
+        assertThat(subscriber.heard).isEqualTo(updates(3, 3));
+    }
+
+    @Test
+    void aFeedNodeServesItFromMemory() {
+        first.subscribe(List.of());
+        sell(1, 5);
+        var subscriber = new Onlooker();
+        logOn(first.worker, 0, subscriber).subscribe(1, new int[] {1}, List.of(), false);
+        world.runFor(20 * MS);
+        long sent = first.hub.sent();
+
+        sell(1, 5);
+
+        assertThat(subscriber.heard).isEqualTo(updates(6, 10));
+        assertThat(first.hub.sent() - sent).isEqualTo(10);
+    }
+
+    /** After one order. */
+    private Session logOnInWest(int number, Onlooker client) {
+        FakeLoop loop = world.newLoop("far", Site.WEST.ordinal());
+        GatewayCore far = newCore(Site.WEST, loop);
+        loop.start(self -> far);
+        sell(1, 1);
+        world.runFor(2000 * MS);
+        Session session = logOn(far, number, client);
+        world.runFor(500 * MS);
+        return session;
+    }
+
     private static List<String> updates(int from, int to) {
         return IntStream.rangeClosed(from, to)
                 .mapToObj(sequence -> "update 1:" + sequence)
@@ -151,6 +203,10 @@ final class FeedNodeTest {
     }
 
     private void sell(int instrument, int count) {
+        sell(trader, instrument, count);
+    }
+
+    private void sell(Session seller, int instrument, int count) {
         for (int left = count; left > 0; left--) {
             var order = new Action();
             order.account = 1;
@@ -159,7 +215,7 @@ final class FeedNodeTest {
             order.side = Side.SELL;
             order.price = 100;
             order.quantity = 1;
-            trader.submit(sold, order, false, trader.deadlineFromNow());
+            seller.submit(sold, order, false, seller.deadlineFromNow());
             if (left % 50 == 1) {
                 world.runFor(70 * MS);
             }

@@ -13,6 +13,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Notes what a gateway's core tells one session. */
@@ -23,6 +24,7 @@ final class Onlooker implements Client {
     final List<String> orders = new ArrayList<>();
 
     int backlog;
+    LongConsumer whenSubscribed = request -> {};
 
     @Override
     public int backlog() {
@@ -81,7 +83,9 @@ final class Onlooker implements Client {
     public void onOpenOrders(long request, ViewPart part, boolean last) {}
 
     @Override
-    public void onSubscribed(long request) {}
+    public void onSubscribed(long request) {
+        whenSubscribed.accept(request);
+    }
 
     @Override
     public void onSnapshot(ViewPart part) {

@@ -142,14 +142,21 @@ final class TradeRecorder {
 
         @Override
         public void onInvalid(long request, String reason) {
-            loop.log("makes shard " + shard + "'s candles anew, because its history has changed");
-            trades.forget();
+            startAnew("its history has changed");
         }
 
         @Override
         public void onEnded(EndCause cause, String reason) {
             session = null;
             trades.pause();
+            if (core.shards[shard].replicas.mayHaveBeenMisled()) {
+                startAnew("a replica that it followed has raised an alarm");
+            }
+        }
+
+        private void startAnew(String cause) {
+            loop.log("makes shard " + shard + "'s candles anew, because " + cause);
+            trades.forget();
         }
     }
 }

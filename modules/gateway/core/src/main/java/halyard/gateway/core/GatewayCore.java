@@ -18,7 +18,7 @@ import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.HeldLogons;
+import halyard.gateway.core.streams.HeldStarts;
 import halyard.gateway.core.uplink.Uplink;
 import halyard.orders.Action;
 import halyard.orders.Definitions;
@@ -48,7 +48,7 @@ public final class GatewayCore implements Duty {
     public final Context context;
     public final Shard[] shards;
     public final Presence presence;
-    public final HeldLogons heldLogons;
+    public final HeldStarts heldStarts;
     public final Repeats repeats;
     public final SessionTicks ticks;
     public final FeedRounds feeds;
@@ -97,7 +97,7 @@ public final class GatewayCore implements Duty {
         ticks = new SessionTicks(clock);
         feeds = new FeedRounds(loop);
         repeats = new Repeats(clock);
-        heldLogons = new HeldLogons(context);
+        heldStarts = new HeldStarts(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
         presence = new Presence(clock, shards);
@@ -311,7 +311,7 @@ public final class GatewayCore implements Duty {
         if (trips != null) {
             trips.work();
         }
-        heldLogons.work();
+        heldStarts.work();
         for (int left = claims.size(); left > 0; left--) {
             NumberClaim claim = claims.remove();
             if (!claim.work()) {

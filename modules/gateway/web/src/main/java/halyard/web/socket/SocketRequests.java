@@ -49,7 +49,7 @@ final class SocketRequests {
         return isPolling;
     }
 
-    /** By the latest request to subscribe, which may have been invalid. */
+    /** By the subscription that is in force. */
     boolean askedForStatus() {
         return askedForStatus;
     }
@@ -163,8 +163,11 @@ final class SocketRequests {
                 .toArray();
         List<Cursor> cursors = Requests.cursors(fields);
         boolean snapshot = fields.flag(Field.SNAPSHOT, true);
-        askedForStatus = fields.flag(Field.STATUS, false);
+        boolean status = fields.flag(Field.STATUS, false);
         fields.requireAllRead();
+        if (session.problemOfFeed(instruments, cursors) == null) {
+            askedForStatus = status;
+        }
         session.subscribe(request, instruments, cursors, snapshot);
         session.client.onTick();
     }

@@ -54,9 +54,6 @@ final class SocketSession implements Client {
     private final boolean saysItsStart;
     private final boolean defersStart;
 
-    /** By the subscription that is in force. */
-    private boolean wantsStatus;
-
     private @Nullable GenerationOffer offer;
 
     SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
@@ -269,7 +266,6 @@ final class SocketSession implements Client {
 
     @Override
     public void onSubscribed(long request) {
-        wantsStatus = requests.askedForStatus();
         answers.send(request, JsonOut.of("subscribed"));
     }
 
@@ -280,7 +276,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
-        if (wantsStatus) {
+        if (requests.askedForStatus()) {
             JsonOut out =
                     JsonOut.of("snapshot_statuses").integer("shard", shard).wide("position", position);
             connection.send(Statuses.list(out, restricted, this::withStatus, core::isDelisted));
@@ -289,7 +285,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onStatusChange(StatusChange change) {
-        Instrument instrument = wantsStatus ? withStatus(change.instrument()) : null;
+        Instrument instrument = requests.askedForStatus() ? withStatus(change.instrument()) : null;
         if (instrument != null) {
             connection.send(Statuses.change(change, instrument, shardOf(instrument)));
         }
@@ -310,7 +306,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onFeedNotice(FeedNotice notice) {
-        Instrument instrument = wantsStatus ? listed(notice.instrument()) : null;
+        Instrument instrument = requests.askedForStatus() ? listed(notice.instrument()) : null;
         if (instrument != null) {
             connection.send(Notices.of(notice, instrument, shardOf(instrument)));
         }

@@ -139,9 +139,9 @@ public final class Acks {
     }
 
     private void noteStart(Session session, EventReader event) {
-        Attempt maker = session.start.isPlaced() ? null : table.makerOf(event.action);
+        Attempt maker = parts.cursors.starts.areAwaitedBy(session) ? table.makerOf(event.action) : null;
         if (maker != null && session.equals(maker.session)) {
-            parts.cursors.starts.onOwnRequest(session.reports(shard), event.position);
+            parts.cursors.starts.onOwnRequest(session, maker.turn, event.position);
         }
     }
 

@@ -192,7 +192,7 @@ public final class MassCancels {
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
-                owner.cursors.starts.onOwnRequest(part.session().reports(shard), position);
+                owner.cursors.starts.onOwnRequest(part.session(), part.turn, position);
                 sessionOrderQueue.remove(part);
                 awaited |= part.session().key == start.session();
             }

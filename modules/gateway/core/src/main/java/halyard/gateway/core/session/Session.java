@@ -321,7 +321,6 @@ public final class Session {
             return;
         }
         unsubscribe();
-        client.onSubscribed(request);
         subscription = Subscription.of(core, this, request, instruments, cursors, snapshot);
     }
 
@@ -414,6 +413,10 @@ public final class Session {
 
     public Reader reports(int shard) {
         return reports[shard];
+    }
+
+    public @Nullable Reader feed(int shard) {
+        return subscription == null ? null : subscription.reader(shard);
     }
 
     public void reportAck(int shard, EventReader event) {

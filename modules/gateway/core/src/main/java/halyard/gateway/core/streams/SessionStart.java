@@ -30,7 +30,8 @@ public final class SessionStart {
         if (isFromNow) {
             hold();
         }
-        shard.cursors.starts.begin(reader, !isFromNow);
+        shard.streams.expect(reader);
+        shard.cursors.starts.begin(reader, !isFromNow, this::onShardPlaced);
     }
 
     /** Holds the logon's answer for a generation's offer too. */
@@ -47,10 +48,6 @@ public final class SessionStart {
     /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@link Client#onHoldEnded}. */
     public boolean isHeld() {
         return isHeld;
-    }
-
-    public boolean isPlaced() {
-        return unplacedShards == 0;
     }
 
     /** A {@link FirstLogon} for the logon's answer, or nothing unless a shard starts from now. */
@@ -87,7 +84,7 @@ public final class SessionStart {
         }
     }
 
-    void onShardPlaced() {
+    private void onShardPlaced() {
         unplacedShards--;
         releaseIfReady();
     }
@@ -95,18 +92,18 @@ public final class SessionStart {
     private void hold() {
         if (!isHeld) {
             isHeld = true;
-            core.heldLogons.add(this);
+            core.heldStarts.add(this::endHold);
         }
     }
 
     private void releaseIfReady() {
-        if (isHeld && isPlaced() && !awaitsOffer) {
-            core.heldLogons.onPlaced(this);
+        if (isHeld && unplacedShards == 0 && !awaitsOffer) {
+            core.heldStarts.onPlaced(this::endHold);
         }
     }
 
     /** A shard that has given no fresh position starts from this moment. */
-    void endHold() {
+    private void endHold() {
         if (isHeld) {
             isHeld = false;
             Moment now = momentAt(Long.MAX_VALUE);
@@ -118,7 +115,7 @@ public final class SessionStart {
     }
 
     /** It is no later than now. */
-    private Moment momentAt(long clockNs) {
+    Moment momentAt(long clockNs) {
         Loop loop = core.context.loop();
         return new Moment(loop.clockId(), Math.min(clockNs, loop.nanoTime()));
     }

@@ -42,13 +42,30 @@ final class ShardSubscription {
         shard.fresh.await(reader, freshPosition -> readLog(log, started -> started.startWithSnapshot(freshPosition)));
     }
 
-    /** With no cursor, it starts from now. */
-    void start(@Nullable Cursor cursor) {
+    void findNow(Runnable whenPlaced) {
+        if (whole.logOf(shard) == null) {
+            shard.streams.expect(reader);
+        }
+        shard.cursors.starts.begin(reader, false, whenPlaced);
+    }
+
+    /** After {@link #findNow}. If that has found no fresh position, now is this moment. */
+    void startFromNow() {
         FeedLog log = whole.logOf(shard);
-        long position = cursor == null ? shard.streams.now().position() : cursor.position();
-        if (log != null
-                && log.reaches(position)
-                && (cursor == null || (cursor.era() == shard.era() && cursor.seen() <= log.position()))) {
+        long position = reader.place().position();
+        if (reader.start == null && log != null && log.reaches(position)) {
+            leaveReplicas();
+            readLog(log, started -> started.startAfter(position));
+        } else {
+            shard.cursors.starts.placeAt(reader, session.start.momentAt(Long.MAX_VALUE));
+            shard.cursors.admit(reader, null);
+        }
+    }
+
+    void startAfter(Cursor cursor) {
+        FeedLog log = whole.logOf(shard);
+        long position = cursor.position();
+        if (log != null && log.reaches(position) && cursor.era() == shard.era() && cursor.seen() <= log.position()) {
             readLog(log, started -> started.startAfter(position));
         } else {
             readReplicas(cursor);
@@ -59,6 +76,10 @@ final class ShardSubscription {
         reader = Reader.ofFeed(session, shard.index, null, cursor);
         reader.wantsOnlyTrades = true;
         shard.cursors.admit(reader, cursor);
+    }
+
+    Reader reader() {
+        return reader;
     }
 
     long position() {
@@ -106,7 +127,7 @@ final class ShardSubscription {
         whole.serve(shard, fromLog);
     }
 
-    private void readReplicas(@Nullable Cursor cursor) {
+    private void readReplicas(Cursor cursor) {
         reader = Reader.ofFeed(session, shard.index, instruments, cursor);
         shard.cursors.admit(reader, cursor);
     }

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Places the reports of sessions that have no cursor for a shard: at a fresh position, or else where the shard stood at a
- * moment. Either is proven not to be late, and lies before anything that the connection itself has sent.
+ * Places the reports and feeds that have no cursor for a shard: at a fresh position, or else where the shard stood at a
+ * moment. Either is proven not to be late, and lies before anything that the connection itself has sent since it asked.
  */
 public final class Starts {
     private enum Source {
@@ -23,11 +23,17 @@ public final class Starts {
 
     /** A start that is still to be found. */
     static final class Start {
+        private final Runnable whenPlaced;
+        /** Requests with a later turn were sent behind the one for this start. */
+        private final long turn;
+
         private Source source;
         /** The reports after this position are owed. */
         private long latest = Long.MAX_VALUE;
 
-        private Start(Source source) {
+        private Start(Source source, long turn, Runnable whenPlaced) {
+            this.turn = turn;
+            this.whenPlaced = whenPlaced;
             this.source = source;
         }
     }
@@ -45,10 +51,10 @@ public final class Starts {
         past = new PastPositions(context, shard, (reader, position) -> onFound(reader, Source.MOMENT, position));
     }
 
-    /** Call it as the session opens. */
-    void begin(Reader reader, boolean isDeferred) {
-        shard.streams.expect(reader);
-        reader.start = new Start(isDeferred ? Source.DEFERRED : Source.FRESH_POSITION);
+    void begin(Reader reader, boolean isDeferred, Runnable whenPlaced) {
+        reader.doubted = true;
+        reader.start = new Start(
+                isDeferred ? Source.DEFERRED : Source.FRESH_POSITION, shard.sessionOrderQueue.nextTurn(), whenPlaced);
         reader.place = Place.after(0);
         if (!isDeferred) {
             shard.fresh.await(reader, position -> onFound(reader, Source.FRESH_POSITION, position));
@@ -91,10 +97,24 @@ public final class Starts {
                 shard.era(), isExact ? position : reader.place().position(), isExact, past.seenBy(now));
     }
 
-    /** The live stream shows something that the reader's own connection sent. What came before it is fresh too. */
-    public void onOwnRequest(Reader reader, long position) {
+    /** Whether a session's reports or feed have yet to be placed on this shard. */
+    public boolean areAwaitedBy(Session session) {
+        Reader feed = session.feed(shard.index);
+        return session.reports(shard.index).start != null || (feed != null && feed.start != null);
+    }
+
+    /** The live stream shows something that the session's own connection sent. What came before it is fresh too. */
+    public void onOwnRequest(Session session, long turn, long position) {
+        placeBefore(session.reports(shard.index), turn, position);
+        Reader feed = session.feed(shard.index);
+        if (feed != null) {
+            placeBefore(feed, turn, position);
+        }
+    }
+
+    private void placeBefore(Reader reader, long turn, long position) {
         Start start = reader.start;
-        if (start != null) {
+        if (start != null && turn > start.turn) {
             start.latest = Math.min(start.latest, position - 1);
             if (start.source == Source.FRESH_POSITION) {
                 place(reader, start);
@@ -133,6 +153,6 @@ public final class Starts {
         reader.start = null;
         reader.place = reader.place().orLater(Place.after(start.latest));
         onPlaced.accept(reader);
-        reader.session.start.onShardPlaced();
+        start.whenPlaced.run();
     }
 }

@@ -20,6 +20,8 @@ public final class Subscription {
 
     public final long request;
 
+    private final Session session;
+    private final HeldStarts heldStarts;
     private final FeedRounds rounds;
     /** The node's own reading fills its logs, or must not trail them. */
     private final boolean isNodesOwn;
@@ -28,10 +30,16 @@ public final class Subscription {
     private final List<ShardSubscription> parts = new ArrayList<>();
     private final FeedRounds.Subscriber subscriber;
     private final List<SnapshotView> views = new ArrayList<>();
+    /** What starts each shard, once the client has been told that it is subscribed. */
+    private final List<Runnable> heldBack = new ArrayList<>();
+
+    private int unplacedShards;
     private int ticks;
 
     private Subscription(GatewayCore core, Session session, long request) {
         this.request = request;
+        this.session = session;
+        heldStarts = core.heldStarts;
         rounds = core.feeds;
         isNodesOwn = session.login.equals(Login.PUBLIC);
         subscriber = new FeedRounds.Subscriber(core.shards.length);
@@ -53,11 +61,20 @@ public final class Subscription {
                     .toArray();
             ShardSubscription part = whole.add(session, shard, instruments.length == 0 ? null : chosen);
             Cursor cursor = Cursor.find(cursors, shard.index);
-            if (snapshot && cursor == null) {
-                part.startWithSnapshot();
+            if (cursor != null) {
+                whole.heldBack.add(() -> part.startAfter(cursor));
+            } else if (snapshot) {
+                whole.heldBack.add(part::startWithSnapshot);
             } else {
-                part.start(cursor);
+                whole.heldBack.add(part::startFromNow);
+                whole.unplacedShards++;
+                part.findNow(whole::onShardPlaced);
             }
+        }
+        if (whole.unplacedShards == 0) {
+            whole.endHold();
+        } else {
+            core.heldStarts.add(whole::endHold);
         }
         return whole;
     }
@@ -73,6 +90,11 @@ public final class Subscription {
         return part == null ? Session.NO_POSITION : part.position();
     }
 
+    public @Nullable Reader reader(int shard) {
+        ShardSubscription part = byShard.get(shard);
+        return part == null ? null : part.reader();
+    }
+
     public void tick() {
         parts.forEach(ShardSubscription::moveToLogIfPossible);
         if (++ticks % TICKS_PER_HEARTBEAT == 0) {
@@ -81,6 +103,7 @@ public final class Subscription {
     }
 
     public void end() {
+        answer();
         parts.forEach(ShardSubscription::end);
         rounds.countSubscriptions(isNodesOwn ? 0 : -1);
     }
@@ -99,6 +122,28 @@ public final class Subscription {
         views.add(view);
         view.start();
         return view;
+    }
+
+    private void onShardPlaced() {
+        if (--unplacedShards == 0) {
+            heldStarts.onPlaced(this::endHold);
+        }
+    }
+
+    private void endHold() {
+        List<Runnable> starts = List.copyOf(heldBack);
+        answer();
+        if (session.isOpen()) {
+            starts.forEach(Runnable::run);
+        }
+    }
+
+    private void answer() {
+        boolean isOwed = !heldBack.isEmpty() && session.isOpen();
+        heldBack.clear();
+        if (isOwed) {
+            session.client.onSubscribed(request);
+        }
     }
 
     private ShardSubscription add(Session session, Shard shard, int @Nullable [] instruments) {
