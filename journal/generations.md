@@ -87,6 +87,21 @@ Naming everybody all the time had healed every lost guard by itself. Now the pri
 Of two connections that want different periods, the later one's stays. They used to replace each other's, 20 to 50 times a second.
 A client's silence is looked at only when it could first be too long, so about once a second.
 
+## Dates of guards
+
+A session's guard is decided by a request, by a connection's order, or by running out. The primary keeps the time of the last of these (`GuardDates`). A presence says when its connection asked, and when that was last heard from.
+
+| the connection that asked | its period counts if |
+| --- | --- |
+| has closed or fallen silent | It asked after the last decision, and no higher generation has acted. |
+| is open, and the guard is off | It passes the fence. |
+| is open, and another period is in force | It has also been heard from since that decision. |
+
+The link's round trips convert a gateway's times, so two decisions within half the difference of its two directions can change places. Across a takeover, the two primaries' agreed clocks add their difference.
+
+For the next primary, the matcher keeps the date in the session's record. It takes the stamp of each disconnect and new order, so only a request needs an entry. The journal doesn't say which orders came over HTTP,
+so after a takeover those too outdate a late request, and the orders stay. Journaling a date with each connection's first order would spare that, but cancel the later orders of a connection that was open all along.
+
 ## Fences only where they matter
 
 Since the primary knows who has a session, it tells only them. An arrival has its logon's time, and is told the last fence if that may be later. A closed session stays a member for 2 s, for its mass cancels.

@@ -6,8 +6,8 @@
 
 **Cause.** The gateway sent the [owed guard](option-at-logon-never-armed.md) again before its stream had shown the disconnect.
 
-**Fix.** A request whose connection has left waits until the stream has caught up with the primary.
+**Fix.** At first the request waited for the stream. Now the primary ignores one that is [older than the disconnect](owed-guard-still-shortens-grace.md).
 
-**Cost.** That wait.
+**Cost.** See that page.
 
 **Test.** `OwedGuardTest.aGuardThatHasRunOutIsNotArmedAgain`.

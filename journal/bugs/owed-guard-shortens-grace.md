@@ -6,8 +6,8 @@
 
 **Cause.** Only a successor's action ended the debt, and not its guard.
 
-**Fix.** Any guard of that session in the stream ends it.
+**Fix.** At first any guard of that session in the stream ended it. That [was not enough](owed-guard-still-shortens-grace.md), and the primary now compares dates.
 
-**Cost.** None.
+**Cost.** See that page.
 
 **Test.** `OwedGuardTest.orHasAskedForALongerGrace`.

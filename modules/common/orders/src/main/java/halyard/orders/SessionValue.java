@@ -1,5 +1,6 @@
 package halyard.orders;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,9 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         /** Its version is the greatest {@link Generation} that has acted, and its text any {@link #startMicros}. */
         GENERATION,
         /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
-        RANK
+        RANK,
+        /** Its version becomes {@link SessionRecord#guardMicros}, and the value itself is not kept. */
+        GUARD_DATE
     }
 
     private static final int MAX_TEXT_LENGTH =
@@ -53,11 +56,31 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         return new SessionValue(session, Slot.RANK, least, "");
     }
 
+    public static SessionValue guardDate(int session, long micros) {
+        return new SessionValue(session, Slot.GUARD_DATE, Math.max(1, micros), "");
+    }
+
+    /** The {@link Slot#GUARD_DATE}s that a control with that stamp stands for. */
+    public static List<SessionValue> guardDatesIn(Control control, long timeMicros) {
+        if (control instanceof Control.Disconnect gone) {
+            return gone.sessions().stream()
+                    .filter(session -> session > 0 && SessionKey.number(session) != 0)
+                    .map(session -> guardDate(session, timeMicros))
+                    .toList();
+        }
+        return control instanceof Control.SetSessionValues set
+                ? set.values().stream()
+                        .filter(value -> value.slot == Slot.GUARD_DATE)
+                        .toList()
+                : List.of();
+    }
+
     /** What it puts in place of that version of its slot, or null if that stays. Generations may skip numbers. */
     public @Nullable SessionValue after(long lastVersion) {
         return switch (slot) {
             case RANK -> rank(session, Math.max(version, lastVersion + 1));
             case GENERATION -> version > lastVersion ? this : null;
+            case GUARD_DATE -> null;
             default -> version == lastVersion + 1 ? this : null;
         };
     }

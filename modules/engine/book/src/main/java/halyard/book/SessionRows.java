@@ -22,18 +22,28 @@ public final class SessionRows {
         ORDERS,
         REPORT_NUMBER,
         REPORT_POSITION,
-        /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
-        STAMP,
         /** See {@link SessionBytes}. */
         BYTES,
         GENERATION,
         PROGRAM_START,
-        RANK
+        GUARD_DATE,
+        /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
+        STAMP,
+        RANK;
+
+        /** The last two have 32 bits and no sign, so that a row fits a cache line. */
+        private boolean isNarrow() {
+            return this == STAMP || this == RANK;
+        }
+
+        private int offset() {
+            return ordinal() * Long.BYTES - (this == RANK ? Integer.BYTES : 0);
+        }
     }
 
     public static final int END = -1;
 
-    private static final int ROW_BYTES = Column.values().length * Long.BYTES;
+    private static final int ROW_BYTES = Column.RANK.offset() + Integer.BYTES;
     private static final int BLOCK_ROWS = 256;
     private static final int BLOCK_BYTES = BLOCK_ROWS * ROW_BYTES;
     private static final long[] NO_BLOCKS = new long[(SessionKey.MAX_NUMBER + 1) / BLOCK_ROWS];
@@ -51,14 +61,25 @@ public final class SessionRows {
 
     public long get(int session, Column column) {
         long block = blockOf(session);
-        long value = block == 0 ? 0 : UnsafeApi.getLongVolatile(null, placeIn(block, session, column));
+        if (block == 0) {
+            return 0;
+        }
+        long place = placeIn(block, session, column);
+        long value = column.isNarrow()
+                ? Integer.toUnsignedLong(UnsafeApi.getIntVolatile(null, place))
+                : UnsafeApi.getLongVolatile(null, place);
         Reference.reachabilityFence(this);
         return value;
     }
 
     public void set(int session, Column column, long value) {
         long block = blockOf(session);
-        UnsafeApi.putLongRelease(null, placeIn(block != 0 ? block : addBlock(session), session, column), value);
+        long place = placeIn(block != 0 ? block : addBlock(session), session, column);
+        if (column.isNarrow()) {
+            UnsafeApi.putIntRelease(null, place, (int) value);
+        } else {
+            UnsafeApi.putLongRelease(null, place, value);
+        }
         Reference.reachabilityFence(this);
     }
 
@@ -80,9 +101,7 @@ public final class SessionRows {
     }
 
     private static long placeIn(long block, int session, Column column) {
-        return block
-                + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES
-                + (long) column.ordinal() * Long.BYTES;
+        return block + (long) (SessionKey.number(session) % BLOCK_ROWS) * ROW_BYTES + column.offset();
     }
 
     private long addBlock(int session) {

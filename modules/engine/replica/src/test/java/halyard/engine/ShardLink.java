@@ -300,6 +300,13 @@ public final class ShardLink implements LinkHandler {
                 .limit());
     }
 
+    void sendFrame(byte[] bytes) {
+        send(frame -> {
+            frame.putBytes(0, bytes);
+            return bytes.length;
+        });
+    }
+
     /** Asks for cancel-on-disconnect. */
     void arm(int session, int graceMs) {
         var entry = new PresenceEntry(session, PresenceEntry.Kind.ARMS, graceMs, 1, 0, ProgramStart.UNKNOWN);
@@ -308,6 +315,7 @@ public final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .fencesSeen(0)
                 .startsAnew(Bool.YES)
+                .asOfNs(PresenceEncoder.asOfNsNullValue())
                 .putChanges(bytes, 0, bytes.length)
                 .limit());
     }

@@ -8,6 +8,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.EncodedLists;
+import halyard.orders.FeatureLevel;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
@@ -118,6 +119,11 @@ final class ScriptedReplica implements Duty {
     boolean isAlone;
     /** What its status says. */
     boolean lacksIndex;
+
+    final List<PresenceEntry> presenceLog = new ArrayList<>();
+
+    /** What its frames' headers say that it knows. */
+    int featureLevel = FeatureLevel.CURRENT;
 
     boolean givesUpLookups;
 
@@ -293,12 +299,15 @@ final class ScriptedReplica implements Duty {
                 case PingDecoder.TEMPLATE_ID ->
                     onPing(new PingDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case PresenceDecoder.TEMPLATE_ID -> {
-                    var message = new PresenceDecoder().wrapAndApplyHeader(frame, 0, in);
+                    // By the header's length, as every release does.
                     EncodedLists.readAll(
-                                    bytesAt(frame, message.limit()),
+                                    bytesAt(frame, in.encodedLength() + in.blockLength()),
                                     PresenceEntry.MAX_IN_A_MESSAGE,
                                     PresenceEntry::read)
-                            .forEach(change -> presence.put(change.session(), change));
+                            .forEach(change -> {
+                                presence.put(change.session(), change);
+                                presenceLog.add(change);
+                            });
                 }
                 case QuerySessionsDecoder.TEMPLATE_ID -> {
                     sessionQueries++;
@@ -635,6 +644,7 @@ final class ScriptedReplica implements Duty {
 
         private void send(ToIntFunction<MutableDirectBuffer> encoder) {
             int length = encoder.applyAsInt(scratch);
+            out.wrap(scratch, 0).version(featureLevel);
             link.claim(length).putBytes(0, scratch, 0, length);
             link.commit(length);
         }

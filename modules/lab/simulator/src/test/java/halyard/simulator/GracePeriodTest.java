@@ -112,8 +112,8 @@ final class GracePeriodTest extends PlainScenario {
         pauseSouth(900);
         run(500);
 
-        // The disconnect, its sweep's end and the new guard.
-        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(armedAt + 3);
+        // The disconnect, its sweep's end, the new guard and its date.
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(armedAt + 4);
     }
 
     @Test

@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -57,7 +56,6 @@ final class OwedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("older-guard-drops-newer")
     void aLaterShorterGraceReplacesOneFromEarlierInTheCut() {
         logOnWithOrder(Site.NORTH).close();
         run(500);
@@ -74,7 +72,6 @@ final class OwedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("owed-guard-still-shortens-grace")
     void aSuccessorKeepsAGraceThatTheSessionAlreadyHad() {
         leaveWithGrace(logOnWithOrder(Site.NORTH), 60_000);
         PlainClient left = logOn(Site.WEST);

@@ -93,7 +93,7 @@ public final class BatchMatcher {
         int end = batch + length;
         for (int at = batch + Batch.entriesStart(buffer, batch); at < end; ) {
             if (matchedOfGroup < groupSize) {
-                at = matchGroup(state, end);
+                at = matchGroup(state, end, Batch.timeMicros(buffer, batch));
             } else if (Control.isNext(entries.wrap(buffer, at, end - at))) {
                 state.position++;
                 writer.begin(state.position);
@@ -131,11 +131,14 @@ public final class BatchMatcher {
     }
 
     /** Matches the group's actions that are in this batch, and returns their end. */
-    private int matchGroup(MatchedState state, int batchEnd) {
+    private int matchGroup(MatchedState state, int batchEnd, long timeMicros) {
         int first = matchedOfGroup;
         int next = first;
         for (; next < groupSize && starts[next] < batchEnd; next++) {
             writer.beginAction(state.position + 1 + next - first, starts[next], ends[next]);
+            if (group[next].entersAnOrder() && state.featureLevel() >= FeatureLevel.SESSION_HOLDERS) {
+                state.sessions.dateGuard(group[next].session, timeMicros);
+            }
             state.books.apply(group[next], result, writer);
         }
         state.position += next - first;

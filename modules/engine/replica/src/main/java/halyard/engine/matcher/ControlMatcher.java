@@ -17,6 +17,7 @@ import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,11 @@ final class ControlMatcher {
 
     /** The state's position must already be the control's. */
     void apply(Control control, MatchedState state, int epoch, long timeMicros) {
+        if (state.featureLevel() >= FeatureLevel.SESSION_HOLDERS) {
+            for (SessionValue date : SessionValue.guardDatesIn(control, timeMicros)) {
+                state.sessions.dateGuard(date.session(), date.version());
+            }
+        }
         if (control instanceof Control.CancelOrder step) {
             cancel(step, state);
         } else if (control instanceof Control.EndSweep end) {

@@ -41,7 +41,14 @@ public final class SessionRecords {
                 rows.get(session, Column.REPORT_NUMBER),
                 rows.get(session, Column.REPORT_POSITION),
                 hasNotes,
-                List.copyOf(valuesOf(session).values()));
+                List.copyOf(valuesOf(session).values()),
+                rows.get(session, Column.GUARD_DATE),
+                false);
+    }
+
+    public void dateGuard(int session, long micros) {
+        beforeChange(session);
+        rows.set(session, Column.GUARD_DATE, micros);
     }
 
     public long nextReportNumber(int session, long position) {
@@ -87,6 +94,7 @@ public final class SessionRecords {
         rows.set(session, Column.REPORT_NUMBER, record.reportNumber());
         raiseLastReport(session, record.lastReportPosition());
         raiseLastReport(firmOf(session), record.lastReportPosition());
+        rows.set(session, Column.GUARD_DATE, record.guardMicros());
         record.values().forEach(this::restore);
     }
 

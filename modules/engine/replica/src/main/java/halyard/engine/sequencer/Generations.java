@@ -102,9 +102,16 @@ final class Generations {
                 && tellIfPassed(member.lease.replies, member.session, member.program);
     }
 
+    boolean isPassed(int session, Program program) {
+        return program.generation() != Generation.NONE && rivalOf(session, program) != null;
+    }
+
+    private @Nullable RivalProgram rivalOf(int session, Program program) {
+        return program.generation() < of(session) ? higherRival(session, program) : laterRival(session, program);
+    }
+
     private boolean tellIfPassed(Replies to, int session, Program program) {
-        RivalProgram rival =
-                program.generation() < of(session) ? higherRival(session, program) : laterRival(session, program);
+        RivalProgram rival = rivalOf(session, program);
         if (rival != null) {
             to.laterGeneration(session, program.generation(), rival);
         }

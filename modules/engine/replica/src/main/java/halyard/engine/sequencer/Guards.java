@@ -51,10 +51,6 @@ final class Guards {
         this.members = members;
     }
 
-    boolean isEmpty() {
-        return watches.isEmpty();
-    }
-
     /** 0 if the session has no guard. */
     int graceOf(int session) {
         Watch watch = watches.get(session);
@@ -80,8 +76,12 @@ final class Guards {
         boolean leaves = member.isPresent() && graceMs == 0;
         member.graceMs = graceMs;
         if (leaves) {
-            onLeft(member.session, awakeAt(sinceNs));
+            wasPresentUntil(member.session, sinceNs);
         }
+    }
+
+    void wasPresentUntil(int session, long loopNs) {
+        onLeft(session, awakeAt(loopNs));
     }
 
     void renew(Lease lease, long nowNs) {

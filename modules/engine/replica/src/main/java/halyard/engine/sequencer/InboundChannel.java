@@ -11,7 +11,6 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl.PullQuotes;
-import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.TripLog;
@@ -212,12 +211,10 @@ final class InboundChannel {
 
     private void onPresence(PresenceDecoder presence, Request request, long nowNs) {
         List<PresenceEntry> changes =
-                EncodedLists.readAll(request.rest(), PresenceEntry.MAX_IN_A_MESSAGE, PresenceEntry::read).stream()
-                        .map(each -> knowsAccessOf.test(SessionKey.firm(each.session())) ? each : each.unarmed())
-                        .toList();
+                EncodedLists.readAll(request.rest(), PresenceEntry.MAX_IN_A_MESSAGE, PresenceEntry::read);
         if (presence.startsAnew() == Bool.YES) {
             desk.controls().leases().end(lease, nowNs);
         }
-        desk.controls().leases().renew(lease, changes, presence.fencesSeen(), presence.asOfNs(), nowNs);
+        desk.controls().leases().renew(lease, changes, knowsAccessOf, presence.fencesSeen(), presence.asOfNs(), nowNs);
     }
 }

@@ -11,6 +11,7 @@ import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
+import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
@@ -36,6 +37,7 @@ public final class Sequencer {
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Members members = new Members();
     private final Guards guards = new Guards(members);
+    private final GuardDates guardDates;
     private final Generations generations;
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
@@ -93,6 +95,7 @@ public final class Sequencer {
         tail = journal.newReader();
         inheritedNs = loop.nanoTime();
         generations = new Generations(members, replication.clock());
+        guardDates = new GuardDates(replication.clock());
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
@@ -117,6 +120,11 @@ public final class Sequencer {
 
     Guards guards() {
         return guards;
+    }
+
+    /** See {@link GuardDates}. */
+    long guardDecidedNs(int session) {
+        return guardDates.of(session);
     }
 
     SweepRoom sweepRoom() {
@@ -181,6 +189,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
+            guardDates.reset(room.census().sessions(), storesGuardDates(), inheritedNs);
             generations.reset(room.census().sessions(), loop.nanoTime());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
@@ -232,8 +241,10 @@ public final class Sequencer {
             return;
         }
         // The guard goes first, so that no order is ever final without it.
-        if (decidesGuard(attempt) && guards.graceOf(action.session) != attempt.graceMs) {
-            write(new Setting.Guard(action.session, attempt.graceMs), Action.MAX_ENCODED_LENGTH);
+        if (decidesGuard(attempt)) {
+            decideGuard(action.session, attempt.graceMs, clockNs);
+        } else if (action.entersAnOrder()) {
+            guardDates.keep(action.session);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
         if (replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS) {
@@ -245,6 +256,16 @@ public final class Sequencer {
         room.work().count(action);
         attemptsInBatch++;
         position++;
+    }
+
+    /** For a request that was made at {@code askedNs}. Needs {@link #hasRoom}. */
+    void appendGuard(int session, int graceMs, long askedNs) {
+        writesBegun++;
+        readClock();
+        decideGuard(session, graceMs, askedNs);
+        if (storesGuardDates()) {
+            write(guardDates.toJournal(session), Action.MAX_ENCODED_LENGTH);
+        }
     }
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
@@ -262,6 +283,9 @@ public final class Sequencer {
         makeRoomInBatch(maxLength);
         control.write(out);
         note(control, journal.end());
+        if (control instanceof Control.Disconnect gone) {
+            gone.sessions().forEach(session -> guardDates.raise(session, clockNs));
+        }
         return journal.end();
     }
 
@@ -303,10 +327,18 @@ public final class Sequencer {
     /** Only a new order switches it off. A cancel is not fenced, so it may be from a connection that has been left. */
     private boolean decidesGuard(Attempt attempt) {
         ActionKind kind = attempt.action.kind;
-        return !attempt.isShared
-                && (attempt.graceMs != 0
-                        ? kind != ActionKind.CANCEL
-                        : !guards.isEmpty() && attempt.action.entersAnOrder());
+        return !attempt.isShared && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : attempt.action.entersAnOrder());
+    }
+
+    private void decideGuard(int session, int graceMs, long decidedNs) {
+        guardDates.raise(session, decidedNs);
+        if (guards.graceOf(session) != graceMs) {
+            write(new Setting.Guard(session, graceMs), Action.MAX_ENCODED_LENGTH);
+        }
+    }
+
+    private boolean storesGuardDates() {
+        return room.census().featureLevel() >= FeatureLevel.SESSION_HOLDERS;
     }
 
     private void startBatch() {
@@ -367,19 +399,29 @@ public final class Sequencer {
             int start = Batch.entriesStart(tail.buffer(), at);
             inherited.wrap(tail.buffer(), at + start, length - start);
             while (inherited.hasMore()) {
-                if (Control.isNext(inherited)) {
-                    note(Control.read(inherited), idsKnownUpTo);
-                } else {
-                    inheritedAction.read(inherited);
-                    ids.add(inheritedAction);
-                    room.inherit(inheritedAction);
-                    position++;
-                }
+                inheritEntry(Batch.timeMicros(tail.buffer(), at));
             }
             idsKnownUpTo += length;
             unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
         }
         state = State.RENEWING_BANDS;
+    }
+
+    private void inheritEntry(long timeMicros) {
+        if (Control.isNext(inherited)) {
+            Control control = Control.read(inherited);
+            note(control, idsKnownUpTo);
+            SessionValue.guardDatesIn(control, timeMicros)
+                    .forEach(date -> guardDates.inherit(date.session(), date.version()));
+            return;
+        }
+        inheritedAction.read(inherited);
+        ids.add(inheritedAction);
+        room.inherit(inheritedAction);
+        if (inheritedAction.entersAnOrder()) {
+            guardDates.inherit(inheritedAction.session, timeMicros);
+        }
+        position++;
     }
 
     private void renewBands() {

@@ -33,13 +33,15 @@ final class TransitClock {
      * What this clock showed at a time on the sender's, if the quickest trips each way took equally long. It is {@link
      * Long#MIN_VALUE} until there has been a sound round trip.
      */
-    long timeAt(long senderNs) {
+    long likelyAt(long senderNs) {
         long roundTripNs = quickest - least;
-        if (leastAtNs < 0 || roundTripNs > LONGEST_TRIP_NS) {
-            return Long.MIN_VALUE;
-        }
-        long ownNs = senderNs + least + roundTripNs / 2;
-        return ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
+        return leastAtNs < 0 || roundTripNs > LONGEST_TRIP_NS ? Long.MIN_VALUE : senderNs + least + roundTripNs / 2;
+    }
+
+    /** The same, less what the clocks may have drifted. */
+    long timeAt(long senderNs) {
+        long ownNs = likelyAt(senderNs);
+        return ownNs == Long.MIN_VALUE ? ownNs : ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
     }
 
     /** The most that the sender's clock showed at a time on this one, or {@link Long#MAX_VALUE}. */

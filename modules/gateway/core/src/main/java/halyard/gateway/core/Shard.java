@@ -15,7 +15,6 @@ import halyard.gateway.core.orders.SessionOrderQueue;
 import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.SessionRecords;
-import halyard.gateway.core.session.OwedGuards;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.ShardLease;
 import halyard.gateway.core.streams.CursorCheck;
@@ -27,7 +26,6 @@ import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaListener;
 import halyard.gateway.core.uplink.Replicas;
-import halyard.orders.Control;
 import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
@@ -51,7 +49,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final SessionRecords records;
     public final SessionOrderQueue sessionOrderQueue;
     public final ConnectionFence connectionFence;
-    public final OwedGuards owedGuards;
     public final ShardLease lease;
     public final Router router;
     public final Lookups lookups;
@@ -94,8 +91,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue(eventFilter);
         connectionFence = new ConnectionFence(context, this, sessions);
-        owedGuards = new OwedGuards(context.clock(), eventFilter);
-        lease = new ShardLease(context, replicas, connectionFence, owedGuards);
+        lease = new ShardLease(context, connectionFence);
         var dispatch = new Dispatch(context, this);
         router = new Router(context, this, dispatch, sessions);
         acks = new Acks(context, this, dispatch, sessions);
@@ -293,11 +289,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     @Override
     public void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.kind == EventKind.CONTROL) {
-            if (event.control instanceof Control.Disconnect gone) {
-                gone.sessions().forEach(owedGuards::onSettled);
-            } else if (event.control instanceof Setting.Guard guard && guard.graceMs() != 0) {
-                owedGuards.onSettled(guard.session());
-            }
             massCancels.onEvent(event);
             onControl.accept(this, event);
             return;

@@ -108,7 +108,6 @@ public final class Acks {
         if (session != null) {
             connectionFence.onForeignAction(session);
         }
-        connectionFence.onActionBehindGuard(action.session);
         if (sessionOrderQueue.hasMassCancel(action.session) && !table.hasAttemptsAt(action, 1)) {
             sessionOrderQueue.forEachMassCanceller(action.session, connectionFence::onForeignAction);
         }

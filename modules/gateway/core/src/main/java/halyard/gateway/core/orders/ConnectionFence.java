@@ -3,7 +3,6 @@ package halyard.gateway.core.orders;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.LivenessProof;
-import halyard.gateway.core.session.OwedGuards;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.Generation;
@@ -84,11 +83,6 @@ public final class ConnectionFence {
             context.loop().wake(); // Another poll shows that input which comes next came after this.
         }
         shard.sessionOrderQueue.forEachMassCanceller(key, each -> tell(each, hasGeneration, raisedNs));
-
-        OwedGuards.Guard owed = shard.owedGuards.of(key);
-        if (owed != null && owed.request != null && (!hasGeneration || owed.request.generation() == Generation.NONE)) {
-            tell(owed.livenessProof, owed.news, raisedNs);
-        }
     }
 
     public void onLaterGeneration(int key, long passed, RivalProgram rival) {
@@ -104,14 +98,6 @@ public final class ConnectionFence {
         News news = newsOf(session);
         news.actedNs = context.loop().nanoTime();
         news.isPassed = true;
-    }
-
-    /** The same for a connection that has left only a request for cancel-on-disconnect. */
-    void onActionBehindGuard(int key) {
-        OwedGuards.Guard owed = shard.owedGuards.of(key);
-        if (owed != null) {
-            owed.news.actedNs = context.loop().nanoTime();
-        }
     }
 
     /** The same for the start of a mass cancel. */
@@ -147,7 +133,6 @@ public final class ConnectionFence {
     /** What an attempt carries to have the connection announced, or 0 if there is no need. */
     long announcementOf(Session session, ReplicaLink primary) {
         shard.lease.sendChanges(primary); // The primary must know whom to tell, and whom to refuse.
-        shard.owedGuards.onAttempt(session);
         if (!isFenced(session)) {
             return 0;
         }
@@ -168,10 +153,8 @@ public final class ConnectionFence {
         if (session.generations.isPassedOn(shard.index)) {
             return Verdict.REFUSE;
         }
-        return judge(session.livenessProof, newsOf(session), primary);
-    }
-
-    public Verdict judge(LivenessProof livenessProof, News news, ReplicaLink primary) {
+        LivenessProof livenessProof = session.livenessProof;
+        News news = newsOf(session);
         if (livenessProof.provenNs() <= news.toldNs) {
             return livenessProof.latestNs() > news.toldNs ? Verdict.WAIT : Verdict.REFUSE;
         }
@@ -222,11 +205,8 @@ public final class ConnectionFence {
         if (rivalHasGeneration && session.generations.own() != Generation.NONE) {
             return;
         }
-        tell(session.livenessProof, newsOf(session), raisedNs);
-    }
-
-    private static void tell(LivenessProof livenessProof, News news, long raisedNs) {
-        if (raisedNs > Math.max(news.toldNs, livenessProof.openedNs)) {
+        News news = newsOf(session);
+        if (raisedNs > Math.max(news.toldNs, session.livenessProof.openedNs)) {
             news.hasRival = true;
             news.isPassed = true;
         }
@@ -234,7 +214,7 @@ public final class ConnectionFence {
         news.fencedNs = Math.max(news.fencedNs, raisedNs);
     }
 
-    public News newsOf(Session session) {
+    private News newsOf(Session session) {
         News news = session.rivals[shard.index];
         if (news == null) {
             news = new News();

@@ -2,8 +2,6 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.directory.SessionAccess;
-import halyard.gateway.core.orders.ConnectionFence;
-import halyard.gateway.core.uplink.EventFilter;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -11,28 +9,26 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The requests for cancel-on-disconnect that one shard may have yet to journal. They outlive their connections. */
-public final class OwedGuards {
+final class OwedGuards {
     /** By then a primary has refused what it was sent, or has dropped a link that it doesn't hear, or has been replaced. */
     private static final long SETTLED_NS = 2_000_000_000L;
 
     private static final long UNSENT = Long.MAX_VALUE;
 
     /** A session's latest request. It holds no {@link Session}, which would keep the connection's buffers. */
-    public static final class Guard {
-        public final LivenessProof livenessProof;
-        public final ConnectionFence.News news;
+    static final class Guard {
         final SessionAccess access;
+        private final LivenessProof livenessProof;
 
         /** What to tell the primary, while its connection's own presence doesn't. */
-        public @Nullable PresenceEntry request;
+        @Nullable
+        PresenceEntry request;
 
-        long leftNs;
         private long sentNs = UNSENT;
 
-        Guard(LivenessProof livenessProof, SessionAccess access, ConnectionFence.News news) {
-            this.access = access;
-            this.livenessProof = livenessProof;
-            this.news = news;
+        private Guard(Session session) {
+            access = session.access;
+            livenessProof = session.livenessProof;
         }
 
         boolean isOf(Session session) {
@@ -41,46 +37,25 @@ public final class OwedGuards {
     }
 
     private final AwakeClock clock;
-    private final EventFilter eventFilter;
     private final Int2ObjectHashMap<Guard> bySession = new Int2ObjectHashMap<>();
 
     private long lookedNs;
 
-    public OwedGuards(AwakeClock clock, EventFilter eventFilter) {
+    OwedGuards(AwakeClock clock) {
         this.clock = clock;
-        this.eventFilter = eventFilter;
     }
 
-    void add(int session, Guard guard) {
-        if (bySession.put(session, guard) == null) {
-            eventFilter.add(new int[] {session}); // The stream must show whether the session goes on elsewhere.
-        }
+    void add(Session session) {
+        bySession.put(session.key, new Guard(session));
     }
 
-    public @Nullable Guard of(int session) {
-        return bySession.isEmpty() ? null : bySession.get(session);
+    @Nullable
+    Guard of(int session) {
+        return bySession.get(session);
     }
 
-    public void drop(int session) {
-        if (bySession.remove(session) != null) {
-            eventFilter.release(session);
-        }
-    }
-
-    /** An earlier connection's request must not follow this one's attempt. */
-    public void onAttempt(Session session) {
-        Guard guard = of(session.key);
-        if (guard != null && !guard.isOf(session)) {
-            drop(session.key);
-        }
-    }
-
-    /** The session has a guard, or its orders are cancelled. To send a left request again would undo what came later. */
-    public void onSettled(int session) {
-        Guard guard = of(session);
-        if (guard != null && guard.request != null) {
-            drop(session);
-        }
+    void drop(int session) {
+        bySession.remove(session);
     }
 
     void onSent(int session) {

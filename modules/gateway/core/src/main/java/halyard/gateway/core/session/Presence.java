@@ -26,7 +26,10 @@ public final class Presence {
         /** 0 unless it is open, responsive, and has asked for cancel-on-disconnect. */
         int graceMs;
 
-        /** When that last became 0, on the loop's clock. */
+        /** When it asked for that, on the loop's clock. */
+        long askedNs;
+
+        /** When the period last became 0. */
         long leftNs = Long.MAX_VALUE;
 
         private boolean isWatched;
@@ -62,6 +65,7 @@ public final class Presence {
     void onGrace(Session session) {
         Entry entry = findOrAdd(session);
         if (entry.graceMs != session.graceMs) {
+            entry.askedNs = session.nowLessPauseNs();
             for (Shard shard : shards) {
                 shard.lease.oweGuard(session);
             }
@@ -122,7 +126,7 @@ public final class Presence {
     private void setGrace(Entry entry, int graceMs) {
         if (entry.graceMs != graceMs) {
             entry.graceMs = graceMs;
-            entry.leftNs = graceMs == 0 ? entry.session.leftNs() : Long.MAX_VALUE;
+            entry.leftNs = graceMs == 0 ? entry.session.nowLessPauseNs() : Long.MAX_VALUE;
             announce(entry);
         }
     }

@@ -120,8 +120,8 @@ public final class Session {
         }
     }
 
-    /** For one that has just been found closed or silent: since when it is away. A pause of this gateway may have hidden that. */
-    long leftNs() {
+    /** Dates a request, a close or a silence that has just been noticed. A pause of this gateway may have hidden it. */
+    long nowLessPauseNs() {
         long nowNs = core.context.loop().nanoTime();
         return open || core.hasJustPaused()
                 ? nowNs - core.context.clock().longPauseAfter(livenessProof.lastNs(), nowNs)

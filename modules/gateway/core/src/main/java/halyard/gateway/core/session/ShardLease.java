@@ -3,7 +3,7 @@ package halyard.gateway.core.session;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.uplink.ReplicaLink;
-import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.FeatureLevel;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,6 @@ public final class ShardLease {
     private static final long RENEWAL_NS = 40_000_000;
 
     private final Context context;
-    private final Replicas replicas;
     private final OwedGuards owedGuards;
 
     private final ConnectionFence connectionFence;
@@ -37,17 +36,14 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(Context context, Replicas replicas, ConnectionFence connectionFence, OwedGuards owedGuards) {
-        this.replicas = replicas;
+    public ShardLease(Context context, ConnectionFence connectionFence) {
         this.context = context;
-        this.owedGuards = owedGuards;
         this.connectionFence = connectionFence;
+        owedGuards = new OwedGuards(context.clock());
     }
 
     void oweGuard(Session session) {
-        owedGuards.add(
-                session.key,
-                new OwedGuards.Guard(session.livenessProof, session.access, connectionFence.newsOf(session)));
+        owedGuards.add(session);
     }
 
     void put(Presence.Entry entry) {
@@ -57,8 +53,7 @@ public final class ShardLease {
 
         OwedGuards.Guard owed = owedGuards.of(session.key);
         if (owed != null && owed.isOf(session)) {
-            owed.request = entry.graceMs == 0 ? describe(entry, PresenceEntry.Kind.ARMS, session.graceMs) : null;
-            owed.leftNs = entry.leftNs;
+            owed.request = entry.graceMs == 0 ? describe(entry, PresenceEntry.Kind.ASKED, session.graceMs, true) : null;
             if (owed.request != null && !session.hasItsNumber()) {
                 owedGuards.drop(session.key);
             }
@@ -150,25 +145,16 @@ public final class ShardLease {
 
     private long leftNs(int session) {
         Presence.Entry entry = entries.get(session);
-        if (entry != null) {
-            return entry.leftNs;
-        }
-        OwedGuards.Guard owed = owedGuards.of(session);
-        return owed == null ? Long.MAX_VALUE : owed.leftNs;
+        return entry == null ? Long.MAX_VALUE : entry.leftNs;
     }
 
     private void addChanges(int session, ReplicaLink primary, List<PresenceEntry> changes) {
         OwedGuards.Guard owed = owedGuards.of(session);
         if (owed != null && owed.request != null) {
-            ConnectionFence.Verdict verdict = connectionFence.judge(owed.livenessProof, owed.news, primary);
-            if (owed.access.hasEnded()) {
-                owedGuards.drop(session);
-            } else if (verdict == ConnectionFence.Verdict.GO && replicas.isCurrent()) {
-                add(owed.request, changes);
-            } else if (verdict == ConnectionFence.Verdict.REFUSE && owed.livenessProof.hasEnded()) {
+            if (owed.access.hasEnded() || !takesDates(primary)) {
                 owedGuards.drop(session);
             } else {
-                unguarded.addInt(session);
+                add(owed.request, changes);
             }
         }
         add(describe(session, primary), changes);
@@ -176,7 +162,7 @@ public final class ShardLease {
 
     private void add(PresenceEntry change, List<PresenceEntry> changes) {
         changes.add(change);
-        if (change.kind() == PresenceEntry.Kind.ARMS) {
+        if (change.kind() == PresenceEntry.Kind.ARMS || change.kind() == PresenceEntry.Kind.ASKED) {
             owedGuards.onSent(change.session());
         }
     }
@@ -193,16 +179,27 @@ public final class ShardLease {
         boolean arms = entry.graceMs != 0
                 && entry.session.hasItsNumber()
                 && connectionFence.judge(entry.session, primary) == ConnectionFence.Verdict.GO;
-        return describe(entry, arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE, entry.graceMs);
+        return describe(
+                entry,
+                arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
+                entry.graceMs,
+                entry.graceMs != 0 && takesDates(primary));
     }
 
-    private static PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs) {
+    private static boolean takesDates(ReplicaLink primary) {
+        return primary.requests.replicaKnows(FeatureLevel.SESSION_HOLDERS);
+    }
+
+    private static PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs, boolean isDated) {
+        long heardNs = Math.max(
+                entry.askedNs, kind == PresenceEntry.Kind.ASKED ? entry.leftNs : entry.session.livenessProof.lastNs());
         return new PresenceEntry(
                 entry.session.key,
                 kind,
                 graceMs,
                 entry.logonNs,
                 entry.session.generations.own(),
-                entry.session.generations.start());
+                entry.session.generations.start(),
+                isDated ? new PresenceEntry.Dates(entry.askedNs, heardNs) : null);
     }
 }

@@ -113,6 +113,10 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
+    public boolean replicaKnows(int featureLevel) {
+        return levelOfReplica >= featureLevel;
+    }
+
     /** How many of the wanted attempts of a kind may be sent now. */
     public int credit(boolean urgent, int wanted) {
         return accountOf(urgent).obtain(wanted);
@@ -142,7 +146,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (batch.isEmpty()) {
             loop.wake(); // This turn's flush may be over.
         }
-        if (levelOfReplica < FeatureLevel.IDENTIFIED_CALLS) {
+        if (!replicaKnows(FeatureLevel.IDENTIFIED_CALLS)) {
             attempt.action.dropAuctionKind();
         }
         batch.add(attempt, nowNs, fencesSeen);
