@@ -1,4 +1,4 @@
-# Open: a shard that is far past its capacity changes primary with no fault
+# A shard that was far past its capacity changed primary with no fault
 
 ## Found by
 
@@ -24,10 +24,20 @@ Takeovers came only where a hot shard was full, at any time in a run, and its se
 - A sequencer reads every gateway's link before it sends a heartbeat. With 16 gateways on a slow host, such turns took up to 200 ms.
 - A matcher falls so far behind that its replica hands over, though the next is no faster.
 
+A cluster on four cores, offered 600,000 actions a second, had seven takeovers in 40 s. Stack samples showed the sequencer at work throughout: it read attempts, or passed on the matcher's answers, for up to 0.5 s.
+Most of those were [lookups of resubmissions](resubmissions-bury-the-venue.md), which no credit bounded. They also fall on the primary's matcher alone, so that it trails its peers'.
+
 ## Fix
 
-None. Heartbeats could be sent between links, and a replica could keep its shard when its peers are as far behind.
+Every 10 ms of a long turn, the thread repeats the statuses that are overdue, to the peers and gateways of all its shards (`Pulse`). The work itself drives that, so a thread that is stuck is replaced as before.
+Lookups now have flow control. The same load then caused no takeover and no handover.
+
+A thread that gets no core for a whole takeover timeout is still replaced. Its peers can't tell that from a frozen process.
+
+## Cost
+
+One more reading of the clock for each group of attempts.
 
 ## Test
 
-None. It has only been seen on many machines, or on one that was starved. A simulated pause would show the takeover, which is right, and not what causes the pause.
+`LongTurnTest`, in which the other sites run on while the primary is inside one turn.

@@ -86,11 +86,16 @@ public final class Trunks implements ForwardingLoop {
                 }
             }
             long deadlineNs = duty.work(nowNs);
-            while (!unflushed.isEmpty()) {
-                unflushed.remove().finishTurn();
-            }
+            flush();
             return busyDiallers.isEmpty() ? deadlineNs : Math.min(deadlineNs, nowNs + timeoutNs / 4);
         };
+    }
+
+    /** Hands all that the strands have queued to the network now. */
+    public void flush() {
+        while (!unflushed.isEmpty()) {
+            unflushed.remove().finishTurn();
+        }
     }
 
     @Nullable

@@ -14,6 +14,7 @@ import halyard.venue.Venue;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 
 /**
  * The replicas that share one sequencer thread, and its {@link Trunks}. A wake-up or a packet costs as much as dozens of
@@ -43,7 +44,11 @@ public final class Crew {
 
     /** Has the replicas listen, and returns the thread's duty. */
     public Duty start(List<ShardReplica> replicas) {
-        replicas.forEach(replica -> replica.listenOn(trunks));
+        LongConsumer beat = nowNs -> {
+            replicas.forEach(replica -> replica.repeatOverdueStatuses(nowNs));
+            trunks.flush();
+        };
+        replicas.forEach(replica -> replica.join(trunks, beat));
         return trunks.around(nowNs -> {
             long deadlineNs = Long.MAX_VALUE;
             for (int i = 0; i < replicas.size(); i++) {

@@ -42,6 +42,7 @@ import halyard.venue.Venue;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * One shard's replica in one site. This is its part of the {@link Crew}'s thread, the sequencer's, which owns the
@@ -73,6 +74,7 @@ public final class ShardReplica implements Duty {
     private final PastStamps pastStamps;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
+    private final Pulse pulse;
     private final VenueFiles files;
     /** The other thread's. */
     private final MatcherParts matcherParts;
@@ -104,6 +106,7 @@ public final class ShardReplica implements Duty {
         this.loop = loop;
         this.shard = shard;
         this.settings = settings;
+        pulse = new Pulse(loop, this::repeatOverdueStatuses);
         var identity = new ReplicaIdentity(venue.id(), venue.shardCount(), shard, site.ordinal());
         var bookMemory = new BookMemory(settings.maxOpenOrders(), bytes -> {
             hasOverflowed = true;
@@ -161,7 +164,7 @@ public final class ShardReplica implements Duty {
         room = new Room(journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
-        admission = new Admission(replication, sequencer, matcher, room, settings.maxWaiting());
+        admission = new Admission(replication, sequencer, matcher, room, pulse, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
         sessionWrites = new SessionWrites(matcher, sequencer, admission, room);
         var arrivals = new Arrivals(admission, shard, venue.shardCount());
@@ -185,16 +188,24 @@ public final class ShardReplica implements Duty {
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();
-        matcher.read(admission, lastTurnNs);
+        matcher.read(admission, pulse, lastTurnNs);
         address = venue.replicaAddress(shard, site);
     }
 
-    void listenOn(Trunks trunks) {
+    /** The beat speaks for all replicas of the thread, since the work of one keeps them all silent. */
+    void join(Trunks trunks, LongConsumer beat) {
+        pulse.setBeat(beat);
         trunks.listenAs(shard, address, MAX_FRAME, inboundLinks::accept);
+    }
+
+    void repeatOverdueStatuses(long nowNs) {
+        replication.repeatOverdueStatuses(nowNs);
+        inboundLinks.repeatOverdueStatuses(currentPhase(nowNs), syncs.isStuck(), nowNs);
     }
 
     @Override
     public long work(long nowNs) {
+        pulse.onProgress();
         journal.poll();
         sequencer.seal();
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
@@ -206,7 +217,7 @@ public final class ShardReplica implements Duty {
 
         long matchedBefore = matcher.offset();
         long endBefore = journal.end();
-        boolean more = matcher.read(admission, nowNs);
+        boolean more = matcher.read(admission, pulse, nowNs);
         sequencer.seal();
         sequencer.work();
         room.refresh();
@@ -226,6 +237,7 @@ public final class ShardReplica implements Duty {
                 inboundLinks.work(currentPhase(nowNs), syncs.isStuck(), sequencer.backlog(nowNs), nowNs, ownPauseNs));
         deadline = Math.min(deadline, keepHouse(nowNs));
         lastTurnNs = nowNs;
+        pulse.onTurnEnded();
         return more ? nowNs : deadline;
     }
 

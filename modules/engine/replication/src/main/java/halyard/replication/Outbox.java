@@ -50,8 +50,16 @@ final class Outbox {
 
     void onLinkChanged(Peer peer) {
         sightings.onLinkChanged(peer);
-        statuses[peer.site.ordinal()].sendSoon();
+        statuses[peer.site.ordinal()].onLinkChanged();
         shippers[peer.site.ordinal()].stop();
+    }
+
+    void repeatOverdueStatuses(long nowNs) {
+        for (Peer peer : peers) {
+            if (peer.link != null) {
+                statuses[peer.site.ordinal()].repeatIfOverdue(peer.link, nowNs);
+            }
+        }
     }
 
     /** Returns the next deadline. */

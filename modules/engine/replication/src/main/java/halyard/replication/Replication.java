@@ -427,6 +427,11 @@ public final class Replication {
         return Math.min(deadline, outbox.send(nowNs, self.matched, marks));
     }
 
+    /** For the middle of a long turn. It decides nothing. */
+    public void repeatOverdueStatuses(long nowNs) {
+        outbox.repeatOverdueStatuses(nowNs);
+    }
+
     /** Each step that a silence brings is taken on the dot, since acks wait for it. */
     private long untilSilenceMatters(long silenceNs) {
         if (silenceNs < timeouts.pollNs()) {

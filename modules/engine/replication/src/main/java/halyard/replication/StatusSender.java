@@ -23,6 +23,8 @@ final class StatusSender {
     private final StatusEncoder triggers = new StatusEncoder().wrapAndApplyHeader(next, 0, new MessageHeaderEncoder());
     private final StatusEncoder rest = new StatusEncoder().wrap(whole, MessageHeaderEncoder.ENCODED_LENGTH);
     private long dueNs;
+    private long repeatDueNs;
+    private boolean hasSpoken;
     private long finalToAnnounce;
 
     StatusSender(Standing self, Peer peer, Timeouts timeouts) {
@@ -31,7 +33,8 @@ final class StatusSender {
         this.timeouts = timeouts;
     }
 
-    void sendSoon() {
+    void onLinkChanged() {
+        hasSpoken = false;
         dueNs = 0;
     }
 
@@ -93,11 +96,25 @@ final class StatusSender {
                 .matched(matched)
                 .diskWaitNs(self.disk.waitNs())
                 .gateways(self.gateways)
-                .wallMicros(self.clock.ownMicros())
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest());
         self.capacities.describe(rest);
+        write(link);
+    }
+
+    /** Says again what it last said on this link, if a heartbeat is overdue. The peer fares as if that had been held up. */
+    void repeatIfOverdue(Link link, long nowNs) {
+        if (hasSpoken && nowNs >= Math.max(dueNs, repeatDueNs) && link.backlog() <= MAX_BACKLOG) {
+            repeatDueNs = nowNs + timeouts.heartbeatNs();
+            write(link);
+            link.flush();
+        }
+    }
+
+    private void write(Link link) {
+        hasSpoken = true;
+        rest.wallMicros(self.clock.ownMicros());
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
         link.commit(LENGTH);
     }

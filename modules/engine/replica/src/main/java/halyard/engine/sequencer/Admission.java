@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.engine.Pulse;
 import halyard.engine.Question;
 import halyard.history.IdState;
 import halyard.orders.Action;
@@ -28,6 +29,7 @@ public final class Admission implements MatcherView.Answers {
     private final FirstIds firstIds;
     private final MatcherView matcher;
     private final Room room;
+    private final Pulse pulse;
     private final HeldAttempts held;
     private final Fences fences;
     private final Generations generations;
@@ -39,11 +41,13 @@ public final class Admission implements MatcherView.Answers {
     private long seenMatched;
     private long nextReviewNs;
 
-    public Admission(Replication replication, Sequencer sequencer, MatcherView matcher, Room room, int maxHeld) {
+    public Admission(
+            Replication replication, Sequencer sequencer, MatcherView matcher, Room room, Pulse pulse, int maxHeld) {
         this.replication = replication;
         this.sequencer = sequencer;
         this.matcher = matcher;
         this.room = room;
+        this.pulse = pulse;
         ids = sequencer.ids();
         generations = sequencer.generations();
         fences = new Fences(sequencer.members());
@@ -81,6 +85,7 @@ public final class Admission implements MatcherView.Answers {
                 hold(attempt, nowNs);
             }
         }
+        pulse.onProgress();
     }
 
     @Override

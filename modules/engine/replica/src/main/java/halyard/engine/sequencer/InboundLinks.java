@@ -26,6 +26,7 @@ public final class InboundLinks {
     private String announcedNote = "";
     private long logNoteNs = Long.MAX_VALUE;
     private long nextStatusNs;
+    private long nextRepeatNs;
 
     /** The note tells operators what the replica is waiting for, if anything. */
     public InboundLinks(InboundLink.Desk desk, Census census, Supplier<String> note) {
@@ -89,6 +90,20 @@ public final class InboundLinks {
         desk.replication().setGateways(gateways);
         desk.replication().levels().update(census.featureLevel(), oldestGateway);
         return nextStatusNs;
+    }
+
+    /** For the middle of a long turn. A change waits for {@link #work}. */
+    public void repeatOverdueStatuses(Phase current, boolean diskIsStuck, long nowNs) {
+        if (nowNs >= Math.max(nextStatusNs, nextRepeatNs)
+                && current == phase
+                && desk.replication().epoch() == epoch) {
+            nextRepeatNs = nowNs + statusIntervalNs;
+            for (InboundLink inboundLink : all) {
+                if (inboundLink.isLiveGateway() && !inboundLink.isFinished()) {
+                    inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
+                }
+            }
+        }
     }
 
     /** A link carries attempts only once it has been sent a status, so one that has yet to name itself has none. */

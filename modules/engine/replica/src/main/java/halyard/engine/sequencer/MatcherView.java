@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Crossing;
 import halyard.engine.Progress;
+import halyard.engine.Pulse;
 import halyard.engine.Question;
 import halyard.engine.RelayedLink;
 import halyard.engine.matcher.MatchingStage;
@@ -54,6 +55,8 @@ public final class MatcherView {
     private static final Resolution[] RESOLUTIONS = Resolution.values();
     /** A sweep's events come faster than they can be sent, and must not make a long turn. */
     private static final int BYTES_A_TURN = 512 << 10;
+
+    private static final int MESSAGES_A_PULSE = 64;
 
     public final Progress progress = new Progress();
     public final AccessLosses accessLosses = new AccessLosses();
@@ -200,9 +203,9 @@ public final class MatcherView {
     }
 
     /** Takes what the matcher has sent, and sends its frames on. Returns whether more may be waiting. */
-    public boolean read(Answers answers, long nowNs) {
+    public boolean read(Answers answers, Pulse pulse, long nowNs) {
         int budget = BYTES_A_TURN;
-        for (int tag; budget > 0 && (tag = news.peek()) != Mailbox.EMPTY; ) {
+        for (int tag, count = 1; budget > 0 && (tag = news.peek()) != Mailbox.EMPTY; count++) {
             DirectBuffer message = news.message();
             news.remove();
             budget -= message.capacity();
@@ -217,6 +220,9 @@ public final class MatcherView {
                 answers.onSetAside(message.getLong(0), nowNs);
             } else if (links.containsKey(tag)) {
                 passOn(message, links.get(tag));
+            }
+            if (count % MESSAGES_A_PULSE == 0) {
+                pulse.onProgress();
             }
         }
         for (int i = unsettled.size() - 1; i >= 0; i--) {

@@ -55,6 +55,9 @@ public final class Attempt extends Submission {
     /** Why it was only looked up. */
     RejectCause lookupCause = RejectCause.OVERLOAD;
 
+    // For the LookupWindow.
+    boolean isLookedUp;
+
     // For the Backlog.
     Lane.@Nullable Line line;
 

@@ -19,6 +19,7 @@ public final class Dispatch {
     private final ConnectionFence connectionFence;
     private final NameChecks nameChecks;
     private final NameList names = new NameList();
+    private final LookupWindow lookups = new LookupWindow();
 
     public Dispatch(Context context, Shard parts) {
         this.context = context;
@@ -38,6 +39,11 @@ public final class Dispatch {
 
     void send(Attempt attempt, ReplicaLink to, int epoch, long nowNs) {
         table.renumber(attempt);
+        if (epoch == Attempt.LOOKUP) {
+            lookups.onSent(attempt, nowNs);
+        } else {
+            lookups.onEnded(attempt);
+        }
         attempt.epoch = epoch;
         attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
@@ -54,18 +60,24 @@ public final class Dispatch {
 
     void enqueue(Attempt attempt, boolean held) {
         table.renumber(attempt);
+        lookups.onEnded(attempt);
         attempt.state = Attempt.State.QUEUED;
         backlog.add(attempt, held);
     }
 
     void forget(Attempt attempt) {
         context.rates().endLoan(attempt, false);
+        lookups.onEnded(attempt);
         backlog.remove(attempt);
         table.remove(attempt);
         if (attempt.note != null) {
             nameChecks.onAnswered(attempt.note);
             attempt.note = null;
         }
+    }
+
+    boolean hasRoomToLookUp(Attempt attempt, ReplicaLink link) {
+        return hasRoom(link) && lookups.hasRoomFor(attempt, context.loop().recentNanoTime());
     }
 
     /** For what is sent without credit. */

@@ -25,7 +25,7 @@ final class Rejects {
     void turnAway(Attempt attempt, RejectCause cause) {
         attempt.awaitedLoans = 0;
         ReplicaLink source = replicas.index();
-        if (attempt.resubmission && source != null && dispatch.hasRoom(source)) {
+        if (attempt.resubmission && source != null && dispatch.hasRoomToLookUp(attempt, source)) {
             attempt.lookupCause = cause;
             dispatch.send(attempt, source, Attempt.LOOKUP);
         } else {

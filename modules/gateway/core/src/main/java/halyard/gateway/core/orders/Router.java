@@ -360,7 +360,7 @@ public final class Router {
     /** Repeats before it may give their allowance back. It is looked up meanwhile, since it needs none if it is one too. */
     private void awaitLoans(Attempt attempt) {
         ReplicaLink primary = replicas.primary();
-        if (primary == null || !dispatch.hasRoom(primary)) {
+        if (primary == null || !dispatch.hasRoomToLookUp(attempt, primary)) {
             rejects.turnAway(attempt, RejectCause.RATE_LIMIT);
         } else if (attempt.resubmission) {
             attempt.lookupCause = RejectCause.RATE_LIMIT;
