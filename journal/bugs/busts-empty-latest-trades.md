@@ -8,8 +8,8 @@
 
 **Fix.** It keeps entries until the trades outnumber the busts by 100, in memory and in a feed node's file. So a bust pushes out no trade that stands.
 
-**What remains.** A trade that had left the list doesn't return when a later one is busted. The list is then shorter by one until the next trade. Refilling it would take a search of the history.
+A trade that had left the list doesn't return when a later one is busted, since that would take a search of the history. At first such a short list still claimed to reach back to the node's start. Its `after_position` now says from where it is whole.
 
-**Cost.** Two more entries for each recent bust.
+**Cost.** Two more entries for each recent bust, and 8 more bytes for each entry.
 
-**Test.** `ShardTradesTest.bustsPushNoStandingTradeOutOfTheLatest`.
+**Test.** `ShardTradesTest.bustsPushNoStandingTradeOutOfTheLatest` and `aListThatABustHasShortenedSaysFromWhereItIsWhole`.

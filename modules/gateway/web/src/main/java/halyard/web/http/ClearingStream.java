@@ -70,6 +70,8 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         freshPositions = new long[core.shards.length];
         Arrays.fill(freshPositions, UNASKED);
         session = core.open(login, 0, List.of(), this);
+        session.outflow.bearStalls();
+        peer.bearStalls();
     }
 
     /** {@code openStreams} are those of this thread. Throws {@link BadRequest} before it has changed anything. */
@@ -81,7 +83,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
         fields.requireAllRead();
         int[] shards =
                 chosen == ALL_SHARDS ? IntStream.range(0, core.shards.length).toArray() : new int[] {chosen};
-        if (core.isFullFor(login) || openStreams.size() >= MAX_STREAMS_A_THREAD) {
+        if (core.isFullFor(login) || !makeRoom(openStreams)) {
             exchange.reject(RejectCause.OVERLOAD, RETRY_MS, null);
         } else if (cursor.predatesACut()) {
             tellCuts(exchange, cursor);
@@ -94,6 +96,21 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
                 stream.askFresh(shard);
             }
         }
+    }
+
+    /** Returns whether there is a place. One that has stalled gives up its own. */
+    private static boolean makeRoom(Set<ClearingStream> openStreams) {
+        if (openStreams.size() >= MAX_STREAMS_A_THREAD) {
+            openStreams.stream()
+                    .filter(stream -> stream.session.outflow.isStalled())
+                    .findFirst()
+                    .ifPresent(stalled -> {
+                        openStreams.remove(stalled);
+                        stalled.session.end(
+                                EndCause.TOO_SLOW, "another stream needs the place; resume from the cursor");
+                    });
+        }
+        return openStreams.size() < MAX_STREAMS_A_THREAD;
     }
 
     /** A refusal, since a program could overlook a line. No stream runs through a cut. */
@@ -151,7 +168,9 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
                 askFresh(shard);
             }
         }
-        sendBatch();
+        if (session.outflow.hasRoom()) {
+            sendBatch();
+        }
     }
 
     @Override

@@ -3,6 +3,7 @@ package halyard.web.market;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.feed.PublicBook;
 import halyard.gateway.core.queries.ViewPart;
+import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.orders.Side;
 import halyard.runtime.SharedBudget;
@@ -18,9 +19,10 @@ final class BookView extends FeedView {
     private final Instrument instrument;
     private final SharedBudget.Part budget;
     private PublicBook book = new PublicBook();
-    private long position;
+    private long snapshotPosition;
+    private long updatedPosition = Session.NO_POSITION;
     private long sequence;
-    private boolean whole;
+    private boolean hasSnapshot;
 
     BookView(GatewayCore core, Instrument instrument, int shard, SharedBudget.Part budget, Runnable onClosed) {
         super(core, shard, onClosed);
@@ -42,12 +44,13 @@ final class BookView extends FeedView {
 
     @Override
     long position() {
-        return Math.max(position, super.position());
+        return Math.max(snapshotPosition, super.position());
     }
 
+    /** A position can have many updates, so only the feed's own position shows its end. */
     @Override
     boolean isWhole() {
-        return whole;
+        return hasSnapshot && super.position() >= updatedPosition;
     }
 
     @Override
@@ -72,8 +75,8 @@ final class BookView extends FeedView {
             book.add(part.order(i));
         }
         count(part.orderCount);
-        position = part.position;
-        whole = part.last;
+        snapshotPosition = part.position;
+        hasSnapshot = part.last;
         answerWaiting();
     }
 
@@ -85,10 +88,8 @@ final class BookView extends FeedView {
         int before = book.size();
         book.apply(update);
         count(book.size() - before);
-        position = update.position();
+        updatedPosition = update.position();
         sequence = update.sequence();
-        whole = update.isLast();
-        answerWaiting();
     }
 
     private void count(int moreOrders) {

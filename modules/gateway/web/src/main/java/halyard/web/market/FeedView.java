@@ -117,7 +117,7 @@ abstract class FeedView extends QuietClient {
         giveUp();
     }
 
-    /** For a view that another thread moves on. Returns whether a question still waits. */
+    /** A view's position moves on with no call. Returns whether a question still waits. */
     final boolean poll() {
         if (!waiting.isEmpty()) {
             prepare();

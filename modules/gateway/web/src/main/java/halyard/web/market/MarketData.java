@@ -20,8 +20,10 @@ import halyard.web.json.Reply;
 import halyard.web.json.Requests;
 import halyard.web.net.Allowance;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -54,7 +56,7 @@ public final class MarketData {
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
     private @Nullable StatusDesk statuses;
-    private boolean tapesAreAsked;
+    private final Set<FeedView> asked = new LinkedHashSet<>();
     /** The latest for each core. */
     private final Map<GatewayCore, Listing> listings = new WeakHashMap<>();
 
@@ -99,6 +101,7 @@ public final class MarketData {
             }
             BookView book = books.computeIfAbsent(
                     id, absent -> new BookView(core, instrument, shardOf(instrument), budget, () -> books.remove(id)));
+            asked.add(book);
             book.ask(reply, () -> book.describe(levels));
         });
     }
@@ -126,10 +129,10 @@ public final class MarketData {
 
     /** Returns its next deadline. */
     public long work(long nowNs) {
-        if (tapesAreAsked) {
-            tapesAreAsked = List.copyOf(tapes.values()).stream().map(Tape::poll).reduce(false, Boolean::logicalOr);
+        if (!asked.isEmpty()) {
+            List.copyOf(asked).stream().filter(view -> !view.poll()).forEach(asked::remove);
         }
-        return tapesAreAsked ? nowNs + Streams.POLL_NS : Long.MAX_VALUE;
+        return asked.isEmpty() ? Long.MAX_VALUE : nowNs + Streams.POLL_NS;
     }
 
     /** Of one instrument, or of all. Throws {@link BadRequest} for what is wrong at first sight. */
@@ -154,7 +157,7 @@ public final class MarketData {
         ask(fields, reply, (core, instrument) -> {
             Tape tape = tapes.computeIfAbsent(
                     shardOf(instrument), shard -> new Tape(core, shard, trades, () -> tapes.remove(shard)));
-            tapesAreAsked = true;
+            asked.add(tape);
             tape.ask(reply, () -> answer.apply(tape, instrument));
         });
     }

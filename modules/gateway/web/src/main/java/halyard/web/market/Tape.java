@@ -3,11 +3,13 @@ package halyard.web.market;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.trades.Candle;
+import halyard.gateway.core.trades.TapeEntry;
 import halyard.gateway.core.trades.TradeBoard;
 import halyard.gateway.core.trades.TradeSummary;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Trades;
+import java.util.List;
 
 /** Answers for one shard from the node's {@link TradeBoard}. */
 final class Tape extends FeedView {
@@ -21,12 +23,14 @@ final class Tape extends FeedView {
     JsonOut trades(Instrument instrument, int limit) {
         long position = position();
         TradeSummary summary = summaryOf(instrument);
+        List<TapeEntry> latest = summary.latestTrades(limit);
+        long origin = board.origin(shard).position();
         JsonOut out = JsonOut.of("trades")
                 .text("instrument", instrument.symbol())
                 .integer("shard", shard)
-                .wide("after_position", board.origin(shard).position())
+                .wide("after_position", latest.size() < limit ? summary.heldAfter(origin) : origin)
                 .wide("position", Math.max(position, summary.position()));
-        return Trades.list(out, "trades", instrument, summary.latestTrades(limit));
+        return Trades.list(out, "trades", instrument, latest);
     }
 
     JsonOut ticker(Instrument instrument) {

@@ -70,6 +70,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     private boolean ending;
     private boolean open = true;
     private boolean due;
+    private boolean bearsStalls;
     private long held;
     private long counted;
     private long handlingChangedNs;
@@ -226,6 +227,11 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         queue.excuseUpTo(Math.min(stamp, peers.awakeNs()));
     }
 
+    /** For a protocol that bounds its own output: it stays open however long nothing is read. */
+    public void bearStalls() {
+        bearsStalls = true;
+    }
+
     public void markDue() {
         if (!due) {
             due = true;
@@ -318,7 +324,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     void sweep() {
         recount();
-        if (open && peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
+        if (open && !bearsStalls && peers.nowNs() - drainedNs > STALL_LIMIT_NS) {
             abort();
         } else if (open && protocol != null) {
             guard(protocol::onSweep);

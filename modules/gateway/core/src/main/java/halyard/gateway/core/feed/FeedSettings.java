@@ -17,7 +17,7 @@ public record FeedSettings(
 
     private static final int BYTES_AN_ORDER = 160;
     private static final int BYTES_A_CANDLE = 96;
-    private static final int BYTES_A_TRADE = 120;
+    private static final int BYTES_A_TRADE = 128;
 
     /** How many of a shard's latest trades are held for viewers, beyond those that each instrument always keeps. */
     public long freshTrades() {

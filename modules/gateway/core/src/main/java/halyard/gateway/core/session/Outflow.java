@@ -11,6 +11,7 @@ public final class Outflow {
     private final GatewaySettings settings;
     private final Client client;
     private final int firm;
+    private boolean bearsStalls;
     private boolean overrun;
     private long hadRoomNs;
     private int countedBacklog;
@@ -37,6 +38,16 @@ public final class Outflow {
         return room;
     }
 
+    /** From now on, only want of memory ends it. TCP can hide a slow reader's progress for minutes. */
+    public void bearStalls() {
+        bearsStalls = true;
+    }
+
+    /** Whether it has been behind for long, and not been seen to read. */
+    public boolean isStalled() {
+        return !hasRoom() && core.awakeNs() - hadRoomNs > STALL_LIMIT_NS;
+    }
+
     /** Whether so much has ever waited that no more answers may be added. */
     boolean isOverrun() {
         overrun |= client.backlog() > settings.clientBacklogBytes();
@@ -54,10 +65,10 @@ public final class Outflow {
     }
 
     boolean isTooSlow() {
-        boolean stuck = !hasRoom() && (core.awakeNs() - hadRoomNs > STALL_LIMIT_NS || core.isShortOfMemory());
+        boolean stuck = !hasRoom() && core.isShortOfMemory();
         // Thousands of sessions that are each too little behind to be stuck add up.
         boolean hoards = countedBacklog > 0 && core.isShortBecauseOf(firm);
-        return stuck || hoards || isOverrun();
+        return (isStalled() && !bearsStalls) || stuck || hoards || isOverrun();
     }
 
     void close() {

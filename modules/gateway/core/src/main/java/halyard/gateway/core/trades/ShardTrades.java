@@ -131,6 +131,7 @@ public final class ShardTrades {
         } else if (notice.news() instanceof FeedNotice.Bust bust
                 && notice.sequence() > trades.summary().sequence()) {
             trades.addBust(new TapeEntry(
+                    seen,
                     notice.sequence(),
                     bust.trade(),
                     notice.timeMicros(),
@@ -170,6 +171,7 @@ public final class ShardTrades {
             var id = new TradeId(update.instrument(), sequence, fillIndex++);
             trades.addTrade(
                     new TapeEntry(
+                            seen,
                             sequence,
                             id,
                             update.timeMicros(),

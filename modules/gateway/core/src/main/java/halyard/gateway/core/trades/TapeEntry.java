@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A trade or its bust, in an instrument's chain from the newest back. The keeper cuts the chain off; nothing else changes. */
 public final class TapeEntry {
+    /** For one that was read from a file, that of the file's end. */
+    final long position;
+
     /** A bust's own. */
     public final long sequence;
 
@@ -22,6 +25,7 @@ public final class TapeEntry {
     volatile @Nullable TapeEntry older;
 
     TapeEntry(
+            long position,
             long sequence,
             TradeId trade,
             long timeMicros,
@@ -29,6 +33,7 @@ public final class TapeEntry {
             long quantity,
             @Nullable Side takerSide,
             long olderSequence) {
+        this.position = position;
         this.sequence = sequence;
         this.trade = trade;
         this.timeMicros = timeMicros;

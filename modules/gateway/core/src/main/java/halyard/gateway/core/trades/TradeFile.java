@@ -47,7 +47,7 @@ public record TradeFile(Path path, long venueId) {
                 var summaries = new HashMap<Integer, TradeSummary>();
                 for (int instruments = in.readInt(); instruments > 0; instruments--) {
                     int instrument = in.readInt();
-                    summaries.put(instrument, readSummary(in, instrument));
+                    summaries.put(instrument, readSummary(in, instrument, Math.max(cursor.position(), cursor.seen())));
                 }
                 shards.add(new ShardTrades.Saved(cursor, origin, summaries));
             }
@@ -145,10 +145,11 @@ public record TradeFile(Path path, long venueId) {
         }
     }
 
-    private static TradeSummary readSummary(DataInputStream in, int instrument) throws IOException {
+    private static TradeSummary readSummary(DataInputStream in, int instrument, long position) throws IOException {
         TapeEntry newest = null;
         for (int left = in.readInt(); left > 0; left--) {
             var entry = new TapeEntry(
+                    position,
                     in.readLong(),
                     new TradeId(instrument, in.readLong(), (int) in.readLong()),
                     in.readLong(),

@@ -87,6 +87,16 @@ public record TradeSummary(
         return trades;
     }
 
+    /** It still holds every trade after this position, if it was given every one after {@code origin}. */
+    public long heldAfter(long origin) {
+        List<TapeEntry> held = newestFirst().toList();
+        if (held.size() < InstrumentTrades.TRADES_KEPT) {
+            return origin;
+        }
+        TapeEntry oldest = held.get(held.size() - 1);
+        return oldest.olderSequence == 0 ? origin : oldest.position;
+    }
+
     Stream<TapeEntry> newestFirst() {
         return Stream.iterate(newest, Objects::nonNull, entry -> entry.older);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.feed.FeedSettings;
 import halyard.gateway.core.streams.Cursor;
@@ -76,14 +75,18 @@ class ShardTradesTest {
     }
 
     @Test
-    @KnownBug("busts-empty-latest-trades")
-    void anOlderTradeTakesABustedOnesPlaceAmongTheLatest() {
-        trade(1, 0, true, LongStream.rangeClosed(1, 150).toArray());
+    void aListThatABustHasShortenedSaysFromWhereItIsWhole() {
+        LongStream.rangeClosed(1, 99).forEach(sequence -> trade(sequence, 0, true, 10));
+        assertThat(summary().heldAfter(0)).isZero();
+        LongStream.rangeClosed(100, 150).forEach(sequence -> trade(sequence, 0, true, 10));
         letSecondsPass(5);
 
-        trades.onNotice(new FeedNotice(2, 1, 0, 1, 2, new FeedNotice.Bust(new TradeId(1, 1, 149), 150, 2)));
+        trades.onNotice(new FeedNotice(151, 1, 0, 1, 151, new FeedNotice.Bust(new TradeId(1, 150, 0), 10, 2)));
 
-        assertThat(summary().latestTrades(100)).hasSize(100);
+        assertThat(summary().heldAfter(0)).isEqualTo(51);
+        assertThat(summary().latestTrades(100))
+                .extracting(entry -> entry.position)
+                .containsAll(LongStream.range(52, 150).boxed().toList());
     }
 
     @Test
