@@ -9,6 +9,9 @@
 **Fix.** The gateway owes it to each shard (`OwedGuards`), until one primary has had it for 2 s over one link. It sends it even if the connection has closed or fallen silent.
 It [has a date](owed-guard-still-shortens-grace.md), so it can't override a successor.
 
-**Cost.** A few hundred bytes for each such session while a shard is away. The request is still lost if its gateway dies before any primary has it. No order of that connection can then have been sequenced there.
+**Cost.** A few hundred bytes for each such session while a shard is away.
 
-**Test.** `OwedGuardTest`.
+**Still open.** The request is lost if its gateway dies before any primary has it. Only older orders that had no guard can then stay, since each order carries its own connection's period.
+No design avoids it: if that machine never comes back, the survivors can't tell this from a session that never asked. To answer a logon only once every shard has the request would leave the same orders open, and let one lost shard keep sessions from all the others.
+
+**Test.** `OwedGuardTest`, whose `itOutlivesItsGatewayToo` is expected to fail.

@@ -7,6 +7,7 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,6 +70,74 @@ class ReceiptsTest extends SharedVenue {
         RawClient.pause(2000); // Both marks are journaled.
 
         requireFillAtNextLogon(session, "HALYARD");
+    }
+
+    /** As when its gateway dies before the journal has the ResendRequest's effect. */
+    @Test
+    void theNextLogonsExpectedNumberTakesAReceiptBack() {
+        Confirmed fill = confirmAFill();
+
+        try (var client = goOn(fill.client, "|789=" + fill.number)) {
+            skipTo(client, 150, "F").has("11=bid|97=Y");
+        }
+    }
+
+    @Test
+    void soDoesItsResendRequestWhichGetsNoGapFillUntilThen() {
+        Confirmed fill = confirmAFill();
+
+        RawClient refused = goOn(fill.client, "");
+        try (refused) {
+            refused.send("35=2|16=0|7=" + fill.number);
+            for (Received message = refused.next(); !message.get(35).equals("5"); message = refused.next()) {
+                assertThat(message.get(35)).isNotEqualTo("4");
+            }
+        }
+
+        try (var client = goOn(refused, "")) {
+            client.send("35=2|16=0|7=" + fill.number);
+            skipTo(client, 35, "4");
+            skipTo(client, 150, "F").has("11=bid|97=Y");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "fix-resend-request-loses-fills", race = true)
+    void aLogonThatResetsTheNumbersGetsTheFillToo() {
+        String symbol = venue().newSymbol();
+        int session = sessionWithABid(symbol);
+        try (var client = logOn(WEST, session, "HALYARD")) {
+            sell(symbol);
+            Received fill = client.next().has("150=F");
+            client.send("35=0|112=" + client.nextOfAnyType().has("35=1").get(112));
+            RawClient.pause(500); // The mark is journaled.
+            venue().restartGateway(WEST);
+            client.send("35=2|16=0|7=" + fill.get(34));
+        } finally {
+            venue().trader(WEST).close();
+        }
+
+        try (var client = logOn(SOUTH, session, "HALYARD")) {
+            client.ask(order("behind-any-replay", 1, symbol, "buy", "1", "5")).has("150=F");
+        }
+    }
+
+    private record Confirmed(RawClient client, String number) {}
+
+    private Confirmed confirmAFill() {
+        String symbol = venue().newSymbol();
+        var client = logOn(NORTH, sessionWithABid(symbol), "HALYARD");
+        sell(symbol);
+        String number = client.next().has("150=F").get(34);
+        client.logOut();
+        return new Confirmed(client, number);
+    }
+
+    private RawClient goOn(RawClient earlier, String more) {
+        var client = new RawClient(venue().address(SOUTH), earlier.session);
+        client.number = earlier.number;
+        client.logOn(ACME_KEY, "20037=Y" + more).has("35=A");
+        return client;
     }
 
     @Test

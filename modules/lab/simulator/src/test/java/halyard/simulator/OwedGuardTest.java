@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,6 +82,18 @@ final class OwedGuardTest extends PlainScenario {
         leaveWithGrace(logOn(Site.NORTH), 60_000);
 
         assertHealingJournalsNothing();
+    }
+
+    @Test
+    @KnownBug("option-at-logon-never-armed")
+    void itOutlivesItsGatewayToo() {
+        askInACut(0);
+        venue.gateway(Site.WEST).loop().kill();
+        PlainClient watcher = logOn(Site.SOUTH);
+
+        heal(false);
+
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
     }
 
     private void leaveWithGrace(PlainClient client, int graceMs) {

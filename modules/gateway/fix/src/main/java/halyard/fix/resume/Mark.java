@@ -47,7 +47,7 @@ public record Mark(
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String whole) {
         String text = whole.split(" ", 2)[0];
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,9}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,10}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -62,7 +62,9 @@ public record Mark(
                 ceiling,
                 text.startsWith(CHANGE_UNTOLD),
                 numbers.length > 4 ? numbers[4] : 0,
-                numbers.length > 6 ? new Writer(numbers[5], numbers[6]) : Writer.UNKNOWN,
+                numbers.length > 6
+                        ? new Writer(numbers[5], numbers[6], numbers.length > 9 ? numbers[9] : 0)
+                        : Writer.UNKNOWN,
                 numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE,
                 FailedId.parseAll(whole.substring(text.length())));
     }
@@ -86,6 +88,20 @@ public record Mark(
                 hasHistoryChanged ? List.of() : failedIds);
     }
 
+    Mark withoutReceipt() {
+        long first = Math.min(position, writer.firstPosition());
+        return new Mark(
+                first,
+                Math.min(rebuildFrom, first),
+                firstUnanswered,
+                ceiling,
+                changeUntold,
+                replays,
+                new Writer(writer.logonMicros(), first, 0),
+                answered,
+                failedIds);
+    }
+
     public String text() {
         return String.join(
                         ".",
@@ -93,7 +109,8 @@ public record Mark(
                         Long.toString(writer.logonMicros(), RADIX),
                         Long.toString(writer.firstPosition(), RADIX),
                         Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
-                        Long.toString(answered.beforeMillis(), RADIX))
+                        Long.toString(answered.beforeMillis(), RADIX),
+                        Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX))
                 + failedIds.stream().map(FailedId::text).collect(Collectors.joining());
     }
 

@@ -238,6 +238,15 @@ public final class Marks {
         }
     }
 
+    /** Returns whether an earlier connection had confirmed that message. Only a new logon can then replay its reports. */
+    public boolean withdrawEarlierReceiptOf(long number) {
+        boolean wasConfirmed = false;
+        for (ShardCursor shard : shards) {
+            wasConfirmed |= shard.onLacked(number);
+        }
+        return wasConfirmed;
+    }
+
     /** Whether the journal may still have a mark from a receipt that has turned out false. */
     public boolean owesWithdrawal() {
         return shards.stream().anyMatch(ShardCursor::owesWithdrawal);

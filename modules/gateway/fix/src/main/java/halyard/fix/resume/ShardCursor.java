@@ -66,6 +66,9 @@ public final class ShardCursor {
     /** A receipt has turned out false, and the journal may still have its mark. */
     private boolean owesWithdrawal;
 
+    /** The first of the gateway's MsgSeqNums that the client has said it lacks. */
+    private long firstLacked;
+
     ShardCursor(SessionContext context, Session session, Orders orders, FailedIds failedIds, int shard) {
         this.failedIds = failedIds;
         this.orders = orders;
@@ -73,6 +76,7 @@ public final class ShardCursor {
         this.session = session;
         this.shard = shard;
         store = new MarkStore(context, session, shard);
+        firstLacked = context.logon().firstLacked();
     }
 
     /** Null until it is known to be the last. */
@@ -252,7 +256,10 @@ public final class ShardCursor {
                 0,
                 false,
                 Objects.requireNonNull(atLogon).replays(),
-                atLogon.writer(),
+                new Writer(
+                        atLogon.writer().logonMicros(),
+                        confirmedAtLogon,
+                        context.sender().nextNumber()),
                 new Answered(firstUnanswered, 0),
                 failed);
         askedUpTo = position;
@@ -289,6 +296,20 @@ public final class ShardCursor {
             askedUpTo = atLogon.position();
             answered = true;
         }
+    }
+
+    /** Returns whether that proves an earlier connection's receipt false. This one must then end. */
+    boolean onLacked(long number) {
+        firstLacked = Math.min(firstLacked, number);
+        if (atLogon == null || number >= atLogon.writer().receiptNumber()) {
+            return false;
+        }
+        atLogon = atLogon.withoutReceipt();
+        earned = atLogon.withCeiling(Objects.requireNonNullElse(earned, atLogon).ceiling());
+        asked = null;
+        unwritten = true;
+        owesWithdrawal = true;
+        return true;
     }
 
     private KnownCuts cuts() {
@@ -331,9 +352,16 @@ public final class ShardCursor {
         // The client may have been told of a lost era's cut, and have voided reports that now stand again.
         boolean mayKnowALostEra = changed && cuts().soFar().skipsAnyAfter(last == null ? 0 : last.era());
         Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
-        if (last != null && from.doubts(last) && mark.writer().firstPosition() < start.position()) {
-            start = Mark.first(mark.writer().firstPosition());
+        if (last != null && (from.doubts(last) || firstLacked < mark.writer().receiptNumber())) {
+            start = start.withoutReceipt();
         }
+        // Such a client says only with its ResendRequest how far it has read.
+        Writer writer = context.logon().hidesNextExpected() && start.writer().receiptNumber() > 0
+                ? new Writer(
+                        from.logonMicros(),
+                        start.writer().firstPosition(),
+                        start.writer().receiptNumber())
+                : new Writer(from.logonMicros(), start.position(), 0);
         atLogon = new Mark(
                 start.position(),
                 start.rebuildFrom(),
@@ -341,7 +369,7 @@ public final class ShardCursor {
                 firstNumber + Marks.MIN_HEADROOM,
                 changed,
                 replaysAll ? from.replays() : mark.replays(),
-                new Writer(from.logonMicros(), start.position()),
+                writer,
                 from.answered(),
                 changed ? List.of() : mark.failedIds());
         storesAnswered = store.record().namesHolders();

@@ -4,8 +4,9 @@ package halyard.fix.resume;
  * The connection that has written a {@link Mark}.
  *
  * @param logonMicros when it logged on, by the venue's clocks, but above that of every mark that it then found
- * @param firstPosition its reports began after this
+ * @param firstPosition if its receipt is false, the mark goes back to this
+ * @param receiptNumber that receipt was for the gateway's messages before this MsgSeqNum, or 0 if it is beyond doubt
  */
-public record Writer(long logonMicros, long firstPosition) {
-    public static final Writer UNKNOWN = new Writer(0, 0);
+public record Writer(long logonMicros, long firstPosition, long receiptNumber) {
+    public static final Writer UNKNOWN = new Writer(0, 0, 0);
 }

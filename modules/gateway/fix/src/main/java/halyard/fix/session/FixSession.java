@@ -146,9 +146,10 @@ public final class FixSession implements Sequencing.Listener {
     }
 
     @Override
-    public void onResendRequest(long first) {
+    public boolean onResendRequest(long first) {
         orderEntry.marks.onResendRequest(first);
         stir();
+        return !orderEntry.marks.withdrawEarlierReceiptOf(first) && dismissal == null;
     }
 
     @Override

@@ -138,6 +138,11 @@ public record Logon(
         return hidesNextExpected() ? Math.max(ceiling, number) : Math.max(1, nextExpected);
     }
 
+    /** The first of earlier connections' messages that it says it lacks. A new series of numbers says nothing of them. */
+    public long firstLacked() {
+        return number > 1 && nextExpected > 0 ? nextExpected : Long.MAX_VALUE;
+    }
+
     String targetCompId() {
         return dropCopy ? DROP_COPY : ORDERS;
     }

@@ -22,8 +22,8 @@ final class Sequencing {
 
     /** Hears what the client says it lacks. */
     interface Listener {
-        /** Before the messages from {@code first} on are sent again. */
-        void onResendRequest(long first);
+        /** Before the messages from {@code first} on are sent again. Returns false if a gap fill would hide reports. */
+        boolean onResendRequest(long first);
 
         /** They are no longer kept, so the session must end. */
         void onLateResendRequest(long first);
@@ -182,11 +182,11 @@ final class Sequencing {
         if (first < 1 || first > last) {
             throw new Malformed(Tag.BEGIN_SEQ_NO, Malformed.WRONG_VALUE, "must be 1 to " + last);
         }
-        listener.onResendRequest(first);
+        boolean mayResend = listener.onResendRequest(first);
         resendsPaidNs = Math.max(resendsPaidNs, nowNs) + RESEND_COST_NS;
         if (resendsPaidNs - nowNs > RESEND_BURST_NS) {
             listener.dismiss("over 10 ResendRequests a second; log on again for a replay");
-        } else if (!Objects.requireNonNull(sent).resend(first, last)) {
+        } else if (!mayResend || !Objects.requireNonNull(sent).resend(first, last)) {
             listener.onLateResendRequest(first);
         }
     }
