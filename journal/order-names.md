@@ -18,6 +18,7 @@ first ID. So no format changed, and older chains are read from the events that t
 | rule | where |
 | --- | --- |
 | The first name that was sequenced before it was named decides, or else the last. | primary |
+| An estimate of that time counts only if no name leads to another order. Otherwise it needs proof. | primary |
 | A name that was sequenced later must lead to the same order. Otherwise the answer is `Invalid`, and nothing is touched. | primary |
 | A journaled amendment that met no order leads on only to a new, or to an amendment from before it. | primary |
 | A request that gives an ID to another order waits for the answers of earlier requests that have or name that ID. | gateway |

@@ -10,7 +10,7 @@ The model tester showed the same at one port where B had been an order. That is 
 **Fix.** 0.2.0 had none: a gateway knows only a lagging position, and we thought that a fresh one would cost every unacked reference a trip. Only a failed request that names an unacked amendment needs it.
 B is now looked up when C fails, and a miss binds C to A for good. [The primary resolves the rest](../order-names.md), and refuses a chain that leads to two orders.
 
-**Cost.** An invalid C is answered a trip to a second site later. If the reuse wins the race with that lookup, the cancel gets `Invalid`.
+**Cost.** An invalid C is answered a trip to a second site later. If the reuse [wins the race with that lookup](reuse-wins-the-lookup.md), the cancel gets `Invalid`.
 
 **Test.** `LongChainTest.anIdThatIsUsedAgainAtAnotherPortKeepsItsMeaningHere` and the three after it. A passing test, `anIdOnTheWayThatHasSinceBeenUsedForAnOrderNamesThat`, demanded this bug where a new order took the ID.
 `anIdOnTheWayThatHasSinceBeenUsedForAnOrderKeepsItsMeaning` replaces it.

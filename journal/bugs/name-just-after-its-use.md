@@ -8,6 +8,14 @@ No other order is touched, and a cancel that names the order's first ID reaches 
 **Cause.** A counts only if it was sequenced before B came, since a later A may be another order's. Only the lost primary knew that moment exactly.
 The others date a batch by when they saw it final, or up to 1 ms later, so they can't prove it.
 
-**Not tried.** Dating batches by their arrival would narrow the gap to a one-way trip, but not close it. Giving A the benefit of the doubt would bring back [the wrong cancel](rival-takes-id-in-flight.md).
+**Why no fix is possible.** Take two runs, with West cut off in both. In the first, A is sequenced for order Z just before B comes. In the second, North's gateway had rejected an A of order Y, and A is used again for Z just after B comes.
+North is then lost, and its reject with it. West's clock is known only to within a trip, so the survivors can have the same messages and clock readings in both runs. Cancelling Z is right in the first, and [the wrong cancel](rival-takes-id-in-flight.md) in the second.
+
+| option | why not |
+| --- | --- |
+| Journal failed requests, and let the shard resolve names in sequence. | Requests fail just when no primary can be reached, and are owed their answers in 2 s. |
+| Date batches by their arrival. | It narrows the gap to a one-way trip, and doesn't close it. |
+
+The answer doesn't say that the order is gone: it asks for the first ID.
 
 **Test.** `NameJustAfterItsUseTest`, whose second case is expected to fail.

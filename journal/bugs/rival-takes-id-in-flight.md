@@ -1,4 +1,4 @@
-# Partly open: an ID that another port took while an amendment was on its way redirected it
+# An ID that another port took while an amendment was on its way redirected it
 
 **Found by** the [simulator's text clients](../text-simulator.md). It is what [resolving names at the primary](id-reused-elsewhere-redirects-request.md) left.
 
@@ -15,19 +15,21 @@ The amendment reached the other order.
 
 **Fix.**
 
-1. A name is dated by the gateway's monotonic clock. The primary finds that moment on its own, from the quickest trip each way, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
+1. A name is dated by the gateway's monotonic clock. The primary takes the least that its own clock can have shown then, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
    Earlier moments are [dated by stamps](chain-invalid-after-takeover.md).
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
 3. The two names must differ.
 4. An unheard ID gets a stand-in, which later amendments with that ID wait for.
 5. The order is noted for its own client. Only that seed tests it.
 
-**Cost.** The moment is off by half of what the two directions differ, which no measurement can show. To notice that, a client must get from the gateway to the primary in under half the time of their own link.
+**Cost.** That moment is early by a one-way trip. So a request gets Invalid if the ID that it names has two orders, and was sequenced less than a trip before. A client that has waited for that ack would have to outrun the sites' own link.
+An estimate, which assumes an even link, still counts for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must [tell its chain](../../docs/http.md#chains-that-failed-elsewhere), or it names whatever takes the ID.
 A status query has only what its gateway has seen to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
 
 **Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.
-Next came the least that the primary's clock can have shown, which needs no assumption. It is early by a one-way trip, so 4 of 100 seeds refused a sound chain of a client that had just moved to West.
+0.3.0 used the estimate for every name, and so followed a reuse within half of what a link's directions differ.
+Proof alone refused sound chains in 4 of 100 seeds, where a client had just moved to West. None of those had two orders, so the estimate stays for them, and a copy that met no order is passed over.
 
 **Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
-`OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` has a real primary. The simulator always checks `NO_RIVAL_ORDER`.
+`OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` and `aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink` have a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -16,12 +16,17 @@ public final class NameList {
 
     public static final long UNDATED = Long.MIN_VALUE;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (41 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (72 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
     private static final int HAS_EXPECTED = 32;
     private static final int HAS_ROOT = 64;
+
+    // In the byte that follows a name.
+    private static final int HAS_LIMITS = 1;
+    /** Only from a primary to its own matcher. */
+    private static final int HAS_ESTIMATE = 2;
 
     /** What had surely been sequenced by a time on the gateway's clock. */
     public interface Dates {
@@ -33,27 +38,49 @@ public final class NameList {
         }
     }
 
+    /** How far the shard had come when an ID was named. */
+    static final class Limits {
+        long byPosition;
+        long amendmentByPosition;
+        Stamp byStamp = Stamp.NONE;
+
+        private void set(long position, long amendmentPosition, Stamp stamp) {
+            byPosition = position;
+            amendmentByPosition = amendmentPosition;
+            byStamp = stamp;
+        }
+
+        private void set(Limits other) {
+            set(other.byPosition, other.amendmentByPosition, other.byStamp);
+        }
+
+        private void widen(Dates dates, Name name) {
+            long position = Math.max(byPosition, dates.positionAt(name.namedNs));
+            set(name.isOfAmendment ? byPosition : position, position, byStamp.orLater(dates.stampAt(name.namedNs)));
+        }
+    }
+
     /** An ID, and when it was named. What was sequenced with it later may be another request. */
     static final class Name {
         final ClientId id = new ClientId();
         boolean hasLimits;
-        long byPosition;
-        long amendmentByPosition;
+        final Limits proven = new Limits();
 
         /** On the gateway's monotonic clock. */
         long namedNs;
-        /** All up to this stamp had been sequenced by then. */
-        Stamp byStamp = Stamp.NONE;
+
+        boolean hasEstimate;
+        /** It may be late by half of what a link's directions differ. */
+        final Limits estimate = new Limits();
         /** The request that was named is an amendment, so the time counts only for an amendment. */
         boolean isOfAmendment;
 
         private void set(ClientId newId, boolean limited, long position, long gatewayNs) {
             id.set(newId);
             hasLimits = limited;
-            byPosition = position;
-            amendmentByPosition = position;
+            proven.set(position, position, Stamp.NONE);
             namedNs = gatewayNs;
-            byStamp = Stamp.NONE;
+            hasEstimate = false;
             isOfAmendment = false;
         }
     }
@@ -105,9 +132,23 @@ public final class NameList {
         for (int i = 0; i < size; i++) {
             Name name = get(i);
             if (name.namedNs != UNDATED) {
-                name.byStamp = name.byStamp.orLater(dates.stampAt(name.namedNs));
-                name.amendmentByPosition = Math.max(name.byPosition, dates.positionAt(name.namedNs));
-                name.byPosition = name.isOfAmendment ? name.byPosition : name.amendmentByPosition;
+                name.proven.widen(dates, name);
+            }
+        }
+    }
+
+    /**
+     * Adds likelier limits, if the chain begins with an ID that the gateway has not heard of. It then has no order of its own
+     * in mind. It dates no other last name.
+     */
+    public void estimate(Dates dates) {
+        boolean beginsUnheard = size > 1 && !isCut && get(size - 1).namedNs != UNDATED;
+        for (int i = 0; beginsUnheard && i < size; i++) {
+            Name name = get(i);
+            name.hasEstimate = name.namedNs != UNDATED;
+            if (name.hasEstimate) {
+                name.estimate.set(name.proven);
+                name.estimate.widen(dates, name);
             }
         }
     }
@@ -116,10 +157,11 @@ public final class NameList {
         size = 0;
         for (int i = 0; i < other.size; i++) {
             Name name = other.get(i);
-            add(name.id, name.hasLimits, name.byPosition, name.namedNs);
-            get(i).amendmentByPosition = name.amendmentByPosition;
+            add(name.id, name.hasLimits, 0, name.namedNs);
+            get(i).proven.set(name.proven);
             get(i).isOfAmendment = name.isOfAmendment;
-            get(i).byStamp = name.byStamp;
+            get(i).hasEstimate = name.hasEstimate;
+            get(i).estimate.set(name.estimate);
         }
         isCut = other.isCut;
         expected.set(other.expected);
@@ -138,13 +180,18 @@ public final class NameList {
         for (int i = 0; i < size; i++) {
             Name name = get(i);
             name.id.write(out);
-            out.writeByte(name.hasLimits ? 1 : 0);
+            out.writeByte((name.hasLimits ? HAS_LIMITS : 0) | (name.hasEstimate ? HAS_ESTIMATE : 0));
             if (name.hasLimits) {
-                out.writeWord(name.byPosition, Long.BYTES);
-                out.writeWord(name.amendmentByPosition, Long.BYTES);
+                out.writeWord(name.proven.byPosition, Long.BYTES);
+                out.writeWord(name.proven.amendmentByPosition, Long.BYTES);
                 out.writeWord(name.namedNs, Long.BYTES);
                 out.writeByte(name.isOfAmendment ? 1 : 0);
-                name.byStamp.write(out);
+                name.proven.byStamp.write(out);
+            }
+            if (name.hasEstimate) {
+                out.writeWord(name.estimate.byPosition, Long.BYTES);
+                out.writeWord(name.estimate.amendmentByPosition, Long.BYTES);
+                name.estimate.byStamp.write(out);
             }
         }
     }
@@ -170,13 +217,27 @@ public final class NameList {
             if (!name.id.hasValidText()) {
                 throw new MalformedDataException("a name must unpack to 1 to 36 printable ASCII characters");
             }
-            name.hasLimits = in.readByte() != 0;
-            name.byPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
-            name.amendmentByPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            int parts = in.readByte();
+            name.hasLimits = (parts & HAS_LIMITS) != 0;
+            name.proven.byPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
+            name.proven.amendmentByPosition = name.hasLimits ? in.readWord(Long.BYTES) : 0;
             name.namedNs = name.hasLimits ? in.readWord(Long.BYTES) : UNDATED;
             name.isOfAmendment = name.hasLimits && in.readByte() != 0;
-            name.byStamp = name.hasLimits ? Stamp.read(in) : Stamp.NONE;
+            name.proven.byStamp = name.hasLimits ? Stamp.read(in) : Stamp.NONE;
+            name.hasEstimate = (parts & HAS_ESTIMATE) != 0;
+            if (name.hasEstimate) {
+                name.estimate.set(in.readWord(Long.BYTES), in.readWord(Long.BYTES), Stamp.read(in));
+            }
         }
+    }
+
+    boolean hasAfter(int index, ClientId id) {
+        for (int i = index + 1; i < size; i++) {
+            if (idAt(i).equals(id)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     Name get(int index) {

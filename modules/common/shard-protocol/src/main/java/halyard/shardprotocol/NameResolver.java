@@ -7,7 +7,8 @@ import halyard.shardprotocol.NameList.Name;
 
 /**
  * Finds the first ID of the order that a {@link NameList} means. The first name that was sequenced in time decides, or else
- * the last. A name that was sequenced later may be a reuse of its ID, so it must lead to the same order.
+ * the last. A name that was sequenced later may be a reuse of its ID, so it must lead to the same order. One that was only likely
+ * in time counts if no name leads to another order.
  */
 public final class NameResolver {
     /** Only a binary client, or a release before 0.3.0, can have journaled an amendment that names another. */
@@ -30,6 +31,7 @@ public final class NameResolver {
         boolean isFirstSequenced = false;
         // When a name was sequenced matters only if another leads elsewhere.
         Resolution ifAtOdds = Resolution.AMBIGUOUS;
+        Resolution likely = Resolution.UNDECIDED;
         for (int i = 0; i < names.size(); i++) {
             Name name = names.get(i);
             Resolution found = follow(name.id, uses, firstId);
@@ -41,8 +43,14 @@ public final class NameResolver {
             if (found == Resolution.UNUSED && !isAmendment && !isLast) {
                 continue;
             }
+            // A copy from another gateway has met no order, and says only what the list does.
+            boolean addsNothing = found == Resolution.UNUSED && names.hasAfter(i, firstId);
             if (!lateFirstId.isEmpty() && !lateFirstId.equals(firstId)) {
-                return ifAtOdds;
+                if (addsNothing) {
+                    continue;
+                }
+                firstId.set(lateFirstId);
+                return found == Resolution.UNUSED && likely.hasFirstId() ? likely : ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
             boolean isSentAgain = isFirstSequenced && !name.id.equals(names.idAt(0));
@@ -55,13 +63,23 @@ public final class NameResolver {
                 }
                 isSure = ofRoot.hasFirstId() && rootsFirstId.equals(firstId);
             }
-            Resolution verdict = isSure ? found : ifInTime(name, isAmendment, uses, found);
+            Resolution verdict = isSure ? found : ifInTime(name, name.proven, isAmendment, uses, found);
             if (verdict.hasFirstId()) {
                 return verdict;
+            }
+            if (verdict == Resolution.UNDECIDED && addsNothing) {
+                continue;
+            }
+            if (name.hasEstimate
+                    && ifInTime(name, name.estimate, isAmendment, uses, found).hasFirstId()) {
+                likely = found;
             }
             ifAtOdds = verdict == Resolution.PENDING ? verdict : ifAtOdds;
             lateFirstId.set(firstId);
             isFirstSequenced |= i == 0;
+        }
+        if (likely.hasFirstId()) {
+            return likely;
         }
         return names.isCut && ifAtOdds != Resolution.PENDING ? Resolution.UNDECIDED : ifAtOdds;
     }
@@ -98,7 +116,8 @@ public final class NameResolver {
         return Resolution.AMBIGUOUS;
     }
 
-    private static Resolution ifInTime(Name name, boolean isAmendment, IdUses uses, Resolution found) {
+    private static Resolution ifInTime(
+            Name name, NameList.Limits limits, boolean isAmendment, IdUses uses, Resolution found) {
         if (!name.hasLimits) {
             return found;
         }
@@ -106,8 +125,8 @@ public final class NameResolver {
         if (use == null) {
             return Resolution.PENDING;
         }
-        boolean isInTime = use.position() <= (isAmendment ? name.amendmentByPosition : name.byPosition)
-                || ((isAmendment || !name.isOfAmendment) && use.stamp().compareTo(name.byStamp) <= 0);
+        boolean isInTime = use.position() <= (isAmendment ? limits.amendmentByPosition : limits.byPosition)
+                || ((isAmendment || !name.isOfAmendment) && use.stamp().compareTo(limits.byStamp) <= 0);
         return isInTime ? found : Resolution.UNDECIDED;
     }
 }

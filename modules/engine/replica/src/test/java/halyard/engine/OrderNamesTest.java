@@ -148,11 +148,35 @@ class OrderNamesTest {
     }
 
     @Test
+    void aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink() {
+        long namedNs = nameAndThenReuseOverAnUnevenLink();
+
+        assertThat(openAfterCancel(namedAt(0, namedNs, "b", "a"))).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    @Test
+    void anEstimateWillDoIfTheChainLeadsToNoOtherOrder() {
+        long namedNs = nameAndThenReuseOverAnUnevenLink();
+
+        assertThat(openAfterCancel(namedAt(0, namedNs, "b", "failed-elsewhere")))
+                .containsExactly("a");
+    }
+
+    @Test
     void aChainThatWasSentAgainElsewhereLeadsToItsOrder() {
         link.submit(replace("b", "a"), names("a"));
         link.submit(replace("c", "b"), names("b"));
 
         assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "c", "b"))).containsExactly("z");
+    }
+
+    @Test
+    void soDoesOneWhoseCopyMetNoOrder() {
+        link.submit(replace("c", "failed"), names("failed"));
+
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "c", "failed", "a")))
+                .containsExactly("z");
     }
 
     @Test
@@ -208,6 +232,19 @@ class OrderNamesTest {
 
         assertThat(openOrders()).containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
+    }
+
+    private long nameAndThenReuseOverAnUnevenLink() {
+        reach(Age.MATCHED);
+        link = shard.connect(shard.primary());
+        link.delayNs = 40 * MS;
+        link.follow();
+        link.tellClock();
+        long namedNs = link.loop.nanoTime();
+        world.runFor(5 * MS);
+        link.submit(replace("b", "z"), names("z"));
+        world.runFor(30 * MS);
+        return namedNs;
     }
 
     private void reach(Age age) {

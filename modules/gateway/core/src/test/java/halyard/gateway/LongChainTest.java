@@ -92,11 +92,21 @@ class LongChainTest {
     }
 
     @Test
-    @KnownBug(value = "rival-takes-id-in-flight", race = true)
     void norIfItCameWithinTheErrorOfTheNamesDate() {
         sequence(order("r150"));
 
         assertThat(endedByCancelOf("r200")).isEmpty();
+    }
+
+    @Test
+    @KnownBug("reuse-wins-the-lookup")
+    void aUseJustAfterTheNamingKeepsNoCancelFromItsOrder() {
+        venue.shard.in(WEST).isAlone = true;
+        venue.run(5);
+        sequence(order("r150"));
+        venue.shard.in(WEST).isAlone = false;
+
+        assertThat(endedByCancelOf("r200")).containsExactly("r0");
     }
 
     @Test
@@ -475,15 +485,25 @@ class LongChainTest {
 
     @Test
     void soDoesOneWhoseUseTheGatewayHasYetToHearOf() {
+        assertThat(endedByCancelOfAnIdThatWasTaken(40)).containsExactly("live");
+    }
+
+    @Test
+    void butWithinATripOfThatUseNobodyCanTellWhichCameFirst() {
+        assertThat(endedByCancelOfAnIdThatWasTaken(5)).isEmpty();
+        assertThat(client.answers).contains("cancel invalid");
+    }
+
+    private List<String> endedByCancelOfAnIdThatWasTaken(int agoMs) {
         venue.shard.in(WEST).holdingEvents = true;
         sequenceUnheard(order("live"));
-        venue.run(5);
+        venue.run(agoMs);
         shed("live", "r0");
         client.send(cancel("live"));
         client.send(order("live"));
         venue.shard.in(WEST).holdingEvents = false;
 
-        assertThat(endedOrders()).containsExactly("live");
+        return endedOrders();
     }
 
     @Test

@@ -231,6 +231,8 @@ final class ScriptedReplica implements Duty {
         private int following = -1;
         private long aheadNs;
 
+        private long leastAheadNs;
+
         Peer(Link link, @Nullable Peer carrier) {
             this.carrier = carrier == null ? this : carrier;
             this.link = link;
@@ -404,7 +406,23 @@ final class ScriptedReplica implements Duty {
         private void onPing(PingDecoder ping) {
             aheadNsByClock.put(ping.clockId(), ping.aheadNs());
             pings++;
+            leastAheadNs = ping.aheadNs();
             aheadNs = ping.aheadNs() + (loop.nanoTime() - ping.sentNs() - ping.aheadNs()) / 2;
+        }
+
+        private NameList.Dates datesIfAhead(long byNs) {
+            return new NameList.Dates() {
+                @Override
+                public Stamp stampAt(long gatewayNs) {
+                    return Stamp.NONE;
+                }
+
+                @Override
+                public long positionAt(long gatewayNs) {
+                    return Objects.requireNonNull(sequenced.floorEntry(gatewayNs + byNs))
+                            .getValue();
+                }
+            };
         }
 
         private void take(SubmitsDecoder submits) {
@@ -415,18 +433,8 @@ final class ScriptedReplica implements Duty {
                 action.read(entries);
                 carrier.taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
                 if (entry.names != null) {
-                    entry.names.date(new NameList.Dates() {
-                        @Override
-                        public Stamp stampAt(long gatewayNs) {
-                            return Stamp.NONE;
-                        }
-
-                        @Override
-                        public long positionAt(long gatewayNs) {
-                            return Objects.requireNonNull(sequenced.floorEntry(gatewayNs + carrier.aheadNs))
-                                    .getValue();
-                        }
-                    });
+                    entry.names.date(datesIfAhead(carrier.leastAheadNs));
+                    entry.names.estimate(datesIfAhead(carrier.aheadNs));
                 }
                 Resolution names = entry.names == null || entry.names.size() == 0
                         ? Resolution.SEQUENCED

@@ -13,6 +13,7 @@ import halyard.orders.Sharding;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,7 @@ public final class Arrivals {
     }
 
     /** Returns whether the frame has more. Throws {@link MalformedDataException}. */
-    boolean readGroup(NameList.Dates dates) {
+    boolean readGroup(Consumer<NameList> dating) {
         while (count < group.length && in.hasMore()) {
             entry.read(in);
             Attempt attempt = next(entry.attempt, entry.resubmission, entry.graceMs);
@@ -78,7 +79,7 @@ public final class Arrivals {
             attempt.generation = generationOf(action, entry.generation);
             attempt.isShared = entry.isShared;
             if (entry.names != null) {
-                entry.names.date(dates);
+                dating.accept(entry.names);
             }
             attempt.setNames(action.hasRef() ? entry.names : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;

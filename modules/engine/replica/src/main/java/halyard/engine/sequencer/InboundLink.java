@@ -38,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -78,7 +79,12 @@ public final class InboundLink implements LinkHandler {
     private final UnsafeBuffer inner = new UnsafeBuffer();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
-    private final NameList.Dates dates = new SendersDates();
+    private final NameList.Dates provenDates = new SendersDates(transit::leastAt);
+    private final NameList.Dates likelyDates = new SendersDates(transit::timeAt);
+    private final Consumer<NameList> dating = names -> {
+        names.date(provenDates);
+        names.estimate(likelyDates);
+    };
     private final Int2ObjectHashMap<InboundChannel> channels = new Int2ObjectHashMap<>();
     /** A turn visits only these, so that it costs the same however many workers a gateway has. */
     private final List<InboundChannel> busyChannels = new ArrayList<>();
@@ -179,7 +185,7 @@ public final class InboundLink implements LinkHandler {
         for (boolean first = true; more; first = false) {
             long writesBefore = desk.sequencer.writesBegun();
             try {
-                more = first ? read(frame) : desk.arrivals.readGroup(dates);
+                more = first ? read(frame) : desk.arrivals.readGroup(dating);
             } catch (RuntimeException e) {
                 if (desk.sequencer.writesBegun() != writesBefore) {
                     throw e; // Not the caller's fault, and half applied.
@@ -245,7 +251,7 @@ public final class InboundLink implements LinkHandler {
         if (!wasBusy && channel.isBusy()) {
             busyChannels.add(channel);
         }
-        return more && desk.arrivals.readGroup(dates);
+        return more && desk.arrivals.readGroup(dating);
     }
 
     private InboundChannel newChannel(Link carrier, long itsDialer) {
@@ -260,14 +266,20 @@ public final class InboundLink implements LinkHandler {
     }
 
     private final class SendersDates implements NameList.Dates {
+        private final LongUnaryOperator toOwnClock;
+
+        SendersDates(LongUnaryOperator toOwnClock) {
+            this.toOwnClock = toOwnClock;
+        }
+
         @Override
         public Stamp stampAt(long gatewayNs) {
-            return desk.pastStamps.reachedBy(transit.timeAt(gatewayNs));
+            return desk.pastStamps.reachedBy(toOwnClock.applyAsLong(gatewayNs));
         }
 
         @Override
         public long positionAt(long gatewayNs) {
-            return desk.sequencer.positionAt(transit.timeAt(gatewayNs));
+            return desk.sequencer.positionAt(toOwnClock.applyAsLong(gatewayNs));
         }
     }
 

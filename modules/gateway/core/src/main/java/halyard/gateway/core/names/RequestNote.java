@@ -156,7 +156,7 @@ public final class RequestNote {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
                 boolean mayMeanUnheardUse = note.namedAFailure ? note.next(nowNs) != null : !isRootFirstId;
-                note.addNamed(names, mayMeanUnheardUse && !note.meantTheNote(), nowNs);
+                note.addNamed(names, mayMeanUnheardUse, nowNs);
             }
             if (note.checkedFirstId != null) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
