@@ -67,7 +67,6 @@ class Reports:
         self._first_logon = ""
         self._since_ns: int | None = None
         self._undone: list[Undone] = []
-        self._accepted_micros = 0
         # By shard, an undone ack that the venue has kept, and what has followed it. No cursor covers them yet.
         self._kept: dict[int, list[Json]] = {}
         self._on_ack = on_ack
@@ -97,7 +96,7 @@ class Reports:
             position, number = int(cut["resume_position"]), int(cut["resume_report_number"])
             shard, seen = cut["shard"], int(cut["position"])
             other.cursors[shard] = Cursor(shard, position, number, cut["resume_era"], seen)
-            other._undone.append(Undone(shard, seen, cut["resume_era"], self._accepted_micros))
+            other._undone.append(Undone(shard, seen, cut["resume_era"], int(cut.get("told_micros", 0))))
         return other
 
     def for_logon(self) -> Json:
@@ -107,7 +106,6 @@ class Reports:
         """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
         now_ns = time.monotonic_ns()
         self._kept.clear()
-        self._accepted_micros = int(accepted.get("time_micros", 0))
         is_deferred = self._defers_start()
         self._shard_count = accepted["shard_count"]
         if not self._first_logon:

@@ -40,8 +40,8 @@ class CutsTest(unittest.TestCase):
         self.assertEqual(self.heard, ["kept"])
 
     def test_acks_of_the_new_era_come_again_if_they_are_from_before_the_cut_was_told(self) -> None:
-        self.reports.on_accepted({"shard_count": 1, "first_logon": "", "time_micros": "500"})
-        self.restart(cut(1, era=1))
+        self.reports.on_accepted({"shard_count": 1, "first_logon": "", "time_micros": "400"})
+        self.restart({**cut(1, era=1), "told_micros": "500"})
 
         self.ack("undone", 2, era=1, time_micros="499")
         self.ack("this client's", 3, era=1, time_micros="499", request="1")

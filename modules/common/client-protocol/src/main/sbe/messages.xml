@@ -325,6 +325,7 @@
     <field name="resumeReportNumber" id="4" type="int64"/>
     <field name="resumeEra" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
+    <field name="toldMicros" id="7" type="int64" description="The shard's acks with an earlier time were made before this message. A gateway of 0.3.0 leaves it out."/>
   </sbe:message>
   <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard, or a client that started later has a lower one. Close follows.">
     <field name="generation" id="1" type="int64"/>

@@ -463,9 +463,7 @@ public final class ClientCore implements Duty {
                 case CutDecoder.TEMPLATE_ID ->
                     historyChange = Objects.requireNonNullElseGet(
                                     historyChange, () -> new HistoryChange(List.of(), reportCursors()))
-                            .with(
-                                    new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()),
-                                    from.acceptedMicros());
+                            .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
                 case ListingDecoder.TEMPLATE_ID -> {
                     if (learnFrom(from)) {
                         listener.onListing(listing.get());

@@ -133,7 +133,6 @@ final class Connection implements LinkHandler {
     private String firstLogon = "";
     private Generations.@Nullable Offer offer;
     private int gatewayVersion;
-    private long acceptedMicros;
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
@@ -202,11 +201,6 @@ final class Connection implements LinkHandler {
         if (gatewayVersion >= GENERATIONS_SINCE) {
             commit(frames.generation(claim(0), generation, owner.ageMicros()));
         }
-    }
-
-    /** The venue's time at the logon. */
-    long acceptedMicros() {
-        return acceptedMicros;
     }
 
     /** When the last heartbeat came. */
@@ -472,7 +466,6 @@ final class Connection implements LinkHandler {
         gatewayVersion = headerIn.version();
         logonUnanswered = false;
         clock.read(in.clockNs());
-        acceptedMicros = in.timeMicros();
         firstLogon = in.firstLogon();
         if (in.shardCount() < 1) {
             throw new MalformedDataException("a venue without shards");

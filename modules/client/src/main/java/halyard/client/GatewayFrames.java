@@ -64,7 +64,7 @@ final class GatewayFrames {
     private static final Layout ACCEPTED =
             new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout NOTICE = fixed("FeedNotice", FeedNoticeDecoder.BLOCK_LENGTH);
-    private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
+    private static final Layout CUT = fixed("Cut", CutDecoder.toldMicrosEncodingOffset());
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
     private static final Layout LATER_GENERATION = fixed("LaterGeneration", LaterGenerationDecoder.BLOCK_LENGTH);
     private static final Layout GENERATION_OFFER = fixed("GenerationOffer", GenerationOfferDecoder.BLOCK_LENGTH);

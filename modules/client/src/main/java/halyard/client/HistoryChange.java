@@ -27,7 +27,9 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         return cuts.stream().anyMatch(cut -> cut.shard == shard && cut.position < position);
     }
 
-    HistoryChange with(CutDecoder told, long toldMicros) {
+    HistoryChange with(CutDecoder told) {
+        // During an upgrade, a gateway of 0.3.0 gives none.
+        long toldMicros = told.encodedLength() < CutDecoder.BLOCK_LENGTH ? 0 : told.toldMicros();
         var cut = new Cut(told.shard(), told.position(), told.timeMicros());
         if (told.resumePosition() < 0
                 || told.resumeReportNumber() < 0

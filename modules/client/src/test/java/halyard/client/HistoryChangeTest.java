@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import halyard.clientprotocol.sbe.CutDecoder;
 import halyard.clientprotocol.sbe.CutEncoder;
 import halyard.clientprotocol.sbe.KindCode;
-import halyard.clientprotocol.sbe.MessageHeaderDecoder;
-import halyard.clientprotocol.sbe.MessageHeaderEncoder;
-import halyard.fakeruntime.KnownBug;
 import java.util.List;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
@@ -49,9 +46,8 @@ class HistoryChangeTest {
     }
 
     @Test
-    @KnownBug("new-era-order-called-void")
-    void evenIfTheLogonsTimeTrailedThatAcks() {
-        assertThat(resumeFrom().haveUndone(0, 2, 1, TOLD_MICROS + 10_000)).isTrue();
+    void aGatewayOfTheLastReleaseTellsNoTime() {
+        assertThat(resumeFrom(36).undone()).containsExactly(new Cursors.Undone(0, 1, 1, 0));
     }
 
     @Test
@@ -120,13 +116,14 @@ class HistoryChangeTest {
     }
 
     private Cursors resumeFrom() {
+        return resumeFrom(CutDecoder.BLOCK_LENGTH);
+    }
+
+    private Cursors resumeFrom(int blockLength) {
         var frame = new ExpandableArrayBuffer();
-        new CutEncoder()
-                .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
-                .position(1)
-                .resumeEra(1);
+        new CutEncoder().wrap(frame, 0).toldMicros(TOLD_MICROS).position(1).resumeEra(1);
         return new HistoryChange(List.of(), before)
-                .with(new CutDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()), TOLD_MICROS)
+                .with(new CutDecoder().wrap(frame, 0, blockLength, CutDecoder.SCHEMA_VERSION))
                 .resumeFrom();
     }
 

@@ -277,6 +277,7 @@ final class ScriptedGateway implements Duty {
                 .resumePosition(position)
                 .resumeReportNumber(position)
                 .resumeEra(1)
+                .toldMicros(0)
                 .limit());
         close(session, CloseCode.BAD_CURSOR, "history was lost");
     }

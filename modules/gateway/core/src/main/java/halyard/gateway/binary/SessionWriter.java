@@ -141,6 +141,7 @@ final class SessionWriter {
                 .resumePosition(resume.position())
                 .resumeReportNumber(resume.reportNumber())
                 .resumeEra(resume.era())
+                .toldMicros(rewind.toldMicros())
                 .limit());
     }
 

@@ -25,6 +25,7 @@ public final class Cuts {
                     .wide("resume_position", rewind.resume().position())
                     .wide("resume_report_number", rewind.resume().reportNumber())
                     .integer("resume_era", rewind.resume().era())
+                    .wide("told_micros", rewind.toldMicros())
                     .end();
         }
         return out.end();

@@ -6,6 +6,7 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.session.EndCause;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,10 @@ public final class CursorCheck {
         return claims.isEmpty() || !shard.streams.isStarted() ? Long.MAX_VALUE : Streams.POLL_NS;
     }
 
+    Optional<Rewind> rewindOf(Cursor cursor) {
+        return Rewind.of(cursor, cuts.soFar(), starts.past.seenByNow().micros() + 1);
+    }
+
     /** Returns whether nothing is left to find out for now. */
     private boolean settle(Claim claim) {
         Reader reader = claim.reader;
@@ -146,9 +151,7 @@ public final class CursorCheck {
             return refuse(
                     reader,
                     "covers actions that were lost when an operator resumed the shard, or may have been"
-                            + Rewind.of(cursor, cuts.soFar())
-                                    .map(Rewind::inWords)
-                                    .orElse(""));
+                            + rewindOf(cursor).map(Rewind::inWords).orElse(""));
         }
         if (survey.isKnownToBeWithin(cursor.era(), cursor.seen())) {
             start(reader);

@@ -61,6 +61,9 @@ public final class PastPositions {
     private int unanswered;
     private int answers;
     private long nextRoundNs;
+    // Of the latest block, which the timeline may not have kept.
+    private int liveEpoch;
+    private long liveMicros;
 
     PastPositions(Context context, Shard shard, ObjLongConsumer<Reader> onFound) {
         loop = context.loop();
@@ -69,7 +72,9 @@ public final class PastPositions {
     }
 
     public void onLiveBlock(DirectBuffer buffer, int block) {
-        timeline.note(EventBlock.epoch(buffer, block), EventBlock.timeMicros(buffer, block), loop.nanoTime());
+        liveEpoch = EventBlock.epoch(buffer, block);
+        liveMicros = EventBlock.timeMicros(buffer, block);
+        timeline.note(liveEpoch, liveMicros, loop.nanoTime());
     }
 
     public void onStatus(Stamp proven) {
@@ -79,6 +84,10 @@ public final class PastPositions {
     /** What this gateway can prove by itself, of a time on its own clock. */
     public Stamp seenBy(long clockNs) {
         return timeline.reachedBy(clockNs);
+    }
+
+    Stamp seenByNow() {
+        return seenBy(loop.nanoTime()).orLater(new Stamp(liveEpoch, liveMicros));
     }
 
     Stamp seenBy(Moment moment) {
