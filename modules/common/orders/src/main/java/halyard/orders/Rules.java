@@ -23,6 +23,7 @@ public final class Rules {
     private long gatewayHash;
     private long definitionsHash;
     private long guardHash;
+    private long tradingHash;
     private int featureLevel = FeatureLevel.CURRENT;
 
     /** The {@link FeatureLevel} that matching keeps to. Outside a shard it is the latest. */
@@ -50,6 +51,7 @@ public final class Rules {
         hash += change;
         gatewayHash += setting.isForGateways() ? change : 0;
         guardHash += setting instanceof Setting.Guard ? change : 0;
+        tradingHash += setting instanceof Setting.Trading ? change : 0;
         restricts = !(tradings.isEmpty() && limits.isEmpty() && blocks.isEmpty());
         return before == null ? !setting.isDefault() : !before.equals(setting);
     }
@@ -149,9 +151,9 @@ public final class Rules {
         return hash;
     }
 
-    /** The same, of {@link #forOperators}. */
+    /** The same, of what commands plan from. The states in force follow from that, and each closing auction changes one. */
     public long operatorHash() {
-        return hash - guardHash;
+        return hash - guardHash - (featureLevel >= FeatureLevel.IDENTIFIED_CALLS ? tradingHash : 0);
     }
 
     /** The same, of {@link #forGateways}. */

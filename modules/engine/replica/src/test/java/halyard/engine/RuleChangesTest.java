@@ -8,6 +8,7 @@ import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import halyard.orders.TradingState;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -37,6 +38,19 @@ class RuleChangesTest {
         second.changeIf(hashOf(second.rules()), both);
         shard.await(() -> second.verdicts.contains(true));
         assertThat(second.rules()).containsExactly(both);
+    }
+
+    @Test
+    void anInstrumentThatClosesMeanwhileFailsNoChange() {
+        ShardLink link = shard.connect(shard.primary());
+        long read = hashOf(link.rules());
+        link.change(List.of(new Setting.Trading(2, TradingState.CANCEL_ONLY)));
+        shard.await(() -> link.verdicts.size() == 1);
+
+        link.changeIf(read, SIZE);
+        shard.await(() -> link.verdicts.size() == 2);
+
+        assertThat(link.verdicts).containsOnly(true);
     }
 
     private static long hashOf(List<Setting> settings) {

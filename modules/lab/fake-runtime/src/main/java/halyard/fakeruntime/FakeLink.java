@@ -5,6 +5,7 @@ import halyard.runtime.Detached;
 import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
@@ -57,6 +58,11 @@ final class FakeLink extends Inlet implements Link {
         network = loop.world.network();
         out = new Pipe(network, this);
         loop.links.add(this);
+    }
+
+    @Override
+    public boolean isFrom(Role role) {
+        return peer == null || peer.loop.role == null || peer.loop.role == role;
     }
 
     static FakeLink dial(FakeLoop loop, Address address, int maxFrameLength, LinkHandler handler) {

@@ -5,6 +5,7 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.runtime.Role;
 import halyard.runtime.Worker;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,6 +45,10 @@ public final class FakeLoop implements Loop {
 
     private final List<FakeLoop> spawned = new ArrayList<>();
     private final String name;
+    /** Null if it has them all. */
+    @Nullable
+    Role role;
+
     private final int zone;
     private final RandomGenerator random;
     private FakeClock clock;
@@ -108,6 +113,11 @@ public final class FakeLoop implements Loop {
 
     public String name() {
         return name;
+    }
+
+    /** Its links show credentials with only this role. */
+    public void setRole(Role only) {
+        role = only;
     }
 
     public int zone() {

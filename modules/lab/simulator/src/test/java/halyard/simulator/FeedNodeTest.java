@@ -17,6 +17,7 @@ import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.Loop;
+import halyard.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -32,7 +33,8 @@ final class FeedNodeTest {
     private static final Address RELAY = new Address("first", 1);
 
     private final FakeWorld world = new FakeWorld(7);
-    private final SimulatedVenue venue = new SimulatedVenue(world, 1, 1, line -> {});
+    private final List<String> log = new ArrayList<>();
+    private final SimulatedVenue venue = new SimulatedVenue(world, 1, 1, line -> log.add(line.text()));
     private final Session trader;
     private final FeedNode first;
     private int sold;
@@ -44,6 +46,14 @@ final class FeedNodeTest {
         loop.start(self -> gateway);
         first = new FeedNode("first", RELAY, null);
         trader = logOn(gateway, 1, new Onlooker());
+    }
+
+    @Test
+    void itSendsNothingThatItsRoleForbids() {
+        first.subscribe(List.of());
+
+        assertThat(log).noneMatch(line -> line.contains("needs the credentials"));
+        assertThat(first.worker.mayBeListed(9999)).isFalse();
     }
 
     @Test
@@ -242,11 +252,13 @@ final class FeedNodeTest {
 
         FeedNode(String name, int zone, @Nullable Address relay, @Nullable Address upstream) {
             keeper = world.newLoop(name, zone);
+            keeper.setRole(Role.FEED);
             keeper.start(loop -> new FeedKeeper(
                     new FeedService(hub, 1, null, relay, upstream), loop, () -> newCore(Site.SOUTH, loop)));
             hub.startKeeper(() -> keeper);
             hub.trades.want();
             FakeLoop loop = world.newLoop(name + "-worker", zone);
+            loop.setRole(Role.FEED);
             worker = newCore(Site.SOUTH, loop);
             worker.feeds.use(hub);
             loop.start(self -> worker);

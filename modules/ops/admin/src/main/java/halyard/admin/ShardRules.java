@@ -12,6 +12,7 @@ import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.orders.TradingState;
 import halyard.venue.Venue;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -172,7 +173,7 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     }
 
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {
-        boolean dependsOnRead = settings.stream().anyMatch(ShardRules::dependsOnRead);
+        boolean dependsOnRead = !onlyHaltsVenue(settings) && settings.stream().anyMatch(ShardRules::dependsOnRead);
         ReplicaLink.Answer answer = ReplicaLink.Answer.ACCEPTED;
         for (int from = 0; from < settings.size() && answer.accepted(); from += SETTINGS_A_COMMAND) {
             List<Setting> some = settings.subList(from, Math.min(settings.size(), from + SETTINGS_A_COMMAND));
@@ -180,6 +181,10 @@ record ShardRules(Venue venue, int shard, Effects effects) {
             Site primary = state.primary();
             if (primary == null) {
                 return ReplicaLink.Answer.refused(state.toString());
+            }
+            if (dependsOnRead) {
+                ReplicaLink.askLevels(venue, shard, primary)
+                        .ifPresent(levels -> read.setFeatureLevel(levels.inForce()));
             }
             answer = dependsOnRead
                     ? ReplicaLink.changeRulesIf(venue, shard, primary, read.operatorHash(), some)
@@ -198,6 +203,13 @@ record ShardRules(Venue venue, int shard, Effects effects) {
         return setting instanceof Setting.Limits
                 || setting instanceof Setting.Listing
                 || (setting instanceof Setting.AskedState asked && asked.isForVenue());
+    }
+
+    /** No state is stricter, so nothing that came between can matter. */
+    private static boolean onlyHaltsVenue(List<Setting> settings) {
+        return settings.stream()
+                .filter(setting -> !(setting instanceof Setting.Trading))
+                .allMatch(new Setting.AskedState(Setting.AskedState.VENUE, TradingState.HALTED)::equals);
     }
 
     private ShardState probe() {

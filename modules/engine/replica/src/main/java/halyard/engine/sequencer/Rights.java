@@ -59,9 +59,8 @@ final class Rights {
                     ChangeRiskDecoder.TEMPLATE_ID,
                     CarryTripsDecoder.TEMPLATE_ID,
                     PresenceDecoder.TEMPLATE_ID,
-                    DefineDecoder.TEMPLATE_ID,
-                    HeedsDecoder.TEMPLATE_ID -> WRITERS;
-            case GatewayLinkDecoder.TEMPLATE_ID, FilterDecoder.TEMPLATE_ID -> CLIENT_NODES;
+                    DefineDecoder.TEMPLATE_ID -> WRITERS;
+            case GatewayLinkDecoder.TEMPLATE_ID, FilterDecoder.TEMPLATE_ID, HeedsDecoder.TEMPLATE_ID -> CLIENT_NODES;
             case ChangeRulesDecoder.TEMPLATE_ID,
                     ChangeRulesIfDecoder.TEMPLATE_ID,
                     HandoverDecoder.TEMPLATE_ID,
