@@ -23,13 +23,14 @@ The amendment reached the other order.
 5. The order is noted for its own client. Only that seed tests it.
 
 **Cost.** That moment is early by a one-way trip. So a request gets Invalid if the ID that it names has two orders, and was sequenced less than a trip before. A client that has waited for that ack would have to outrun the sites' own link.
-An estimate, which assumes an even link, still counts for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must [tell its chain](../../docs/http.md#chains-that-failed-elsewhere), or it names whatever takes the ID.
+An estimate, which assumes an even link, still counts for a name that leads to no order, and for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must [tell its chain](../../docs/http.md#chains-that-failed-elsewhere), or it names whatever takes the ID.
 A status query has only what its gateway has seen to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
 
 **Tried first.** The gateway held its time of day to bounds on each replica's. That missed a primary's clock that had only just been set back, and a gateway's that was ahead by less than a round trip.
 0.3.0 used the estimate for every name, and so followed a reuse within half of what a link's directions differ.
 Proof alone refused sound chains in 4 of 100 seeds, where a client had just moved to West. None of those had two orders, so the estimate stays for them, and a copy that met no order is passed over.
+That at first trusted the last name of a list which its gateway had ended early, and so reached a rival (seed 197).
 
 **Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
 `OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` and `aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink` have a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -137,13 +137,9 @@ public final class NameList {
         }
     }
 
-    /**
-     * Adds likelier limits, if the chain begins with an ID that the gateway has not heard of. It then has no order of its own
-     * in mind. It dates no other last name.
-     */
+    /** Adds likelier limits to the proven ones. */
     public void estimate(Dates dates) {
-        boolean beginsUnheard = size > 1 && !isCut && get(size - 1).namedNs != UNDATED;
-        for (int i = 0; beginsUnheard && i < size; i++) {
+        for (int i = 0; i < size; i++) {
             Name name = get(i);
             name.hasEstimate = name.namedNs != UNDATED;
             if (name.hasEstimate) {
@@ -229,6 +225,11 @@ public final class NameList {
                 name.estimate.set(in.readWord(Long.BYTES), in.readWord(Long.BYTES), Stamp.read(in));
             }
         }
+    }
+
+    /** A gateway dates the last of several names only if it has not heard of that ID. */
+    boolean beginsUnheard() {
+        return size > 1 && !isCut && get(size - 1).namedNs != UNDATED;
     }
 
     boolean hasAfter(int index, ClientId id) {

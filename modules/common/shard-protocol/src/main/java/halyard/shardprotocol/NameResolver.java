@@ -7,8 +7,7 @@ import halyard.shardprotocol.NameList.Name;
 
 /**
  * Finds the first ID of the order that a {@link NameList} means. The first name that was sequenced in time decides, or else
- * the last. A name that was sequenced later may be a reuse of its ID, so it must lead to the same order. One that was only likely
- * in time counts if no name leads to another order.
+ * the last. A name that was sequenced later may be a reuse of its ID, so it must lead to the same order.
  */
 public final class NameResolver {
     /** Only a binary client, or a release before 0.3.0, can have journaled an amendment that names another. */
@@ -50,11 +49,13 @@ public final class NameResolver {
                     continue;
                 }
                 firstId.set(lateFirstId);
-                return found == Resolution.UNUSED && likely.hasFirstId() ? likely : ifAtOdds;
+                return isGoodEnough(likely, names, found == Resolution.UNUSED) ? likely : ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
             boolean isSentAgain = isFirstSequenced && !name.id.equals(names.idAt(0));
-            boolean isSure = (isLast && (!isAmendment || isSentAgain)) || (i == 0 && firstId.equals(names.root));
+            // A gateway ends a list short of its root once it has seen two orders.
+            boolean isRoot = found == Resolution.UNUSED || names.root.isEmpty() || names.root.equals(name.id);
+            boolean isSure = (isLast && (isAmendment ? isSentAgain : isRoot)) || (i == 0 && firstId.equals(names.root));
             if (!isSure && i == 0 && names.isCut && !names.root.isEmpty()) {
                 // A long pipeline has no last name to agree with, so its root stands in.
                 Resolution ofRoot = follow(names.root, uses, rootsFirstId);
@@ -78,10 +79,15 @@ public final class NameResolver {
             lateFirstId.set(firstId);
             isFirstSequenced |= i == 0;
         }
-        if (likely.hasFirstId()) {
+        if (isGoodEnough(likely, names, true)) {
             return likely;
         }
         return names.isCut && ifAtOdds != Resolution.PENDING ? Resolution.UNDECIDED : ifAtOdds;
+    }
+
+    /** An estimate may lead to no order, or to the only one of a chain whose beginning its gateway doesn't know. */
+    private static boolean isGoodEnough(Resolution likely, NameList names, boolean isOnlyOrder) {
+        return likely == Resolution.UNUSED || (likely.hasFirstId() && isOnlyOrder && names.beginsUnheard());
     }
 
     /** Follows what the journal says of one ID. A link leads only to an earlier amendment, so there are no rings. */

@@ -143,7 +143,7 @@ final class Findings {
         }
     }
 
-    /** A step's own event doesn't say how much its order lost to decrements, nor an old cancel's what it took. */
+    /** An old cancel's event doesn't say what it took. */
     private static void describeByStep(EventReader event, OrderEnding out) {
         Result result = event.result;
         boolean wasDecremented = result.cutCount > 0 && result.details.terms.selfTrade == SelfTradeMode.DECREMENT;
@@ -151,9 +151,28 @@ final class Findings {
             out.describe(event.price(), 0);
         } else if (result.cancelledQuantity > 0) {
             out.describe(result.orderPrice, result.cancelledQuantity);
-        } else if (event.action.hasPrice() && result.outcome != Outcome.CANCELLED && !wasDecremented) {
-            out.describe(event.price(), event.quantity() - result.filledQuantity);
+        } else if (event.action.hasPrice() && result.outcome != Outcome.CANCELLED) {
+            long lost = wasDecremented ? decrementsBeforeLastFill(event) : 0;
+            if (lost != OpenOrder.UNDESCRIBED) {
+                out.describe(event.price(), event.quantity() - result.filledQuantity - lost);
+            }
         }
+    }
+
+    /** Later ones count as part of the cancelled rest. It reads on in the step, but not past its block. */
+    private static long decrementsBeforeLastFill(EventReader event) {
+        long lost = 0;
+        for (int fills = 0; fills < event.result.fillCount; ) {
+            if (!event.next()) {
+                return OpenOrder.UNDESCRIBED;
+            }
+            if (event.kind == EventKind.FILL) {
+                fills++;
+            } else {
+                lost += event.cut.quantity;
+            }
+        }
+        return lost;
     }
 
     private void describeSide(long orderId, long lastBust, OrderEnding out) {

@@ -180,6 +180,15 @@ class OrderNamesTest {
     }
 
     @Test
+    void butNotToALateOrderAtWhichItsListEndsEarly() {
+        link.submit(replace("c", "failed"), names("failed"));
+        NameList names = namedAt(0, NameList.UNDATED, "c", "failed", "z");
+        names.root.setText("a");
+
+        assertThat(openAfterCancel(names)).containsExactly("a", "z");
+    }
+
+    @Test
     void ringsAreAnswered() {
         link.submit(replace("x", "y"));
         link.submit(replace("y", "x"));

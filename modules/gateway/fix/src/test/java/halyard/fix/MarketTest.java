@@ -213,6 +213,23 @@ class MarketTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aBustHasTheQuantityOfAnOrderThatDecrementsEnded() {
+        String symbol = venue().newSymbol();
+        try (var taker = venue().trader(NORTH);
+                var other = venue().trader(NORTH)) {
+            other.ask(order("own", 8, symbol, "sell", "2", "5"));
+            other.ask(order("s", 9, symbol, "sell", "1", "5"));
+            other.ask(order("own-too", 8, symbol, "sell", "9", "5"));
+            taker.ask(order("a", 8, symbol, "buy", "7", "5") + "|20050=4").has("150=0");
+            taker.next().has("150=D|38=5.0");
+            taker.next().has("150=F");
+            taker.next().has("150=4|38=5.0");
+            desk().bust(idOf(symbol), 4, 0);
+            taker.next().has("150=H|39=4|38=4.0|44=5.00");
+        }
+    }
+
     private MarketDesk desk() {
         return new MarketDesk(venue().operator());
     }

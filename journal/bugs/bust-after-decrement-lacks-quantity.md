@@ -1,0 +1,13 @@
+# A FIX bust had no OrderQty for an order that decrements had ended
+
+**Found by** the simulator's text clients, in about one seed of 600.
+
+**How it showed.** An order traded, and self-trade prevention took its rest in the same step. The bust of its fill had no OrderQty or Price.
+
+**Cause.** An ended order is described from its last step's event, which doesn't say how much the decrements took.
+
+**Fix.** The replica reads on through that step's cuts, and subtracts those before the last fill, as the order's own reports did.
+
+**Cost.** The fields are still left out if those fills run on into another block of the history.
+
+**Test.** The FIX `MarketTest.aBustHasTheQuantityOfAnOrderThatDecrementsEnded`.
