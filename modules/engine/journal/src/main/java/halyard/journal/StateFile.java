@@ -219,7 +219,7 @@ public final class StateFile {
     }
 
     /** A note only helps a start to tell damage from a torn write, so no batch needs to wait for it. */
-    boolean isDurableButForNotes() {
+    public boolean isDurableButForNotes() {
         return !dirty && (!writing || writingOnlyNote);
     }
 

@@ -27,6 +27,7 @@ class PastSessionsTest {
         var world = new FakeWorld(1);
         var shard =
                 new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.of(new Tuning(120, 0, 16, 16, 0)));
+        world.runFor(100 * TestShard.MS); // Until the primary has heard that its backups serve.
         long withNone = bytesToHandOver(shard);
         world.runFor(60_000 * TestShard.MS);
         ShardLink link = shard.connect(shard.primary());

@@ -117,6 +117,9 @@ final class Campaign {
     private void stand(@Nullable Peer predecessor) {
         int epoch = nextOwnEpoch();
         self.promise(epoch);
+        if (self.recovering && peers[0].heard && peers[1].heard) {
+            self.runs.begin(); // So the voters store it with their promises.
+        }
         intake.want(Stream.NONE, null);
         self.role = Role.CANDIDATE;
         self.epoch = epoch;
@@ -344,7 +347,7 @@ final class Campaign {
             journal.state().setIncomplete(false);
         }
         // A recovering winner is sound only once the journal that won is on its disk.
-        if (self.startRecordEnd > 0 && (self.isSound() || journal.isDurable())) {
+        if (self.startRecordEnd > 0 && (self.isSound() || (journal.isDurable() && self.hasDisownedFormerFolders(peers)))) {
             self.role = Role.PRIMARY;
             logElection();
             return true;

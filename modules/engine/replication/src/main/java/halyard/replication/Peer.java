@@ -80,6 +80,11 @@ final class Peer {
         return said.wallMicros() - saidNs / 1000;
     }
 
+    /** This replica's latest run on its disk. An earlier release says only what it is about to write. */
+    int runStored() {
+        return level < StatusDecoder.runStoredSinceVersion() ? said.runHeard() : said.runStored();
+    }
+
     boolean isSound() {
         return heard && said.recovering() == Bool.NO;
     }

@@ -23,7 +23,11 @@ final class Recovery {
         if (epoch != self.promised() || epoch == 0) {
             aim();
         }
+        if (epoch > 0) {
+            self.runs.begin();
+        }
         return epoch == self.epoch
+                && self.hasDisownedFormerFolders(peers)
                 && epoch == self.promised()
                 && self.role == Role.BACKUP
                 && self.holdsStartRecord()

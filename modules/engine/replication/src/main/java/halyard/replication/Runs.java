@@ -1,33 +1,48 @@
 package halyard.replication;
+import java.util.Arrays;
 
 import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.StatusEncoder;
 
 /**
- * Numbers the runs of each site's replica, a run being a start that has recovered. All three store the highest numbers
- * that they have heard. A folder whose own is lower is one that its replica has left, however sound it looks.
+ * Numbers the runs of each site's replica. All three store the highest numbers that they have heard. A folder whose own
+ * is lower is one that its replica has left, however sound it looks.
  *
- * <p>A start that never recovers takes no number, so the folder that it stood in for stays good.
+ * <p>A start takes its number when it sets out to recover, and counts only once both peers have stored that. One that
+ * finds the shard halted takes none, so the folder that it stood in for stays good.
  */
 final class Runs {
     private final Site site;
     private final StateFile state;
-    /** Its own number as the disk has it. Peers must not hear one that a crash could take back. */
-    private int stored;
+    /** The numbers as the disk has them. Peers must not rely on one that a crash could take back. */
+    private final int[] stored = new int[Site.COUNT];
 
     /** It went on by its witness, and takes its number only once both peers have said which they know of. */
     private boolean awaitsPeers;
 
+    private boolean hasNumber;
+    /** By site. It outlasts a link, so that a peer may go away during a long catch-up. */
+    private final boolean[] hasStoredNumber = new boolean[Site.COUNT];
+
     Runs(Site site, StateFile state) {
         this.site = site;
         this.state = state;
-        stored = latestOf(site);
+        noteStored();
     }
 
     void begin() {
         awaitsPeers = false;
-        state.noteRun(site.ordinal(), latestOf(site) + 1);
+        if (!hasNumber) {
+            hasNumber = true;
+            Arrays.fill(hasStoredNumber, false);
+            state.noteRun(site.ordinal(), latestOf(site) + 1);
+        }
+    }
+
+    /** Whether either peer alone could expose an earlier folder. */
+    boolean isStoredBy(Peer[] peers) {
+        return hasNumber && hasStoredNumber[peers[0].site.ordinal()] && hasStoredNumber[peers[1].site.ordinal()];
     }
 
     /** A number that it took now could be the very one that a later folder has had, and would hide that. */
@@ -47,12 +62,14 @@ final class Runs {
         judge(peer);
         judge(other);
         if (peer.said.runHeard() <= latestOf(site)) {
+            hasStoredNumber[peer.site.ordinal()] |= peer.runStored() == latestOf(site);
             if (awaitsPeers && other.heard) {
                 begin();
             }
             return false;
         }
         state.noteRun(site.ordinal(), peer.said.runHeard());
+        hasNumber = false;
         if (recovering) {
             state.setIncomplete(true); // In the same write as the number, which would hide the loss.
         } else {
@@ -62,11 +79,17 @@ final class Runs {
     }
 
     void describe(StatusEncoder status, Peer to) {
-        if (state.isDurable()) {
-            stored = latestOf(site);
+        if (state.isDurableButForNotes()) {
+            noteStored();
         }
         int third = Site.COUNT - site.ordinal() - to.site.ordinal();
-        status.run(stored).runHeard(latestOf(to.site)).thirdsRun(state.latestRun(third));
+        status.run(stored[site.ordinal()]).runStored(stored[to.site.ordinal()]).runHeard(latestOf(to.site)).thirdsRun(state.latestRun(third));
+    }
+
+    private void noteStored() {
+        for (int each = 0; each < Site.COUNT; each++) {
+            stored[each] = state.latestRun(each);
+        }
     }
 
     /** An election must not count on a former folder while the news is still on its way there. */

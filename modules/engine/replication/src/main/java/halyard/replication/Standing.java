@@ -123,6 +123,11 @@ final class Standing {
         return journal.holdsActions() || journal.state().replacesLostFolder();
     }
 
+    /** Whether no folder that it has left can pass for this one. After an override, the incarnation sees to that. */
+    boolean hasDisownedFormerFolders(Peer[] peers) {
+        return waived != NO_SITE || runs.isStoredBy(peers);
+    }
+
     void finishRecovery() {
         if (recovering && life.isClaimed()) {
             runs.beginOnceBothAreHeard();

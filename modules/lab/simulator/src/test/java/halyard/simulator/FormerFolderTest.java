@@ -57,6 +57,37 @@ final class FormerFolderTest extends Scenario {
     }
 
     @Test
+    void soDoesOneWhoseSuccessorCaughtUpAsWestWent() {
+        FakeDisk left = stopAndCopy(north);
+        restartWith(north, FakeDisk::wipe);
+        runUntilLogged(north, "has caught up");
+        west.losePower();
+        assertHaltWhenWestIsBackAndNorthIsOn(left);
+    }
+
+    @Test
+    void soDoesOneWhoseSuccessorWasElectedAsWestWent() {
+        venue.replicas.forEach(SimulatedReplica::losePower);
+        FakeDisk left = moveToAnotherMachine(north);
+        venue.replicas.forEach(SimulatedReplica::startIfDown);
+        runUntil("the election", 3 * SECOND, () -> north.isIn(Phase.PRIMARY) && south.isServing());
+        west.losePower();
+        assertHaltWhenWestIsBackAndNorthIsOn(left);
+    }
+
+    @Test
+    void aCatchUpEndsThoughWestHasGoneSinceItBegan() {
+        trade(south, 1500);
+        restartWith(north, FakeDisk::wipe);
+        north.loop().setWorkerLatency("checkpoints", 500 * MS, 500 * MS);
+        world.runFor(SECOND);
+        assertThat(north.isServing()).isFalse();
+        west.losePower();
+        north.loop().setWorkerLatency("checkpoints", MS, MS);
+        runUntil("North's return", 10 * SECOND, north::isServing);
+    }
+
+    @Test
     void aFormerFolderAloneCatchesUp() {
         FakeDisk left = stopAndCopy(north);
         restartWith(north, FakeDisk::wipe);
@@ -190,6 +221,10 @@ final class FormerFolderTest extends Scenario {
         healAndSettle();
         world.runFor(300 * MS);
         west.losePower();
+        assertHaltWhenWestIsBackAndNorthIsOn(former);
+    }
+
+    private void assertHaltWhenWestIsBackAndNorthIsOn(FakeDisk former) {
         world.runFor(SECOND);
         trade(north, 10);
         FakeDisk latest = stopAndCopy(north);

@@ -57,6 +57,8 @@ final class RestartTest extends Scenario {
 
     @Test
     void aRecoveryCopiesEvenWhatThePrimaryHasNotSynced() {
+        south.losePower();
+        trade(north, 250); // So that the copy outlasts North's sync of South's run.
         slowSyncs(north, 450 * MS);
         block(north, west);
         send(north, 90);
@@ -66,11 +68,14 @@ final class RestartTest extends Scenario {
         network.heal();
         network.setDelay(0, 1, 10 * MS, 0);
         network.setDelay(1, 2, MS, 0);
-        restartWith(south, FakeDisk::wipe);
+        south.startIfDown();
+        slowSyncs(south, 450 * MS);
 
+        runUntil("South's next run", SECOND, () -> south.isUp() && journal(south).state().latestRun(1) > 1);
+        assertThat(journal(north).synced()).isLessThan(stamped);
+        slowSyncs(north, MS);
         runUntilLogged(south, "has caught up");
 
-        assertThat(journal(north).synced()).isLessThan(stamped);
         assertThat(journal(south).synced()).isGreaterThanOrEqualTo(stamped);
     }
 
