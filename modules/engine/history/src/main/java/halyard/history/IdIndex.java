@@ -26,6 +26,7 @@ final class IdIndex {
     private final LevelMerger levelMerger;
     private final Converter converter;
     private final IndexScrub scrub;
+    private final StartFilesScrub startFilesScrub;
     boolean mergesHeld;
     private final Probes probes;
     private final IdKey key = new IdKey();
@@ -54,6 +55,7 @@ final class IdIndex {
         levelMerger = new LevelMerger(storage, runs);
         converter = new Converter(storage, log, runs);
         scrub = new IndexScrub(storage, runs, segments.stubs);
+        startFilesScrub = new StartFilesScrub(storage, runs, indexer.rangesFile);
         probes = new Probes(storage, log, runs);
         exchange = new IndexExchange(storage, this, indexer.rangesFile, log.writer);
         screen = indexer.screen(hasher);
@@ -258,7 +260,7 @@ final class IdIndex {
             deadlineNs = Math.min(deadlineNs, merger.work(nowNs, logBytes));
             deadlineNs = Math.min(deadlineNs, Math.min(levelMerger.work(nowNs), converter.work(nowNs)));
         }
-        deadlineNs = Math.min(deadlineNs, scrub.work(nowNs));
+        deadlineNs = Math.min(deadlineNs, Math.min(scrub.work(nowNs), startFilesScrub.work(nowNs)));
         runs.work();
         return Math.min(deadlineNs, probes.work(nowNs));
     }

@@ -32,6 +32,7 @@ final class RangesFile {
     private final RangePool pool = new RangePool();
     private @Nullable IoBuffer record;
     private long savedEnd;
+    private boolean isDamaged;
     private @Nullable IndexWish draft;
 
     /** Loads the ranges at start-up, or deletes a file that is of no use. */
@@ -59,6 +60,11 @@ final class RangesFile {
         return offset - ranges.end() > 2 * (ranges.layout.bytes() * LOG_BYTES_PER_BYTE + storage.settings.batchBytes());
     }
 
+    /** Has the file written again. */
+    void onDamaged() {
+        isDamaged = true;
+    }
+
     /** A peer's file is in {@link IndexExchange#DRAFT}. */
     void offerDraft(IndexWish wish) {
         draft = wish;
@@ -74,7 +80,7 @@ final class RangesFile {
         if (draft != null) {
             return new Adopt(draft);
         }
-        return ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
+        return isDamaged || ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
     }
 
     /** Whether every record that an intact header announces is intact too. */
@@ -125,11 +131,8 @@ final class RangesFile {
     private static boolean readRecords(Folder folder, DiskFile file, long[] header, ObjIntConsumer<DirectBuffer> then) {
         IoBuffer record = folder.allocate(CONTENT_OFFSET + (int) header[1]);
         for (long position = FileHeader.LENGTH; position < header[5]; ) {
-            int read = file.read(position, record.range(0, record.capacity()));
-            int length = record.view.getInt(LENGTH_OFFSET);
-            if (length < CONTENT_OFFSET
-                    || length > read
-                    || record.view.getInt(0) != checksum(record, length, position, endIn(header))) {
+            int length = readRecord(file, header, position, record);
+            if (length == 0) {
                 return false;
             }
             then.accept(record.view, record.view.getInt(NUMBER_OFFSET));
@@ -138,9 +141,53 @@ final class RangesFile {
         return true;
     }
 
+    /** Returns its length, or 0 if it is damaged. */
+    private static int readRecord(DiskFile file, long[] header, long position, IoBuffer record) {
+        int read = file.read(position, record.range(0, record.capacity()));
+        int length = record.view.getInt(LENGTH_OFFSET);
+        boolean isIntact = length >= CONTENT_OFFSET
+                && length <= read
+                && record.view.getInt(0) == checksum(record, length, position, endIn(header));
+        return isIntact ? length : 0;
+    }
+
     private static int checksum(IoBuffer record, int length, long position, long end) {
         return record.checksum(LENGTH_OFFSET, length - LENGTH_OFFSET)
                 ^ Long.hashCode((end * 31 + position) * 0x9E3779B97F4A7C15L);
+    }
+
+    /** Reads the file a record at a time, on one helper thread. A file that replaces it meanwhile needs no check. */
+    final class Check {
+        private @Nullable IoBuffer buffer;
+        private long end;
+        private long position;
+
+        boolean isUnderWay() {
+            return position > 0;
+        }
+
+        /** Returns false if the file is missing or damaged. */
+        boolean step() {
+            long from = position;
+            position = 0;
+            if (from == 0 && !storage.disk.list().contains(NAME)) {
+                return false;
+            }
+            if (buffer == null) {
+                buffer = storage.allocate(CONTENT_OFFSET + ranges.layout.pageBytes());
+            }
+            try (DiskFile file = storage.disk.open(NAME)) {
+                long[] header = FileHeader.read(file, NAME);
+                if (header == null || (from > 0 && endIn(header) != end)) {
+                    return header != null;
+                }
+                end = endIn(header);
+                from = Math.max(from, FileHeader.LENGTH);
+                int length = readRecord(file, header, from, buffer);
+                position = length > 0 && from + length < header[5] ? from + length : 0;
+                return length > 0;
+            }
+        }
     }
 
     /** Damage may stop it halfway. That does no harm, since each pool that it has overwritten covers more than before. */
@@ -216,6 +263,7 @@ final class RangesFile {
         @Override
         public void end(boolean complete) {
             savedEnd = end;
+            isDamaged = false;
         }
 
         private void writeRecord(DiskFile out) {

@@ -1,4 +1,5 @@
 package halyard.history;
+import java.util.function.LongSupplier;
 
 import halyard.runtime.DiskFile;
 
@@ -13,9 +14,14 @@ final class SeedFile {
 
     /** If it is missing or damaged this draws another, and the runs that were made with the old one are rebuilt. */
     static long readOrDraw(Storage storage) {
+        return readOr(storage, () -> storage.loop.random().nextLong());
+    }
+
+    /** Stores the given one if the file is missing or damaged. Blocks. */
+    static long readOr(Storage storage, LongSupplier otherwise) {
         DiskFile file = storage.open(NAME);
         long[] header = FileHeader.read(file, NAME);
-        long seed = header != null ? header[0] : storage.loop.random().nextLong();
+        long seed = header != null ? header[0] : otherwise.getAsLong();
         if (header == null) {
             storage.writeHeader(file, seed);
             file.sync();

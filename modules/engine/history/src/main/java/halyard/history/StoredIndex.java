@@ -8,6 +8,9 @@ import java.util.List;
 
 /** Reads the index of a {@link StoredHistory}. A running replica may delete any of its files at any time. */
 public final class StoredIndex {
+    /** The one file that takes the whole log to make again, and changes often. */
+    public static final String RANGES = RangesFile.NAME;
+
     private final Folder folder;
     private final long logEnd;
     private final RunCursor cursor;

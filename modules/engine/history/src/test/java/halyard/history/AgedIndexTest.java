@@ -155,6 +155,24 @@ class AgedIndexTest {
         replica.checkAll();
     }
 
+    @ParameterizedTest
+    @CsvSource({"seed, 10", "ranges, 10", "ranges, 4300"})
+    void theScrubWritesWhatOnlyAStartReadsAgainFromMemory(String name, int position) {
+        replica.trade(6000);
+        settle();
+        List<String> before = slices();
+
+        replica.disk.flipBit(name, position, 0);
+        replica.world.runFor(60 * SECOND);
+
+        try (var stored = new StoredHistory(replica.disk)) {
+            assertThat(stored.index().isIntact(name)).isTrue();
+        }
+        replica.restart();
+        assertThat(slices()).isEqualTo(before);
+        replica.checkAll();
+    }
+
     @Test
     void aGenerationWaitsForRoomOnTheDiskButNeedsThatOfOnlyAFewSlices() {
         replica.trade(10_000);

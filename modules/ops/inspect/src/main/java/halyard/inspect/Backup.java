@@ -1,4 +1,5 @@
 package halyard.inspect;
+import halyard.history.StoredIndex;
 
 import halyard.engine.StoredState;
 import halyard.history.Archive;
@@ -108,19 +109,24 @@ public final class Backup {
                     "the history of " + original
                             + " doesn't go on from the earlier backup's. After a restore or a resume, name a backup from before the cut, or make a full one");
         }
-        StoredState end = copyJournalThrough(asIs ? 0 : original.ask(StoredHistory::end));
-        awaitHistory(end.historyOffset());
+        long size = original.ask(StoredHistory::end);
         Manifest.Shard indexSource =
-                earlier != null && end.historyOffset() - earlier.indexSavedAt() < earlier.indexSavedAt() / INDEX_GROWTH
+                earlier != null && size - earlier.indexSavedAt() < earlier.indexSavedAt() / INDEX_GROWTH
                         ? earlier
                         : null;
+        if (indexSource == null) {
+            // First, since later ones might cover more than the backup's events.
+            copyIfThere(from.history(), to.folder("history"), StoredIndex.RANGES, Long.MAX_VALUE);
+        }
+        StoredState end = copyJournalThrough(asIs ? 0 : original.ask(StoredHistory::end));
+        awaitHistory(end.historyOffset());
         Set<String> indexPaths = copyHistory(end.historyOffset(), indexSource == null);
         Verifier.Report report = Verifier.verifyAfter(
                 copy, known, inherited.stream().collect(Collectors.toMap(Manifest.Entry::path, Manifest.Entry::bytes)));
         if (!report.findings().isEmpty()) {
             throw original.damage(report.findings().get(0));
         }
-        report.verified().trimIndexOf(copy);
+        report.verified().trimIndexOf(copy, copy);
         // Only final events reach a history, and the verifier has held this one against the journal.
         if (copy.ask(StoredHistory::end) >= end.historyOffset()) {
             StoredJournal.markCopyFinal(to.folder("journal"), original.owner(), end.anchor());
@@ -211,7 +217,7 @@ public final class Backup {
             }
             // A start rebuilds what is missing from the index.
             List<String> index = withIndex ? stored.index().files() : List.of();
-            index.forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
+            index.stream().filter(name -> !name.equals(StoredIndex.RANGES)).forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
             return index.stream().map(name -> HISTORY + name).collect(Collectors.toSet());
         }
     }

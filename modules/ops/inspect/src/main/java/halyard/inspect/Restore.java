@@ -99,7 +99,7 @@ public final class Restore {
         for (Manifest.Shard shard : manifest.shards()) {
             Replica copy = replicaIn(dataFolder, shard);
             placeFiles(shard, copy, placer, indexFlaws);
-            prefixUnderIndexOf(shard, copy, indexFlaws).trimIndexOf(copy);
+            trimIndex(shard, copy, indexFlaws);
             Verifier.Report report = Verifier.verify(copy);
             if (dropUnsoundIndex(shard, report, indexFlaws)) {
                 report = Verifier.verify(copy);
@@ -123,24 +123,31 @@ public final class Restore {
         }
     }
 
-    /** What the backup that saved a shard's index had verified. Release 0.3.0 saved files that reach further. */
-    private VerifiedPrefix prefixUnderIndexOf(Manifest.Shard shard, Replica copy, Consumer<String> indexFlaws)
+    /** To what the backup that saved it had verified. Release 0.3.0 saved files that reach further. */
+    private void trimIndex(Manifest.Shard shard, Replica copy, Consumer<String> indexFlaws)
             throws IOException {
         if (shard.index().isEmpty()) {
-            return VerifiedPrefix.NONE;
+            return;
         }
         Path holder = holderOf(shard.index().get(0));
         try {
             Manifest saver = Manifest.read(holder);
             Manifest.Shard saved = saver.find(copy);
             if (saved != null && saver.id().equals(shard.index().get(0).holder())) {
-                return saved.verified();
+                saved.verified().trimIndexOf(copy, new Replica(folderOf(shard, holder), shard.owner()));
+                return;
             }
         } catch (DamageException | IllegalArgumentException unreadable) {
             // The events need only the latest manifest, so the restore goes on.
         }
         indexFlaws.accept(holder + " has lost the manifest that vouches for its ID index");
-        return VerifiedPrefix.NONE;
+        dropIndex(copy);
+    }
+
+    private static void dropIndex(Replica copy) {
+        var history = new FileDisk(copy.folder().resolve("history"));
+        copy.ask(stored -> stored.index().filesReachingPast(0)).forEach(history::delete);
+        history.syncFolder();
     }
 
     private boolean dropUnsoundIndex(Manifest.Shard shard, Verifier.Report report, Consumer<String> indexFlaws)
@@ -153,7 +160,7 @@ public final class Restore {
         boolean isOfOtherEvents = report.findings().contains(Verifier.OTHER_INDEX);
         if (isOfOtherEvents) {
             indexFlaws.accept("the ID index of " + report.replica() + " is of other events");
-            VerifiedPrefix.NONE.trimIndexOf(report.replica());
+            dropIndex(report.replica());
         }
         return isOfOtherEvents || !damaged.isEmpty();
     }
@@ -176,10 +183,13 @@ public final class Restore {
                 .toList();
     }
 
-    private Path sourceOf(Manifest.Shard shard, Manifest.Entry entry) {
-        Path backup = holderOf(entry).normalize();
+    private static Path folderOf(Manifest.Shard shard, Path backup) {
         int number = shard.owner().shard();
-        Path folder = Manifest.folderOf(backup, number, Files.isDirectory(Manifest.folderOf(backup, number, true)));
+        return Manifest.folderOf(backup, number, Files.isDirectory(Manifest.folderOf(backup, number, true)));
+    }
+
+    private Path sourceOf(Manifest.Shard shard, Manifest.Entry entry) {
+        Path folder = folderOf(shard, holderOf(entry).normalize());
         if (entry.path().contains("..") || Path.of(entry.path()).isAbsolute()) {
             throw new DamageException(latest, "its manifest names a file outside the backup");
         }

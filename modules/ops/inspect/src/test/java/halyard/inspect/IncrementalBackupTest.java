@@ -1,4 +1,5 @@
 package halyard.inspect;
+import halyard.engine.ReplicaSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
@@ -110,6 +111,33 @@ class IncrementalBackupTest {
         assertThat(FileTree.files(root.resolve("first/shard-0/history"), "ids-"))
                 .isNotEmpty()
                 .allMatch(run -> endOf(run) <= report.verified().end());
+    }
+
+    @Test
+    void rangesFromPastTheCheckpointAreRestoredUnlessALaterBackupHasOtherEventsThere() throws IOException {
+        ReplicaSettings tiny = ReplicaSettings.tiny();
+        var neverCheckpoints = new ReplicaSettings(
+                tiny.journal(),
+                tiny.history(),
+                tiny.maxInFlightBytes(),
+                tiny.maxWaiting(),
+                tiny.latestIds(),
+                1 << 20,
+                1 << 20,
+                tiny.chunkBytes(),
+                tiny.markEvery(),
+                tiny.reservedDiskBytes(),
+                tiny.maxOpenOrders());
+        var shard = new TradingShard(root.resolve("live"), neverCheckpoints);
+        backUp(shard, 0, 2500, "first", null);
+        backUp(shard, 2500, 2600, "second", "first");
+        backUp(new TradingShard(root.resolve("rival"), neverCheckpoints), 10, 2600, "forked", "first");
+
+        restore("second", "same");
+        restore("forked", "other");
+
+        assertThat(root.resolve("same/shard-0/history/ranges")).exists();
+        assertThat(root.resolve("other/shard-0/history/ranges")).doesNotExist();
     }
 
     @Test
