@@ -20,7 +20,7 @@ In the simulator, North and South differed while West was away for longer than t
 - A third that neither journal reaches back to is no opinion, so the two stop as if it were away.
 - A replica that notices stops answering at once, but keeps its links for one more timeout.
 
-What remains: a source that goes wrong within the 16,384 positions before a copy ends has not been compared yet, and its copy then sides with it. We weighed storing each copy's source, and not counting its digest until the other peer agrees. But two copies of a disputed replica could then never lead, and so never reach the next comparison.
+A source that went wrong just before the copy was [a bug of its own](copy-sides-with-wrong-source.md).
 
 ## Cost
 

@@ -10,6 +10,6 @@ It takes a `recent_history_mb` that is smaller than the events since the last ch
 **Fix.** Blocks that are in the archive are checked on the side, when it answers (`HistoryCheck`). A difference still raises the alarm.
 Keeping those files out of the archive would have broken the cap, or forced a checkpoint of large books for every few files.
 
-**Cost.** A wrong archived block is found a little after the replica has begun to serve. If its archive stays away past the next checkpoint and restart, it is not found by this check.
+**Cost.** A wrong archived block is found a little after the replica has begun to serve. At first it was [missed if the archive was away](wrong-archived-block-not-found.md).
 
 **Test.** `ArchiveFaultTest.restartsAndTradingNeedNoArchive`.

@@ -302,6 +302,7 @@
   <sbe:message name="OverrideState" id="131">
     <field name="forcedEpoch" id="1" type="int32" description="The epoch that the last override began, or 0."/>
     <field name="pending" id="2" type="Bool" description="An override may yet be used, or that epoch may not be on the disk yet."/>
+    <field name="promised" id="3" type="int32" sinceVersion="7" description="No later primary can have a lower epoch."/>
   </sbe:message>
   <sbe:message name="FilePart" id="31" description="Each part starts where the last one ended.">
     <field name="fileLength" id="1" type="int64"/>

@@ -92,6 +92,7 @@
     <field name="disputed" id="103" type="Bool" description="Its state differed from a peer's with no third to ask, and none has agreed with it since."/>
     <field name="wallMicros" id="110" type="int64" sinceVersion="7" description="Its own machine's time of day."/>
     <field name="runStored" id="111" type="int32" sinceVersion="7" description="The receiver's highest run that is on its disk."/>
+    <field name="copiedFrom" id="112" type="uint8" sinceVersion="7" description="One more than the site whose checkpoint it took, until the third has agreed with it. Otherwise 0."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

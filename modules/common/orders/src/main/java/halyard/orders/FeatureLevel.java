@@ -40,6 +40,10 @@ public final class FeatureLevel {
     /** When the books' clock steps back, their timers move with it. */
     public static final int SHIFTED_TIMERS = 7;
 
+    /** A folder says whose checkpoint it took, and which archived events it has yet to check. */
+    public static final int STORED_DOUBTS = 7;
+    /** A replica can be asked for a digest of a part of its ID index. */
+    public static final int INDEX_DIGESTS = 7;
     /** Positions are counted without a cap. */
     public static final int COUNTED_POSITIONS = 7;
 

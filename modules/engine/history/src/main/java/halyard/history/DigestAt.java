@@ -10,13 +10,8 @@ public record DigestAt(long offset, long digest) {
 
     /** Null if it is missing or damaged. */
     static @Nullable DigestAt read(Folder folder) {
-        if (!folder.disk.list().contains(NAME)) {
-            return null;
-        }
-        try (DiskFile file = folder.disk.open(NAME)) {
-            long @Nullable [] fields = FileHeader.read(file, NAME);
-            return fields == null ? null : new DigestAt(fields[0], fields[1]);
-        }
+        long @Nullable [] fields = folder.readHeader(NAME);
+        return fields == null ? null : new DigestAt(fields[0], fields[1]);
     }
 
     void save(Folder folder) {

@@ -15,6 +15,7 @@ final class EventLog {
     final PageReads pages;
     final Archiver archiver;
     final Backfill backfill;
+    final ArchiveProof archiveProof;
 
     private final ArchiveScrub archiveScrub;
     private final Lane stubLister;
@@ -33,6 +34,7 @@ final class EventLog {
         stubLister = new Lane(storage, "stubs", segments.stubs::makeList, damage -> {});
         segmentBytes = storage.settings.segmentBytes();
         archiveScrub = new ArchiveScrub(storage, segments, repair);
+        archiveProof = new ArchiveProof(storage, segments);
         archiveLanes = storage.archiveLanes;
     }
 
@@ -63,6 +65,7 @@ final class EventLog {
         }
         pages.work(nowNs);
         repair.work(nowNs);
+        archiveProof.work(nowNs);
         watchArchive(nowNs);
         if (!stubLister.isBusy() && segments.stubs.isListDue()) {
             stubLister.start();

@@ -48,6 +48,16 @@ class Folder {
         FileHeader.write(file, owned);
     }
 
+    /** Null if the file is missing, or its header is damaged. */
+    long @Nullable [] readHeader(String name) {
+        if (!disk.list().contains(name)) {
+            return null;
+        }
+        try (DiskFile file = disk.open(name)) {
+            return FileHeader.read(file, name);
+        }
+    }
+
     /** Replaces a file that has only a header, in one step. It takes a sync of the folder to make that durable. */
     void replaceWithHeader(String name, long... fields) {
         try (DiskFile file = disk.open(name + RunWriter.UNFINISHED)) {

@@ -8,6 +8,16 @@ record HashRange(long first, int depth) {
         return first + (IdHasher.MAX_HASH >>> depth);
     }
 
+    /** No two ranges have the same. */
+    long middle() {
+        return upperHalf().first;
+    }
+
+    static HashRange around(long middle) {
+        long half = Long.lowestOneBit(middle);
+        return new HashRange(middle - half, Long.numberOfLeadingZeros(half) - 1);
+    }
+
     boolean includes(long hash) {
         return hash >= first && hash <= last();
     }

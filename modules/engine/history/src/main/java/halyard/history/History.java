@@ -189,6 +189,10 @@ public final class History implements AutoCloseable {
         return savedDigest;
     }
 
+    public ArchiveProof archiveProof() {
+        return log.archiveProof;
+    }
+
     /** Writes what is waiting without the usual delay. Returns whether all is durable. */
     public boolean flush() {
         log.writer.hurry(end());

@@ -1,4 +1,10 @@
 package halyard.history;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
@@ -13,12 +19,18 @@ public final class IndexExchange {
     /** Where a file must be for {@link #take}. A start deletes it. */
     public static final String DRAFT = Run.PREFIX + "copy" + RunWriter.UNFINISHED;
 
+    /** What any replica's index must answer if a copied file is right. */
+    public record Claim(IndexWish question, long digest) {}
+
     private final Storage storage;
     private final IdIndex index;
     private final Runs runs;
     private final RangesFile rangesFile;
     private final LogWriter writer;
     private final Lane lane;
+    /** The worker's own. */
+    private final List<RunCursor> digestCursors = new ArrayList<>();
+
     private @Nullable Worker worker;
     private IndexWish wish = IndexWish.SEED;
 
@@ -81,6 +93,7 @@ public final class IndexExchange {
     public @Nullable String fileFor(IndexWish wanted) {
         return switch (wanted.kind()) {
             case SEED -> SeedFile.NAME;
+            case TABLE_DIGEST, SLICE_DIGEST -> null;
             case RANGES ->
                 wanted.layout() == rangesFile.ranges.layout.fingerprint() && wanted.isMetBy(0, rangesFile.savedEnd())
                         ? RangesFile.NAME
@@ -92,6 +105,26 @@ public final class IndexExchange {
                         .findFirst()
                         .orElse(null);
         };
+    }
+
+    /** Answers a peer's wish for a digest, with none if this index is damaged there or doesn't have all that is asked. */
+    public void findDigest(IndexWish question, Consumer<Optional<Long>> then) {
+        if (runs.hasFormer()
+                || runs.coveredFrom(0) < question.limit()
+                || question.layout() != IndexWish.layoutOf(runs.hasher(), storage.settings.pageBytes())) {
+            then.accept(Optional.empty());
+            return;
+        }
+        List<Run> files = runs.hold(runs.inUse());
+        this.<Long>compute(() -> digestOf(question, files), digest -> {
+            runs.release(files);
+            then.accept(digest);
+        });
+    }
+
+    /** Finds the claim of the durable {@link #DRAFT}. It has none if {@link #take} would refuse it anyway. */
+    public void readDraft(IndexWish granted, Consumer<Optional<Claim>> then) {
+        compute(() -> claimOfDraft(granted), then);
     }
 
     /** Puts the durable {@link #DRAFT} to use, unless it is damaged or doesn't meet the wish. */
@@ -115,6 +148,7 @@ public final class IndexExchange {
     public boolean hasTaken() {
         return switch (wish.kind()) {
             case SEED -> true;
+            case TABLE_DIGEST, SLICE_DIGEST -> false;
             case RANGES -> wishForRanges() == null;
             case TABLE, SLICE -> checked != null;
         };
@@ -122,6 +156,36 @@ public final class IndexExchange {
 
     private long limit() {
         return Math.min(index.dueEnd(), writer.durableEnd());
+    }
+
+    private <T> void compute(Supplier<@Nullable T> task, Consumer<Optional<T>> then) {
+        var result = new AtomicReference<Optional<T>>(Optional.empty());
+        Runnable attempt = () -> {
+            try {
+                result.set(Optional.ofNullable(task.get()));
+            } catch (DamageException e) {
+                // The scrub, or the check of the draft, deals with that.
+            }
+        };
+        worker().run(() -> storage.runIfOpen(attempt), () -> then.accept(result.get()));
+    }
+
+    private @Nullable Claim claimOfDraft(IndexWish granted) {
+        try (DiskFile file = storage.disk.open(DRAFT)) {
+            Run run = Run.in(file, DRAFT);
+            if (run == null || !granted.isMetBy(run)) {
+                return null;
+            }
+            IndexWish question = IndexWish.forDigestOf(run);
+            return new Claim(question, digestOf(question, List.of(run)));
+        }
+    }
+
+    private long digestOf(IndexWish question, List<Run> files) {
+        var digest = new IndexDigest(storage, digestCursors, question.offset(), question.limit());
+        return question.kind() == IndexWish.Kind.TABLE_DIGEST
+                ? digest.ofFirstBlocks(files)
+                : digest.ofEntries(files, HashRange.around(question.hash()));
     }
 
     private void check() {

@@ -21,6 +21,7 @@ final class LogReader implements BlockSource {
     private final Segments segments;
     private final int readAhead;
     private final boolean readsArchive;
+    private boolean readsPatches = true;
     private @Nullable PackedFile format;
     private final @Nullable DiskFile[] files = new DiskFile[OPEN_FILES];
     private final long[] startOfFile = new long[OPEN_FILES];
@@ -47,6 +48,11 @@ final class LogReader implements BlockSource {
         this.readAhead = readAhead;
     }
 
+    /** Takes an archived block only from the archive. */
+    void ignorePatches() {
+        readsPatches = false;
+    }
+
     @Override
     public int load(long offset) {
         long at = offset - windowStart;
@@ -58,7 +64,7 @@ final class LogReader implements BlockSource {
             throw new DamageException(offset);
         }
         windowStart = offset;
-        DiskFile file = fileIfThere(segment);
+        DiskFile file = readsPatches || segments.stubs.at(offset) == null ? fileIfThere(segment) : null;
         windowLength =
                 file == null ? 0 : file.read(Segments.positionInFile(segment, offset), window().range(0, readAhead));
         if (isIntact(0)) {

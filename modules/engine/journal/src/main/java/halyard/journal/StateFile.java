@@ -20,6 +20,8 @@ public final class StateFile {
 
     public static final int OLDEST_FORMAT = 3;
 
+    public static final int NO_SOURCE = -1;
+
     static final String NAME = "state";
     private static final long MAGIC = 0x44524159_4C414801L;
     private static final int VERSION_AT = 8;
@@ -39,6 +41,8 @@ public final class StateFile {
     private static final int TAG_IS_LOGGED = 8;
     private static final int DIVERGED = 16;
     private static final int SYNCED_IS_FINAL = 32;
+    private static final int SOURCE_SHIFT = 6;
+    private static final int SOURCE = 3 << SOURCE_SHIFT;
 
     private final ReplicaIdentity identity;
     private final DiskFile file;
@@ -151,6 +155,16 @@ public final class StateFile {
     public void setDisputedPosition(long position) {
         disputedPosition = position;
         dirty = true;
+    }
+
+    /** The site whose checkpoint it took, until the third has agreed with it. Otherwise {@link #NO_SOURCE}. */
+    public int source() {
+        return ((flags & SOURCE) >>> SOURCE_SHIFT) - 1;
+    }
+
+    public void setSource(int site) {
+        set(SOURCE, false);
+        set((site + 1) << SOURCE_SHIFT, true);
     }
 
     /** How many resting orders a peer last had room for, or 0 if it has not said. */
@@ -299,7 +313,7 @@ public final class StateFile {
         slot.clear().putLong(MAGIC).putInt(format).putLong(identity.venueId());
         slot.putInt(identity.shardCount()).putInt(identity.shard()).putInt(identity.site());
         slot.putLong(++writes).putInt(segmentSize).putInt(promised).putInt(incarnation);
-        slot.putInt(flags)
+        slot.putInt(format < FeatureLevel.STORED_DOUBTS ? flags & ~SOURCE : flags)
                 .putLong(syncedAtLeast)
                 .putLong(logTag)
                 .putInt(syncedChecksum)

@@ -1,4 +1,5 @@
 package halyard.replication;
+import halyard.journal.StateFile;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
@@ -115,6 +116,13 @@ final class Backing {
         return false;
     }
 
+    /** Whether it has copied one side of a dispute, so that it would settle that by chance if it served. */
+    boolean hasTakenSides(long nowNs) {
+        return journal.state().source() != StateFile.NO_SOURCE
+                && self.waived == Standing.NO_SITE
+                && (isStillContested(peers[0], nowNs) || isStillContested(peers[1], nowNs));
+    }
+
     /** See {@link Replication#heldByPeers}. */
     long heldByPeers(long nowNs, long startNs) {
         if (self.recovering && self.isOverriding()) {
@@ -134,7 +142,8 @@ final class Backing {
     /** A copy agrees with its source, so it would settle a dispute by chance. Emptying one of the two settles it. */
     private boolean isStillContested(Peer source, long nowNs) {
         Peer other = peers[0] == source ? peers[1] : peers[0];
-        return source.isDisputed() && (other.isDisputed() || !other.heardWithin(nowNs, timeouts.takeoverNs()));
+        boolean objects = other.isDisputed() && !other.isTwinOf(source);
+        return source.isDisputed() && (objects || !other.heardWithin(nowNs, timeouts.takeoverNs()));
     }
 
     /** One that is still fetching its own older events could not pass them on. */

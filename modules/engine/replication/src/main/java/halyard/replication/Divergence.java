@@ -1,4 +1,5 @@
 package halyard.replication;
+import halyard.journal.StateFile;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
@@ -19,7 +20,8 @@ final class Divergence {
     private final Loop loop;
     private final Runnable leavePeers;
     private String alarm = "";
-    private @Nullable Site disputedWith;
+    private @Nullable String dispute;
+    private long lastMarkBeforeCopy;
     private long disputeStopsNs;
 
     Divergence(
@@ -61,32 +63,61 @@ final class Divergence {
         }
     }
 
+    void onCopied(Site source) {
+        journal.state().setSource(source.ordinal());
+        lastMarkBeforeCopy = marks.position();
+    }
+
     /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */
     void judgeOwnState(long nowNs, long startNs) {
-        if (disputedWith != null) {
+        if (dispute != null) {
             if (nowNs >= disputeStopsNs) {
-                stop(differenceFrom(disputedWith) + ", and the third is away or too far behind to judge;"
-                        + " bring that back, and then restart this replica");
+                stop(dispute);
             }
             return;
         }
+        reviewSource(peers[0], peers[1]);
+        reviewSource(peers[1], peers[0]);
         // Just after a start, a peer that has not been heard may well be there.
         long goneSinceNs = nowNs - timeouts.deadLinkNs();
         Peer witness =
-                marks.witnessAgainstSelf(peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE, journal.start());
+                marks.witnessAgainst(self, peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE);
         if (witness == null) {
-            if (self.isDisputed() && marks.agreedPosition() >= journal.state().disputedPosition()) {
+            if (self.isDisputed() && (isClearedBy(peers[0]) || isClearedBy(peers[1]))) {
                 loop.log("a peer's state agrees with its own again");
                 journal.state().setDisputedPosition(0);
             }
-        } else if (marks.differsFromBoth(peers)) {
+        } else if (marks.differsFromBoth(peers) && !peers[0].isTwinOf(peers[1])) {
             stopForGood(differenceFrom(witness.site));
         } else {
             // It answers nobody from now on, but keeps its links until the peer has heard its digest too.
             journal.state().setDisputedPosition(marks.position());
-            disputedWith = witness.site;
+            dispute = differenceFrom(witness.site) + ", and " + lackOfJudge(witness);
             disputeStopsNs = nowNs + timeouts.takeoverNs();
         }
+    }
+
+    /** A copy has an opinion of its own once the third has agreed with it, or its source has not. */
+    private void reviewSource(Peer source, Peer third) {
+        if (journal.state().source() == source.site.ordinal()
+                && (marks.agreedPosition(third) > lastMarkBeforeCopy || marks.differsFrom(source))) {
+            journal.state().setSource(StateFile.NO_SOURCE);
+        }
+    }
+
+    private boolean isClearedBy(Peer peer) {
+        return peer.heard
+                && !self.isTwinOf(peer)
+                && marks.agreedPosition(peer) >= journal.state().disputedPosition();
+    }
+
+    private String lackOfJudge(Peer witness) {
+        Peer third = peers[peers[0] == witness ? 1 : 0];
+        if (self.isTwinOf(third) || witness.isTwinOf(third)) {
+            return third + " and " + (self.isTwinOf(third) ? self.site : witness.site)
+                    + " count as one, since one copied the other; find out which side is wrong before emptying any";
+        }
+        return "the third is away or too far behind to judge; bring that back, and then restart this replica";
     }
 
     private static String differenceFrom(Site peer) {

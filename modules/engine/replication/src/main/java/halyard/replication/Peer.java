@@ -101,6 +101,16 @@ final class Peer {
         return said.disputedRaw() != 0;
     }
 
+    /** Whether it agrees with a site only because it took that one's checkpoint, for all that is known. */
+    boolean isCopyOf(Site source) {
+        return said.copiedFrom() == source.ordinal() + 1;
+    }
+
+    /** Whether the two have only one opinion of the state between them. */
+    boolean isTwinOf(Peer other) {
+        return isCopyOf(other.site) || other.isCopyOf(site);
+    }
+
     /** Whether it could take orders as the primary. */
     boolean isFit() {
         return !followsOnly() && said.unfitRaw() == 0;

@@ -52,6 +52,7 @@ public final class Replication {
     private long endAtRecovery = Long.MAX_VALUE;
     private boolean caughtUp;
     private boolean resting;
+    private boolean hasTakenSides;
 
     public Replication(Venue venue, Site site, int shard, Loop loop, Journal journal) {
         this.loop = loop;
@@ -113,7 +114,8 @@ public final class Replication {
 
     /** Such a replica votes and confirms like any other, but stands in no election and is no successor. */
     public void setFollowsOnly(boolean only) {
-        self.followsOnly = only || self.isDisputed();
+        hasTakenSides = backing.hasTakenSides(lastTurnNs);
+        self.followsOnly = only || self.isDisputed() || hasTakenSides;
     }
 
     /** Takes a count of the steps and fills that the matcher has made beyond its entries' own. */
@@ -182,7 +184,7 @@ public final class Replication {
 
     /** Whether it has recovered, and matched all that was acked before it started. Until then its answers would be stale. */
     public boolean hasCaughtUp() {
-        return caughtUp && !self.isDisputed();
+        return caughtUp && !self.isDisputed() && !hasTakenSides;
     }
 
     /** The time for the next batch of the epoch that it leads. */
@@ -239,6 +241,10 @@ public final class Replication {
         backing.passOver(source);
     }
 
+    public int promised() {
+        return self.promised();
+    }
+
     /** See {@link StateFile#incarnation}. */
     public int incarnation() {
         return journal.state().incarnation();
@@ -259,6 +265,11 @@ public final class Replication {
             journal.adopt(checkpoint);
             intake.want(Stream.NONE, null);
         }
+    }
+
+    /** Says that the matched state is now a peer's. */
+    public void onStateCopied(Site source) {
+        divergence.onCopied(source);
     }
 
     /** Records the matched state's digest at a position that every replica marks. */
@@ -337,6 +348,10 @@ public final class Replication {
         }
         if (self.isDisputed()) {
             return "its state differed from its only peer's, so it answers nobody until a peer's agrees with it";
+        }
+        if (hasTakenSides) {
+            return "halted: its peers' states differed, and its own is a copy of "
+                    + Site.at(journal.state().source()) + "'s, so it can't judge";
         }
         if (backing.awaitsVerdict(nowNs)) {
             return "halted: its peers' states differed, and it is too far behind to judge which to copy."

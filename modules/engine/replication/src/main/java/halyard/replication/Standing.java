@@ -1,4 +1,5 @@
 package halyard.replication;
+import halyard.journal.StateFile;
 
 import halyard.journal.Journal;
 import halyard.orders.Site;
@@ -97,6 +98,7 @@ final class Standing {
     /** An emptied replica also hears of earlier overrides, which must not pass for the one that it was told to make. */
     void enterIncarnation(int forcedEpoch) {
         journal.state().setIncarnation(forcedEpoch);
+        journal.state().setSource(StateFile.NO_SOURCE); // The operator has chosen this state.
         waiverUsed |= forcedEpoch > promisedBeforeWaiver && forcedEpoch <= promised();
     }
 
@@ -116,6 +118,11 @@ final class Standing {
     /** Whether its state once differed from its only peer's, and no peer has agreed with it since. */
     boolean isDisputed() {
         return journal.state().disputedPosition() > 0;
+    }
+
+    /** See {@link Peer#isTwinOf}. */
+    boolean isTwinOf(Peer peer) {
+        return journal.state().source() == peer.site.ordinal() || peer.isCopyOf(site);
     }
 
     /** Whether it knows that the shard is not new. */

@@ -13,8 +13,8 @@ final class StateMarks {
     private final long[] awaitedDigest = new long[Site.COUNT];
     private final boolean[] differs = new boolean[Site.COUNT];
     private final boolean[] isGone = new boolean[Site.COUNT];
+    private final long[] agreedPosition = new long[Site.COUNT];
     private int newest;
-    private long agreedPosition;
 
     long position() {
         return positions[newest];
@@ -25,8 +25,12 @@ final class StateMarks {
     }
 
     /** The last at which a peer had the same digest. */
-    long agreedPosition() {
-        return agreedPosition;
+    long agreedPosition(Peer peer) {
+        return agreedPosition[peer.site.ordinal()];
+    }
+
+    boolean differsFrom(Peer peer) {
+        return differs[peer.site.ordinal()];
     }
 
     boolean differsFromBoth(Peer[] peers) {
@@ -66,16 +70,16 @@ final class StateMarks {
 
     /**
      * The odd one out must stop. When only two are left and they differ, neither can be trusted. A third that no journal
-     * reaches back to can only copy one of them, and so has no opinion of its own.
+     * reaches back to can only copy one of them, and so has no opinion of its own. Nor has this one's twin.
      */
     @Nullable
-    Peer witnessAgainstSelf(Peer[] peers, long goneSinceNs, long journalStart) {
+    Peer witnessAgainst(Standing self, Peer[] peers, long goneSinceNs) {
         for (int i = 0; i < peers.length; i++) {
             Peer other = peers[1 - i];
             boolean noThirdOpinion = other.heard
-                    ? other.said.knownFinal() < Math.min(journalStart, peers[i].said.journalStart())
+                    ? other.said.knownFinal() < Math.min(self.journal.start(), peers[i].said.journalStart())
                     : other.heardNs < goneSinceNs;
-            if (differs[peers[i].site.ordinal()] && (differs[other.site.ordinal()] || noThirdOpinion)) {
+            if (differs[peers[i].site.ordinal()] && (differs[other.site.ordinal()] || noThirdOpinion || self.isTwinOf(other))) {
                 return peers[i];
             }
         }
@@ -87,7 +91,7 @@ final class StateMarks {
             int mark = (newest + KEPT - age) % KEPT;
             if (positions[mark] == awaitedPosition[site]) {
                 differs[site] = digests[mark] != awaitedDigest[site];
-                agreedPosition = differs[site] ? agreedPosition : Math.max(agreedPosition, positions[mark]);
+                agreedPosition[site] = Math.max(agreedPosition[site], differs[site] ? 0 : positions[mark]);
             }
             if (positions[mark] <= awaitedPosition[site]) {
                 return;

@@ -74,6 +74,7 @@ final class StatusSender {
                 .followsOnly(flag(self.followsOnly))
                 .unfit(flag(self.unfit))
                 .disputed(flag(self.isDisputed()))
+                .copiedFrom((short) (journal.state().source() + 1))
                 .waived((short) self.waived);
     }
 

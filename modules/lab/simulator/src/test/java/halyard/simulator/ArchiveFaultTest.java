@@ -1,4 +1,8 @@
 package halyard.simulator;
+import halyard.shardprotocol.sbe.Phase;
+import halyard.fakeruntime.FakeDisk;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
@@ -46,6 +50,31 @@ final class ArchiveFaultTest extends Scenario {
         south.setArchiveAway(false);
 
         runUntilLogged(south, "history: archived");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void archivedBlocksThatAStartMadeAgainAreCheckedHoweverLongTheArchiveIsAway(boolean oneIsWrong) {
+        south.loop().setWorkerLatency("checkpoints", 100 * SECOND, 100 * SECOND);
+        world.runFor(2 * SECOND);
+        if (oneIsWrong) {
+            Doctor.lastBlock(south.disk);
+        }
+        archiveSome();
+        south.setArchiveAway(true);
+        for (int starts = 0; starts < 3; starts++) {
+            restartProcess(south);
+            venue.awaitAllServing();
+            trade(north, 200);
+            world.runFor(SECOND);
+        }
+
+        south.expectAlarm();
+        south.setArchiveAway(false);
+        world.runFor(5 * SECOND);
+
+        assertThat(south.isIn(Phase.DIVERGED)).isEqualTo(oneIsWrong);
+        restartWith(south, FakeDisk::wipe);
     }
 
     private void archiveSome() {

@@ -1,4 +1,7 @@
 package halyard.simulator;
+import java.util.stream.IntStream;
+import halyard.client.Cursors;
+import halyard.orders.Site;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
@@ -148,6 +151,79 @@ final class DivergenceTest extends Scenario {
         settleByEmptyingSouth();
     }
 
+    @Test
+    void aWrongReplicaAndItsCopyDoNotOutvoteTheRightOne() {
+        letWestCopySouthWhileOneGoesWrong(south);
+
+        assertThat(journal(north).state().hasDiverged()).isFalse();
+        venue.replicas.forEach(DivergenceTest::restartExpectingDivergence);
+        assertNoAckFor(send(south, 1), 3 * SECOND);
+
+        restartWith(south, FakeDisk::wipe);
+        restartWith(west, FakeDisk::wipe);
+        restartProcess(north);
+        runUntilLogged(south, "jumps to position");
+        west.kill();
+        world.runFor(2 * SECOND);
+        venue.clients.forEach(SimulatedClient::leave);
+        assertThat(Operator.resume(venue, north, Site.WEST)).isEmpty();
+        assertThat(Operator.resume(venue, south, Site.WEST)).isEmpty();
+        runUntil("the resume", 5 * SECOND, () -> south.isIn(Phase.PRIMARY));
+        SimulatedClient client = venue.newClient(Site.SOUTH, 9, Cursors.NONE);
+        IntStream.range(0, 40).forEach(each -> ack(client, order()));
+        assertThat(north.isServing()).isTrue();
+        restartWith(west, FakeDisk::wipe);
+    }
+
+    @Test
+    void ifTheThirdWasWrongThenEmptyingItSettlesThat() {
+        letWestCopySouthWhileOneGoesWrong(north);
+
+        restartWith(north, FakeDisk::wipe);
+        restartProcess(south);
+        restartProcess(west);
+
+        runUntil("a primary", 10 * SECOND, () -> venue.primaryOf(0).isPresent());
+        trade(north, 40);
+        venue.awaitAllServing();
+    }
+
+    @Test
+    void aCopyHasAVoteOnceTheThirdHasAgreedWithIt() {
+        venue.acceptLoss(); // The ledger can't judge finality without watching South.
+        trade(north, 600);
+        letWestCopySouth();
+        trade(north, 40);
+        world.runFor(200 * MS);
+
+        south.expectDivergence();
+        Doctor.memory(south);
+        trade(north, 40);
+        world.runFor(200 * MS);
+
+        assertThat(journal(south).state().hasDiverged()).isTrue();
+        restartWith(south, FakeDisk::wipe);
+    }
+
+    private void letWestCopySouthWhileOneGoesWrong(SimulatedReplica wrong) {
+        venue.acceptLoss(); // The ledger can't judge finality without watching all three.
+        trade(north, 600);
+        world.runFor(200 * MS);
+        Doctor.memory(wrong);
+        letWestCopySouth();
+        venue.replicas.forEach(SimulatedReplica::expectDivergence);
+        tradeUntilAnAlarm();
+        world.runFor(2 * SECOND);
+    }
+
+    private void letWestCopySouth() {
+        cut(north, west);
+        restartWith(west, FakeDisk::wipe);
+        runUntilLogged(west, "jumps to position");
+        network.heal();
+        venue.awaitAllServing();
+    }
+
     private void leaveWestFarBehindAndGiveSouthAWrongState() {
         venue.acceptLoss(); // The ledger can't judge finality without watching South.
         west.kill();
@@ -159,11 +235,15 @@ final class DivergenceTest extends Scenario {
         north.expectAlarm();
     }
 
-    private void tradeUntilBothHaveStopped() {
+    private void tradeUntilAnAlarm() {
         for (int orders = 0; orders < 40 && timesLogged("ALARM") == 0; orders++) {
             send(north, 1);
             world.runFor(50 * MS);
         }
+    }
+
+    private void tradeUntilBothHaveStopped() {
+        tradeUntilAnAlarm();
         runUntil("both to stop", 2 * SECOND, () -> north.isIn(Phase.DIVERGED) && south.isIn(Phase.DIVERGED));
     }
 

@@ -1,4 +1,10 @@
 package halyard.simulator;
+import halyard.history.HistorySettings;
+import org.assertj.core.util.introspection.FieldSupport;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionValue;
+import halyard.engine.matcher.MatcherParts;
 
 import halyard.events.EventBlock;
 import halyard.fakeruntime.FakeDisk;
@@ -14,6 +20,7 @@ import org.agrona.concurrent.UnsafeBuffer;
 /** Makes stored files wrong but intact, as bad memory would have. Doing it twice undoes it. */
 final class Doctor {
     static final int FILE_HEADER = 128;
+    static final String FIRST_SLICE = "ids-0+-.*-slice-0+-.*";
 
     private Doctor() {}
 
@@ -25,6 +32,13 @@ final class Doctor {
             bytes.putLong(eventDigest, ~bytes.getLong(eventDigest));
             bytes.putInt(Integer.BYTES, checksum(bytes, chunkHeader, bytes.getInt(0)));
         });
+    }
+
+    /** Gives a running replica's state a value that no entry set. Its events stay right. */
+    static void memory(SimulatedReplica replica) {
+        var parts = (MatcherParts) FieldSupport.extraction().fieldValue("matcherParts", Object.class, replica.replica());
+        var value = new SessionValue(SessionKey.of(1, 999), SessionValue.Slot.FIX_MARK, 1, "wrong");
+        parts.matcher().state().sessions.set(new SessionRecord.Stored(value, 1, 1, 1));
     }
 
     /** Changes the time of the history's last block, and returns where that is in its file. */
@@ -40,7 +54,22 @@ final class Doctor {
         return last[0];
     }
 
-    /** The same for the first block in the last file. */
+    /** Changes the hashes in the first page of the index's first slice. */
+    static void firstSlice(FakeDisk disk) {
+        Disk history = disk.folder("history");
+        String name = history.list().stream()
+                .filter(each -> each.matches(FIRST_SLICE))
+                .findFirst()
+                .orElseThrow();
+        int page = HistorySettings.tiny().pageBytes();
+        change(history, name, bytes -> {
+            int place = bytes.getInt(page) ^ checksum(bytes, page + Integer.BYTES, 2 * page);
+            bytes.put(page + 8, (byte) ~bytes.get(page + 8));
+            bytes.putInt(page, place ^ checksum(bytes, page + Integer.BYTES, 2 * page));
+        });
+    }
+
+    /** Changes the time of the first block in the history's last file. */
     static void firstBlock(FakeDisk disk) {
         change(disk.folder("history"), lastEventsFile(disk), bytes -> changeTime(bytes, FILE_HEADER));
     }

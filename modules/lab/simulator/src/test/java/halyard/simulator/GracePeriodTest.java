@@ -152,7 +152,8 @@ final class GracePeriodTest extends PlainScenario {
         run(100);
         long before = venue.replica(Site.NORTH, 0).replica().position();
 
-        venue.gateway(Site.SOUTH).loop().pause();
+        // A silent gateway's three workers would each lapse in their own time.
+        venue.gateway(Site.SOUTH).loop().kill();
         run(GRACE_MS + 250);
 
         assertThat(watchers).allMatch(watcher -> watcher.heard.stream().anyMatch(line -> line.endsWith("DISCONNECT")));

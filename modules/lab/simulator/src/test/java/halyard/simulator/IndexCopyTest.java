@@ -1,4 +1,5 @@
 package halyard.simulator;
+import halyard.fakeruntime.KnownBug;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
@@ -25,8 +26,38 @@ final class IndexCopyTest extends Scenario {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"ids-0+-.*-slice-0+-.*", "ranges", "ids-.*|ranges|seed"})
+    @ValueSource(strings = {Doctor.FIRST_SLICE, "ranges", "ids-.*|ranges|seed"})
     void lostFilesAreFetched(String pattern) {
+        restartNorthWithout(pattern);
+        awaitNorthsLeadWithASlowIndexer();
+    }
+
+    @Test
+    void aSliceThatBadMemoryMadeWrongIsNotTaken() {
+        letNorthFetchWhileSouthsSliceIsWrong();
+        assertThat(timesLogged("ID indexes differ")).isOne();
+    }
+
+    @Test
+    @KnownBug("wrong-index-slice-spreads")
+    void norIsItWhileTheThirdReplicaIsAway() {
+        venue.acceptLoss(); // The resubmissions would make second orders.
+        west.kill();
+        letNorthFetchWhileSouthsSliceIsWrong();
+        assertThat(timesLogged("took a peer's ids-")).isZero();
+    }
+
+    private void letNorthFetchWhileSouthsSliceIsWrong() {
+        Doctor.firstSlice(south.disk);
+        restartNorthWithout(Doctor.FIRST_SLICE);
+        north.loop().setWorkerLatency("index", 200 * MS, 200 * MS);
+        world.runFor(3 * SECOND);
+        Doctor.firstSlice(south.disk);
+        venue.healEverything();
+        runUntil("North's lead", 60 * SECOND, () -> north.isIn(Phase.PRIMARY));
+    }
+
+    private void restartNorthWithout(String pattern) {
         north.kill();
         Disk history = north.ownFolder().folder("history");
         List<String> lost =
@@ -35,8 +66,6 @@ final class IndexCopyTest extends Scenario {
         lost.forEach(history::delete);
 
         north.startIfDown();
-
-        awaitNorthsLeadWithASlowIndexer();
     }
 
     @Test

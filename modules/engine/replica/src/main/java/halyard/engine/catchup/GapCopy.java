@@ -20,7 +20,7 @@ final class GapCopy extends HistoryCopy {
     private long fetched;
 
     GapCopy(MatcherParts parts, Site peer) {
-        this(parts, peer, new GapCopy(parts, Site.at(Site.COUNT - parts.site().ordinal() - peer.ordinal()), null));
+        this(parts, peer, new GapCopy(parts, otherPeer(parts, peer), null));
     }
 
     private GapCopy(MatcherParts parts, Site peer, @Nullable GapCopy secondOpinion) {

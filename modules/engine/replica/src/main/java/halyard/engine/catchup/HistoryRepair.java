@@ -76,8 +76,7 @@ final class HistoryRepair extends PeerCall {
         if (!mends) {
             end();
         } else if (reachesLatestEvents(new UnsafeBuffer(page))) {
-            Site other = Site.at(Site.COUNT - parts.site().ordinal() - peer.ordinal());
-            secondOpinion = new HistoryRepair(parts, other, offset, false);
+            secondOpinion = new HistoryRepair(parts, otherPeer(parts, peer), offset, false);
         } else {
             mend(page, null);
         }

@@ -12,6 +12,7 @@ final class IndexCopies {
     private final IndexExchange exchange;
     private @Nullable IndexCopy call;
     private boolean hasComparedSeed;
+    private boolean peersDiffer;
     private long notBeforeNs;
     private int failures;
 
@@ -47,7 +48,7 @@ final class IndexCopies {
             return new IndexCopy(parts, primary, IndexWish.SEED);
         }
         IndexWish ranges = exchange.wishForRanges();
-        IndexWish levels = exchange.wishForLevels();
+        IndexWish levels = peersDiffer ? null : exchange.wishForLevels();
         IndexWish wish = levels == null || (ranges != null && failures / 2 % 2 == 0) ? ranges : levels;
         return wish == null || parts.sequencer().standing().isDiskLow()
                 ? null
@@ -58,6 +59,9 @@ final class IndexCopies {
         if (ended.hasSucceeded()) {
             hasComparedSeed |= ended.wish.equals(IndexWish.SEED);
             notBeforeNs = nowNs;
+        } else if (ended.isContradicted()) {
+            peersDiffer = true;
+            parts.loop().log("its peers' ID indexes differ, so one is wrong. It makes its own from the log");
         } else {
             failures++;
             notBeforeNs = nowNs + parts.timeouts().deadLinkNs();

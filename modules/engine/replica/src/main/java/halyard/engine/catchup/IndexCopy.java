@@ -1,4 +1,6 @@
 package halyard.engine.catchup;
+import halyard.orders.FeatureLevel;
+import org.jspecify.annotations.Nullable;
 
 import halyard.engine.matcher.MatcherParts;
 import halyard.history.IndexExchange;
@@ -10,13 +12,15 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import org.agrona.DirectBuffer;
 
-/** Fetches one file of the ID index from a peer. */
-final class IndexCopy extends PeerCall {
+/** Fetches one file of the ID index from a peer. A slice or table is refused if the other peer's index differs. */
+final class IndexCopy extends IndexCall {
     final IndexWish wish;
 
     private final IndexExchange exchange;
     private final FileReceiver file;
-    private boolean hasHeardPeer;
+    private @Nullable IndexOpinion secondOpinion;
+    private boolean isReadingDraft;
+    private boolean hasReadDraft;
     private boolean hasFetched;
     private long nextGrantNs;
 
@@ -35,37 +39,46 @@ final class IndexCopy extends PeerCall {
         return hasFetched && exchange.hasTaken();
     }
 
-    @Override
-    boolean isOver() {
-        return super.isOver() && !file.isWriting() && !exchange.isTaking();
+    boolean isContradicted() {
+        return secondOpinion != null && secondOpinion.differs();
     }
 
-    /** One that serves in the same epoch has the same log. One that an operator left out may not know it yet. */
     @Override
-    boolean isServedBy(ReplicaStatusDecoder status) {
-        hasHeardPeer = true;
-        return (status.phase() == Phase.PRIMARY || status.phase() == Phase.BACKUP)
-                && status.epoch() == parts.matcher().state().journalEpoch;
+    boolean isOver() {
+        if (super.isOver() && secondOpinion != null) {
+            secondOpinion.end();
+        }
+        return super.isOver() && !file.isWriting() && !isReadingDraft && !exchange.isTaking();
     }
 
     @Override
     void proceed(long nowNs) {
         long granted = file.limit();
         if (file.isComplete()) {
+            excuseWait(nowNs);
+            judge(nowNs);
+        } else if (hasHeardPeer() && nowNs >= nextGrantNs && file.makeRoom()) {
+            nextGrantNs = nowNs + HistoryCopy.timeForNs(file.limit() - granted);
+            request(wish, file.limit());
+        }
+    }
+
+    private void judge(long nowNs) {
+        if (!hasReadDraft && wish.isForLevels() && parts.matcher().state().featureLevel() >= FeatureLevel.INDEX_DIGESTS) {
+            hasReadDraft = true;
+            isReadingDraft = true;
+            exchange.readDraft(wish, claim -> {
+                isReadingDraft = false;
+                secondOpinion = claim.map(made -> new IndexOpinion(parts, otherPeer(parts, peer), made)).orElse(null);
+            });
+        } else if (secondOpinion != null && !secondOpinion.isOver()) {
+            secondOpinion.work(nowNs);
+        } else if (isContradicted()) {
+            end();
+        } else if (!isReadingDraft) {
             hasFetched = true;
             exchange.take(wish);
             end();
-        } else if (hasHeardPeer && nowNs >= nextGrantNs && file.makeRoom()) {
-            nextGrantNs = nowNs + HistoryCopy.timeForNs(file.limit() - granted);
-            send(new CopyIndexEncoder()
-                    .wrapAndApplyHeader(claim(), 0, header)
-                    .kind((short) wish.kind().ordinal())
-                    .layout(wish.layout())
-                    .hash(wish.hash())
-                    .historyOffset(wish.offset())
-                    .historyLimit(wish.limit())
-                    .upTo(file.limit())
-                    .limit());
         }
     }
 

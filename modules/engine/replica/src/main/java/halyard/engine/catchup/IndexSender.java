@@ -1,4 +1,5 @@
 package halyard.engine.catchup;
+import org.agrona.concurrent.UnsafeBuffer;
 
 import halyard.engine.Replies;
 import halyard.engine.matcher.MatcherParts;
@@ -22,12 +23,17 @@ public final class IndexSender {
     public void onRequest(CopyIndexDecoder request) {
         if (file == null) {
             IndexExchange exchange = parts.history().indexExchange();
-            String name = exchange.fileFor(new IndexWish(
+            var wish = new IndexWish(
                     ByteReader.constant(IndexWish.Kind.values(), request.kind()),
                     request.layout(),
                     request.hash(),
                     request.historyOffset(),
-                    request.historyLimit()));
+                    request.historyLimit());
+            if (wish.isForDigest()) {
+                exchange.findDigest(wish, digest -> digest.ifPresentOrElse(this::sendDigest, () -> replies.queryFailed(0)));
+                return;
+            }
+            String name = exchange.fileFor(wish);
             if (name == null) {
                 replies.queryFailed(0);
                 return;
@@ -36,6 +42,12 @@ public final class IndexSender {
                     exchange.folder(), name, exchange.worker(), parts.settings().chunkBytes(), replies);
         }
         file.sendUpTo(request.upTo());
+    }
+
+    private void sendDigest(long digest) {
+        byte[] bytes = new byte[Long.BYTES];
+        new UnsafeBuffer(bytes).putLong(0, digest);
+        replies.filePart(bytes.length, bytes, bytes.length);
     }
 
     public void close() {

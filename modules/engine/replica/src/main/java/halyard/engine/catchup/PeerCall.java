@@ -45,6 +45,10 @@ abstract class PeerCall implements LinkHandler {
         maxSilenceNs = parts.timeouts().deadLinkNs();
     }
 
+    static Site otherPeer(MatcherParts parts, Site peer) {
+        return Site.at(Site.COUNT - parts.site().ordinal() - peer.ordinal());
+    }
+
     /** Sends requests, and does whatever else is due. The link is open. */
     abstract void proceed(long nowNs);
 

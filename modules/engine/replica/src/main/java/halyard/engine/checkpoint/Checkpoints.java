@@ -1,4 +1,6 @@
 package halyard.engine.checkpoint;
+import halyard.orders.FeatureLevel;
+import halyard.history.Unchecked;
 
 import halyard.engine.matcher.MatcherParts;
 import halyard.engine.matcher.ShardMatcher;
@@ -105,7 +107,12 @@ public final class Checkpoints {
     /** Makes a synced file the checkpoint. */
     public void install(String name, long atJournalOffset, DigestAt events, long length, Runnable then) {
         installing = true;
+        Runnable saveUnchecked = parts.history().archiveProof().saver();
+        boolean storesDoubts = parts.matcher().state().featureLevel() >= FeatureLevel.STORED_DOUBTS;
         Runnable rename = () -> {
+            if (storesDoubts) {
+                saveUnchecked.run(); // No later start makes those blocks again.
+            }
             parts.disk().rename(name, CheckpointFile.NAME);
             parts.disk().syncFolder();
             parts.history().saveDigest(events);

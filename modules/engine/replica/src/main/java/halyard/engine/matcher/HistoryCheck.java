@@ -1,4 +1,7 @@
 package halyard.engine.matcher;
+import halyard.history.EventDigest;
+import halyard.history.DigestAt;
+import halyard.history.Unchecked;
 
 import halyard.events.EventBlock;
 import halyard.history.History;
@@ -21,8 +24,9 @@ public final class HistoryCheck {
 
     private final History history;
     private final SequencerView sequencer;
-    private final Line recent = new Line();
-    private final Line archived = new Line();
+    private final ArrayDeque<Expected> waiting = new ArrayDeque<>();
+    private boolean reading;
+    private long notBeforeNs;
 
     HistoryCheck(History history, SequencerView sequencer) {
         this.history = history;
@@ -30,48 +34,38 @@ public final class HistoryCheck {
     }
 
     /** Says what the history must have at an offset before its end. For a replay of the replica's own journal. */
-    void expectAgain(long offset, DirectBuffer buffer, int block) {
-        (history.isArchived(offset) ? archived : recent).add(offset, buffer, block);
+    void expectAgain(long offset, long digestBefore, DirectBuffer buffer, int block) {
+        if (history.isArchived(offset)) {
+            long end = offset + EventBlock.length(buffer, block);
+            long digest = EventDigest.after(digestBefore, EventBlock.checksum(buffer, block));
+            history.archiveProof().add(new Unchecked(new DigestAt(offset, digestBefore), new DigestAt(end, digest)));
+        } else {
+            expect(offset, buffer, block);
+        }
     }
 
     /** The same for a peer's block, of which there may be any number. */
     public void expect(long offset, DirectBuffer buffer, int block) {
-        recent.add(offset, buffer, block);
+        waiting.add(new Expected(offset, EventBlock.checksum(buffer, block)));
     }
 
     /** Whether all that must be waited for has been found. */
     public boolean isDone() {
-        return recent.waiting.isEmpty();
+        return waiting.isEmpty();
     }
 
     public boolean isBackedUp() {
-        return recent.waiting.size() >= MAX_WAITING;
+        return waiting.size() >= MAX_WAITING;
     }
 
     /** Where the first block that is waited for is. */
     long firstDoubt() {
-        return recent.firstDoubt();
+        return waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().offset;
     }
 
     /** Returns the next deadline. */
     public long work(long nowNs) {
-        return Math.min(recent.work(nowNs), archived.work(nowNs));
-    }
-
-    private final class Line {
-        private final ArrayDeque<Expected> waiting = new ArrayDeque<>();
-        private boolean reading;
-        private long notBeforeNs;
-
-        void add(long offset, DirectBuffer buffer, int block) {
-            waiting.add(new Expected(offset, EventBlock.checksum(buffer, block)));
-        }
-
-        long firstDoubt() {
-            return waiting.isEmpty() ? Long.MAX_VALUE : waiting.element().offset;
-        }
-
-        long work(long nowNs) {
+if (history.archiveProof().hasFailed() && !sequencer.isDiverged()) { diverge(); }
             if (reading || waiting.isEmpty() || sequencer.isDiverged()) {
                 return Long.MAX_VALUE;
             }
@@ -84,8 +78,7 @@ public final class HistoryCheck {
                 if (length == PageCallback.UNAVAILABLE) {
                     notBeforeNs = nowNs + RETRY_NS;
                 } else if (length == PageCallback.NO_BLOCK || !crossOff(offset, blocks, length)) {
-                    sequencer.diverge("its history holds events that the shard doesn't have:"
-                            + " wrong ones, or ones that an operator's override gave up");
+                    diverge();
                 }
             });
             return Long.MAX_VALUE;
@@ -102,5 +95,7 @@ public final class HistoryCheck {
             }
             return true;
         }
-    }
+    
+private void diverge() {sequencer.diverge("its history holds events that the shard doesn't have:"
+                            + " wrong ones, or ones that an operator's override gave up");}
 }

@@ -126,6 +126,7 @@ public final class SequencerView {
     public void adopt(Anchor checkpoint, Site source, int incarnation) {
         news.post(() -> {
             if (incarnation == replication.incarnation() || replication.isOfThisIncarnation(source)) {
+                replication.onStateCopied(source);
                 replication.adopt(checkpoint);
             } else {
                 replication.diverge("it took a checkpoint from " + source + " just as an operator left that out");

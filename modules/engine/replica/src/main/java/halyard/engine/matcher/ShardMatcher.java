@@ -208,7 +208,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     @Override
     public void onBlock(DirectBuffer block, int length, long historyOffset) {
         if (historyOffset < history.end()) {
-            historyCheck.expectAgain(historyOffset, block, 0);
+            historyCheck.expectAgain(historyOffset, state.eventDigest, block, 0);
         }
         history.appendNoted(block, length, historyOffset);
         topics.onBlock(block, historyOffset);
