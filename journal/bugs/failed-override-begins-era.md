@@ -12,6 +12,6 @@ We did not make the override lapse when two sound replicas meet. `recover` would
 
 **Cost.** The missing site must be emptied, as the operator asked, although the two could have gone on without that. A replica that was told alone can't lead until its override ends, within 12 s. Its peer can.
 
-**What remains.** An override that ends in the middle of its election [still uses up an era](withdrawn-override-uses-era.md).
+**What remains.** An override that ends in the middle of its election [uses up an era](withdrawn-override-uses-era.md), and the command says so.
 
 **Test.** `OverrideOfSoundReplicasTest`.

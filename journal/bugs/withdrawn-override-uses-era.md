@@ -1,11 +1,15 @@
-# Open: an override that ends during its election still uses up an era
+# `resume` said "no effect" of an override that had used up an era
 
 **Found by** reading, while fixing [a failed override that began an era](failed-override-begins-era.md). It has shown only in the simulator.
 
-**How it shows.** The override lapses or is withdrawn after a replica has asked for the new era's epoch, and before it has won. The command says that it had no effect, but the next primary's epoch is of that era. Nothing is lost, no site is left out, and no gate is closed.
+**How it showed.** The override lapsed or was withdrawn after a replica had asked for the new era's epoch, and before it had won. The command said that it had had no effect, but the next primary's epoch was of that era. Nothing was lost, no site was left out, and no gate was closed.
 
-**Cause.** A promise can't be taken back, so every later epoch is above it.
+**Cause.** A promise can't be taken back, so every later epoch is above it. The command read only the stored override.
 
-**What is left to try.** `OverrideState` could carry the promised epoch, so that the command names that era. No fix has been tried.
+**Fix.** `OverrideState` carries the promised epoch. The command names the era, and says that clients will hear of a cut that loses nothing. It still exits with 1, since the missing site may come back.
 
-**Test.** `OverrideOfSoundReplicasTest.oneThatIsWithdrawnDuringItsElectionBeginsNoEra`, which is expected to fail.
+The era itself can't be saved. One replica must promise it first, and the other can be lost or told to withdraw at that moment.
+
+**Cost.** Four bytes of that answer.
+
+**Test.** `OverrideOfSoundReplicasTest.oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows` and `ResumptionTest.oneThatIsWithdrawnDuringItsElectionNamesTheEraThatItUsedUp`.

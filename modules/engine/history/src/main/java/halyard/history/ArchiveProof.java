@@ -57,7 +57,8 @@ public final class ArchiveProof {
     }
 
     private void step() {
-        long limit = Math.min(Objects.requireNonNull(pass).end().offset(), reached.offset() + storage.settings.chunkBytes());
+        long limit =
+                Math.min(Objects.requireNonNull(pass).end().offset(), reached.offset() + storage.settings.chunkBytes());
         try {
             while (reached.offset() < limit) {
                 int block = reader.load(reached.offset());

@@ -1,6 +1,5 @@
 package halyard.history;
 
-import halyard.runtime.DiskFile;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link EventDigest} of all that lies before an offset. */

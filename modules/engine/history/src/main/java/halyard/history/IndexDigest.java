@@ -35,7 +35,8 @@ final class IndexDigest {
         for (Run run : files) {
             if (run.kind != Run.Kind.TABLE && run.hashes.overlaps(range)) {
                 RunCursor cursor = nextCursor();
-                cursor.seek(run, Math.max(range.first(), run.hashes.first()), Math.min(range.last(), run.hashes.last()));
+                cursor.seek(
+                        run, Math.max(range.first(), run.hashes.first()), Math.min(range.last(), run.hashes.last()));
                 if (cursor.next()) {
                     cursors.add(cursor);
                 }

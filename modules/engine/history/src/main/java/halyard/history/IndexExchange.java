@@ -1,14 +1,14 @@
 package halyard.history;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.ArrayList;
-import java.util.List;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.Worker;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package halyard.history;
-import java.util.function.LongSupplier;
 
 import halyard.runtime.DiskFile;
+import java.util.function.LongSupplier;
 
 /**
  * The secret that a folder's IDs are hashed with. Whoever knew it could choose any number of IDs with one hash. A shard's

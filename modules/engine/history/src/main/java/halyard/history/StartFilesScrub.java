@@ -46,6 +46,7 @@ final class StartFilesScrub {
             storage.loop.log("history: its stored ranges are damaged, and will be written again");
             rangesFile.onDamaged();
         }
-        dueNs = storage.loop.nanoTime() + (check.isUnderWay() ? LogRepair.SCRUB_STEP_NS : storage.settings.scrubRestNs());
+        dueNs = storage.loop.nanoTime()
+                + (check.isUnderWay() ? LogRepair.SCRUB_STEP_NS : storage.settings.scrubRestNs());
     }
 }

@@ -445,10 +445,11 @@ public final class Replies {
                 .limit());
     }
 
-    public void overrideState(int forcedEpoch, boolean pending) {
+    public void overrideState(int forcedEpoch, boolean pending, int promised) {
         link.commit(new OverrideStateEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .forcedEpoch(forcedEpoch)
+                .promised(promised)
                 .pending(pending ? Bool.YES : Bool.NO)
                 .limit());
     }

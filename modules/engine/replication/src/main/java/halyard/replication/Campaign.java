@@ -347,7 +347,8 @@ final class Campaign {
             journal.state().setIncomplete(false);
         }
         // A recovering winner is sound only once the journal that won is on its disk.
-        if (self.startRecordEnd > 0 && (self.isSound() || (journal.isDurable() && self.hasDisownedFormerFolders(peers)))) {
+        if (self.startRecordEnd > 0
+                && (self.isSound() || (journal.isDurable() && self.hasDisownedFormerFolders(peers)))) {
             self.role = Role.PRIMARY;
             logElection();
             return true;

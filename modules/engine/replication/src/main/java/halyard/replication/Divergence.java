@@ -1,7 +1,7 @@
 package halyard.replication;
-import halyard.journal.StateFile;
 
 import halyard.journal.Journal;
+import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
 import org.jspecify.annotations.Nullable;
@@ -80,8 +80,7 @@ final class Divergence {
         reviewSource(peers[1], peers[0]);
         // Just after a start, a peer that has not been heard may well be there.
         long goneSinceNs = nowNs - timeouts.deadLinkNs();
-        Peer witness =
-                marks.witnessAgainst(self, peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE);
+        Peer witness = marks.witnessAgainst(self, peers, goneSinceNs > startNs ? goneSinceNs : Long.MIN_VALUE);
         if (witness == null) {
             if (self.isDisputed() && (isClearedBy(peers[0]) || isClearedBy(peers[1]))) {
                 loop.log("a peer's state agrees with its own again");

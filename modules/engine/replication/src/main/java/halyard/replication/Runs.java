@@ -1,9 +1,9 @@
 package halyard.replication;
-import java.util.Arrays;
 
 import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.StatusEncoder;
+import java.util.Arrays;
 
 /**
  * Numbers the runs of each site's replica. All three store the highest numbers that they have heard. A folder whose own
@@ -83,7 +83,10 @@ final class Runs {
             noteStored();
         }
         int third = Site.COUNT - site.ordinal() - to.site.ordinal();
-        status.run(stored[site.ordinal()]).runStored(stored[to.site.ordinal()]).runHeard(latestOf(to.site)).thirdsRun(state.latestRun(third));
+        status.run(stored[site.ordinal()])
+                .runStored(stored[to.site.ordinal()])
+                .runHeard(latestOf(to.site))
+                .thirdsRun(state.latestRun(third));
     }
 
     private void noteStored() {

@@ -1,7 +1,7 @@
 package halyard.replication;
-import halyard.journal.StateFile;
 
 import halyard.journal.Journal;
+import halyard.journal.StateFile;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;

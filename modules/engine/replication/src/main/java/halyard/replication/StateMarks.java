@@ -79,7 +79,8 @@ final class StateMarks {
             boolean noThirdOpinion = other.heard
                     ? other.said.knownFinal() < Math.min(self.journal.start(), peers[i].said.journalStart())
                     : other.heardNs < goneSinceNs;
-            if (differs[peers[i].site.ordinal()] && (differs[other.site.ordinal()] || noThirdOpinion || self.isTwinOf(other))) {
+            if (differs[peers[i].site.ordinal()]
+                    && (differs[other.site.ordinal()] || noThirdOpinion || self.isTwinOf(other))) {
                 return peers[i];
             }
         }

@@ -70,14 +70,24 @@ final class Operator implements LinkHandler {
 
     /** Ends an override that has not been used. Returns the epoch that the last one began, or 0. */
     static int withdrawOverride(SimulatedVenue venue, SimulatedReplica at) {
-        return Integer.parseInt(call(
-                venue,
-                venue.venue,
-                at,
-                link -> link.commit(new QueryOverrideEncoder()
-                        .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
-                        .withdraw(Bool.YES)
-                        .limit())));
+        return Integer.parseInt(withdraw(venue, at)[0]);
+    }
+
+    /** The same, but it returns the epoch that the replica has promised. */
+    static int promiseAfterWithdrawal(SimulatedVenue venue, SimulatedReplica at) {
+        return Integer.parseInt(withdraw(venue, at)[1]);
+    }
+
+    private static String[] withdraw(SimulatedVenue venue, SimulatedReplica at) {
+        return call(
+                        venue,
+                        venue.venue,
+                        at,
+                        link -> link.commit(new QueryOverrideEncoder()
+                                .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
+                                .withdraw(Bool.YES)
+                                .limit()))
+                .split(" ", -1);
     }
 
     /** Returns the replica's objection, or an empty text. The operator holds the venue file {@code identity}. */
@@ -125,9 +135,8 @@ final class Operator implements LinkHandler {
                     .wrapAndApplyHeader(frame, 0, kind)
                     .message();
         } else if (kind.templateId() == OverrideStateDecoder.TEMPLATE_ID) {
-            answer = Integer.toString(new OverrideStateDecoder()
-                    .wrapAndApplyHeader(frame, 0, kind)
-                    .forcedEpoch());
+            var state = new OverrideStateDecoder().wrapAndApplyHeader(frame, 0, kind);
+            answer = state.forcedEpoch() + " " + state.promised();
         } else if (kind.templateId() == RefusalDecoder.TEMPLATE_ID) {
             answer = new RefusalDecoder().wrapAndApplyHeader(frame, 0, kind).reason();
         }

@@ -1,15 +1,15 @@
 package halyard.simulator;
-import halyard.shardprotocol.sbe.Phase;
-import halyard.fakeruntime.FakeDisk;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
+import halyard.fakeruntime.FakeDisk;
+import halyard.shardprotocol.sbe.Phase;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Archives that are away or hung, under a cap that a few hundred orders pass. */
 final class ArchiveFaultTest extends Scenario {

@@ -1,14 +1,14 @@
 package halyard.simulator;
-import java.util.stream.IntStream;
-import halyard.client.Cursors;
-import halyard.orders.Site;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
+import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Wrong books or events are not forgotten in a restart, and don't spread. */

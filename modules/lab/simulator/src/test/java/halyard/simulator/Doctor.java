@@ -1,13 +1,12 @@
 package halyard.simulator;
-import halyard.history.HistorySettings;
-import org.assertj.core.util.introspection.FieldSupport;
-import halyard.orders.SessionRecord;
-import halyard.orders.SessionKey;
-import halyard.orders.SessionValue;
-import halyard.engine.matcher.MatcherParts;
 
+import halyard.engine.matcher.MatcherParts;
 import halyard.events.EventBlock;
 import halyard.fakeruntime.FakeDisk;
+import halyard.history.HistorySettings;
+import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.assertj.core.util.introspection.FieldSupport;
 
 /** Makes stored files wrong but intact, as bad memory would have. Doing it twice undoes it. */
 final class Doctor {
@@ -36,7 +36,8 @@ final class Doctor {
 
     /** Gives a running replica's state a value that no entry set. Its events stay right. */
     static void memory(SimulatedReplica replica) {
-        var parts = (MatcherParts) FieldSupport.extraction().fieldValue("matcherParts", Object.class, replica.replica());
+        var parts =
+                (MatcherParts) FieldSupport.extraction().fieldValue("matcherParts", Object.class, replica.replica());
         var value = new SessionValue(SessionKey.of(1, 999), SessionValue.Slot.FIX_MARK, 1, "wrong");
         parts.matcher().state().sessions.set(new SessionRecord.Stored(value, 1, 1, 1));
     }

@@ -1,11 +1,11 @@
 package halyard.simulator;
-import halyard.fakeruntime.KnownBug;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;

@@ -4,7 +4,6 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,13 +33,13 @@ final class OverrideOfSoundReplicasTest extends Scenario {
     }
 
     @Test
-    @KnownBug("withdrawn-override-uses-era")
-    void oneThatIsWithdrawnDuringItsElectionBeginsNoEra() {
+    void oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows() {
         Operator.resume(venue, south, Site.NORTH);
         Operator.resume(venue, west, Site.NORTH);
         network.heal();
         runUntilLogged(south, "asks for epoch 1000000");
-        int said = Math.max(Operator.withdrawOverride(venue, south), Operator.withdrawOverride(venue, west));
+        int said =
+                Math.max(Operator.promiseAfterWithdrawal(venue, south), Operator.promiseAfterWithdrawal(venue, west));
 
         assertThat(Era.of(trade(west, 1).epoch())).isEqualTo(Era.of(said));
     }

@@ -71,7 +71,10 @@ final class RestartTest extends Scenario {
         south.startIfDown();
         slowSyncs(south, 450 * MS);
 
-        runUntil("South's next run", SECOND, () -> south.isUp() && journal(south).state().latestRun(1) > 1);
+        runUntil(
+                "South's next run",
+                SECOND,
+                () -> south.isUp() && journal(south).state().latestRun(1) > 1);
         assertThat(journal(north).synced()).isLessThan(stamped);
         slowSyncs(north, MS);
         runUntilLogged(south, "has caught up");

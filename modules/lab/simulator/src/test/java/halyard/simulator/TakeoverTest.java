@@ -4,10 +4,12 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.client.Cursors;
 import halyard.fakeruntime.FakeDisk;
 import halyard.journal.Batch;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Era;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
@@ -20,6 +22,19 @@ import org.junit.jupiter.api.Test;
 
 /** What keeps a takeover from losing or doubling an order. */
 final class TakeoverTest extends Scenario {
+    @Test
+    void anEraThatHasUsedUpItsEpochsEndsWithoutALoss() {
+        Action order = order();
+        long position = ack(west, order).position();
+        journal(south).state().promise(Era.firstEpochAfter(0) - 1);
+
+        runUntil("the next era", 2 * SECOND, () -> Era.of(west.replica().epoch()) == 1);
+        world.runFor(SECOND);
+
+        assertThat(ack(venue.newClient(Site.WEST, 9, Cursors.NONE), order).position())
+                .isEqualTo(position);
+    }
+
     private static final String SEGMENT = "segment-000000000000";
 
     @Test

@@ -90,7 +90,7 @@ public final class ReplicaLink implements AutoCloseable {
      * @param forcedEpoch the epoch that the last override began, or 0
      * @param isPending an override may yet be used, or that epoch may not be on the disk yet
      */
-    record OverrideState(int forcedEpoch, boolean isPending) {}
+    record OverrideState(int forcedEpoch, boolean isPending, int promised) {}
 
     /** Feature levels: the shard's, and the highest that the engine knows, and that all its gateways do, or 0 with none. */
     record Levels(int inForce, int engine, int gateways) {}
@@ -185,7 +185,7 @@ public final class ReplicaLink implements AutoCloseable {
                     .encodedLength());
             DirectBuffer frame = link.receive(OverrideStateDecoder.TEMPLATE_ID, STATUS_LIMIT);
             var state = new OverrideStateDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
-            return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES));
+            return Optional.of(new OverrideState(state.forcedEpoch(), state.pending() == Bool.YES, state.promised()));
         } catch (IOException e) {
             return Optional.empty();
         }

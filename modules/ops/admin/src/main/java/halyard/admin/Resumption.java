@@ -71,7 +71,7 @@ final class Resumption {
             states = Wait.poll(withdrawn ? patience : Duration.ZERO, () -> askBoth(false), this::isSettled);
             if (countIn(firstEra, states) == 0) {
                 String why = objection.orElse(pair.get(0) + " and " + pair.get(1) + " elected no primary");
-                throw withdrawn && isSettled(states) ? lapsed(why) : unknown(why, firstEra);
+                throw withdrawn && isSettled(states) ? lapsed(why, firstEra, states) : unknown(why, firstEra);
             }
         }
         return Era.of(latest(states));
@@ -87,9 +87,14 @@ final class Resumption {
         return Optional.empty();
     }
 
-    private ClusterException lapsed(String why) {
-        return new ClusterException(
-                why + "; the override has had no effect and never will, so it is safe to bring " + missing + " back");
+    /** A promise can't be taken back, so an election that was under way has used its era up. */
+    private ClusterException lapsed(String why, int firstEra, List<OverrideState> states) {
+        int era = Era.of(states.stream().mapToInt(OverrideState::promised).max().orElse(0));
+        String effect = era < firstEra
+                ? "the override has had no effect and never will"
+                : "the shard will go on in era " + era
+                        + ", so clients will hear of a cut. But nothing is lost, and no site is left out";
+        return new ClusterException(why + "; " + effect + ", so it is safe to bring " + missing + " back");
     }
 
     private UnfinishedException unknown(String why, int firstEra) {

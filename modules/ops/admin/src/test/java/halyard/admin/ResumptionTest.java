@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 
 /** North and West are asked to go on without South. They last did so in era 1. */
 class ResumptionTest implements Resumption.Replicas {
-    private static final OverrideState IDLE = new OverrideState(1_000_000, false);
-    private static final OverrideState ARMED = new OverrideState(1_000_000, true);
-    private static final OverrideState BEGUN = new OverrideState(2_000_001, false);
+    private static final OverrideState IDLE = new OverrideState(1_000_000, false, 1_000_000);
+    private static final OverrideState ARMED = new OverrideState(1_000_000, true, 1_000_000);
+    private static final OverrideState BEGUN = new OverrideState(2_000_001, false, 2_000_001);
 
     /** One that is left out doesn't answer. */
     private final Map<Site, OverrideState> states = new EnumMap<>(Map.of(Site.NORTH, IDLE, Site.WEST, IDLE));
@@ -40,6 +40,16 @@ class ResumptionTest implements Resumption.Replicas {
         assertThatThrownBy(this::run).isInstanceOf(ClusterException.class).hasMessageContaining("--era");
 
         assertThat(states).containsEntry(Site.NORTH, IDLE);
+    }
+
+    @Test
+    void oneThatIsWithdrawnDuringItsElectionNamesTheEraThatItUsedUp() {
+        beforeWithdrawal = site -> states.put(Site.NORTH, new OverrideState(1_000_000, false, 2_000_001));
+
+        assertThatThrownBy(this::run)
+                .isInstanceOf(ClusterException.class)
+                .hasMessageContainingAll("era 2", "safe to bring south back")
+                .hasMessageNotContaining("no effect");
     }
 
     @Test
@@ -70,7 +80,7 @@ class ResumptionTest implements Resumption.Replicas {
 
     @Test
     void anEraThatIsOnNoDiskLeavesItUnknown() {
-        beforeWithdrawal = site -> states.put(Site.WEST, new OverrideState(BEGUN.forcedEpoch(), true));
+        beforeWithdrawal = site -> states.put(Site.WEST, new OverrideState(2_000_001, true, 2_000_001));
 
         assertThatThrownBy(this::run).isInstanceOf(UnfinishedException.class);
     }

@@ -1,9 +1,9 @@
 package halyard.inspect;
-import halyard.history.StoredIndex;
 
 import halyard.engine.StoredState;
 import halyard.history.Archive;
 import halyard.history.StoredHistory;
+import halyard.history.StoredIndex;
 import halyard.journal.StoredJournal;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
@@ -217,7 +217,9 @@ public final class Backup {
             }
             // A start rebuilds what is missing from the index.
             List<String> index = withIndex ? stored.index().files() : List.of();
-            index.stream().filter(name -> !name.equals(StoredIndex.RANGES)).forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
+            index.stream()
+                    .filter(name -> !name.equals(StoredIndex.RANGES))
+                    .forEach(name -> copyIfThere(from.history(), history, name, Long.MAX_VALUE));
             return index.stream().map(name -> HISTORY + name).collect(Collectors.toSet());
         }
     }

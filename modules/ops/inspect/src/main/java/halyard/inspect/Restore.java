@@ -124,8 +124,7 @@ public final class Restore {
     }
 
     /** To what the backup that saved it had verified. Release 0.3.0 saved files that reach further. */
-    private void trimIndex(Manifest.Shard shard, Replica copy, Consumer<String> indexFlaws)
-            throws IOException {
+    private void trimIndex(Manifest.Shard shard, Replica copy, Consumer<String> indexFlaws) throws IOException {
         if (shard.index().isEmpty()) {
             return;
         }

@@ -1,13 +1,13 @@
 package halyard.inspect;
-import halyard.history.StoredIndex;
-import java.util.List;
 
 import halyard.events.EventBlock;
 import halyard.history.StoredHistory;
+import halyard.history.StoredIndex;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 
 /**

@@ -1,10 +1,10 @@
 package halyard.inspect;
-import halyard.engine.ReplicaSettings;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import halyard.engine.ReplicaSettings;
 import halyard.orders.Action;
 import halyard.orders.Era;
 import halyard.orders.Side;

@@ -1,16 +1,13 @@
 package halyard.engine.catchup;
-import halyard.orders.FeatureLevel;
-import org.jspecify.annotations.Nullable;
 
 import halyard.engine.matcher.MatcherParts;
 import halyard.history.IndexExchange;
 import halyard.history.IndexWish;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
-import halyard.shardprotocol.sbe.CopyIndexEncoder;
 import halyard.shardprotocol.sbe.FilePartDecoder;
-import halyard.shardprotocol.sbe.Phase;
-import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import org.agrona.DirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Fetches one file of the ID index from a peer. A slice or table is refused if the other peer's index differs. */
 final class IndexCopy extends IndexCall {
@@ -64,12 +61,15 @@ final class IndexCopy extends IndexCall {
     }
 
     private void judge(long nowNs) {
-        if (!hasReadDraft && wish.isForLevels() && parts.matcher().state().featureLevel() >= FeatureLevel.INDEX_DIGESTS) {
+        if (!hasReadDraft
+                && wish.isForLevels()
+                && parts.matcher().state().featureLevel() >= FeatureLevel.INDEX_DIGESTS) {
             hasReadDraft = true;
             isReadingDraft = true;
             exchange.readDraft(wish, claim -> {
                 isReadingDraft = false;
-                secondOpinion = claim.map(made -> new IndexOpinion(parts, otherPeer(parts, peer), made)).orElse(null);
+                secondOpinion = claim.map(made -> new IndexOpinion(parts, otherPeer(parts, peer), made))
+                        .orElse(null);
             });
         } else if (secondOpinion != null && !secondOpinion.isOver()) {
             secondOpinion.work(nowNs);

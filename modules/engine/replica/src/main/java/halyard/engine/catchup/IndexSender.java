@@ -1,5 +1,4 @@
 package halyard.engine.catchup;
-import org.agrona.concurrent.UnsafeBuffer;
 
 import halyard.engine.Replies;
 import halyard.engine.matcher.MatcherParts;
@@ -7,6 +6,7 @@ import halyard.history.IndexExchange;
 import halyard.history.IndexWish;
 import halyard.orders.ByteReader;
 import halyard.shardprotocol.sbe.CopyIndexDecoder;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a peer's {@link IndexCopy}. */
@@ -30,7 +30,8 @@ public final class IndexSender {
                     request.historyOffset(),
                     request.historyLimit());
             if (wish.isForDigest()) {
-                exchange.findDigest(wish, digest -> digest.ifPresentOrElse(this::sendDigest, () -> replies.queryFailed(0)));
+                exchange.findDigest(
+                        wish, digest -> digest.ifPresentOrElse(this::sendDigest, () -> replies.queryFailed(0)));
                 return;
             }
             String name = exchange.fileFor(wish);

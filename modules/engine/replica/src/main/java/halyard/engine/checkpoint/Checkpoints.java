@@ -1,10 +1,9 @@
 package halyard.engine.checkpoint;
-import halyard.orders.FeatureLevel;
-import halyard.history.Unchecked;
 
 import halyard.engine.matcher.MatcherParts;
 import halyard.engine.matcher.ShardMatcher;
 import halyard.history.DigestAt;
+import halyard.orders.FeatureLevel;
 import halyard.runtime.Worker;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,11 @@
 package halyard.engine.matcher;
-import halyard.history.EventDigest;
-import halyard.history.DigestAt;
-import halyard.history.Unchecked;
 
 import halyard.events.EventBlock;
+import halyard.history.DigestAt;
+import halyard.history.EventDigest;
 import halyard.history.History;
 import halyard.history.PageCallback;
+import halyard.history.Unchecked;
 import java.util.ArrayDeque;
 import org.agrona.DirectBuffer;
 
@@ -65,37 +65,41 @@ public final class HistoryCheck {
 
     /** Returns the next deadline. */
     public long work(long nowNs) {
-if (history.archiveProof().hasFailed() && !sequencer.isDiverged()) { diverge(); }
-            if (reading || waiting.isEmpty() || sequencer.isDiverged()) {
-                return Long.MAX_VALUE;
-            }
-            if (nowNs < notBeforeNs) {
-                return notBeforeNs;
-            }
-            reading = true;
-            history.read(firstDoubt(), PAGE_BYTES, (offset, blocks, length) -> {
-                reading = false;
-                if (length == PageCallback.UNAVAILABLE) {
-                    notBeforeNs = nowNs + RETRY_NS;
-                } else if (length == PageCallback.NO_BLOCK || !crossOff(offset, blocks, length)) {
-                    diverge();
-                }
-            });
+        if (history.archiveProof().hasFailed() && !sequencer.isDiverged()) {
+            diverge();
+        }
+        if (reading || waiting.isEmpty() || sequencer.isDiverged()) {
             return Long.MAX_VALUE;
         }
-
-        private boolean crossOff(long offset, DirectBuffer blocks, int length) {
-            for (int block = 0;
-                    block < length && offset + block == firstDoubt();
-                    block += EventBlock.length(blocks, block)) {
-                if (EventBlock.checksum(blocks, block) != waiting.element().checksum) {
-                    return false;
-                }
-                waiting.remove();
-            }
-            return true;
+        if (nowNs < notBeforeNs) {
+            return notBeforeNs;
         }
-    
-private void diverge() {sequencer.diverge("its history holds events that the shard doesn't have:"
-                            + " wrong ones, or ones that an operator's override gave up");}
+        reading = true;
+        history.read(firstDoubt(), PAGE_BYTES, (offset, blocks, length) -> {
+            reading = false;
+            if (length == PageCallback.UNAVAILABLE) {
+                notBeforeNs = nowNs + RETRY_NS;
+            } else if (length == PageCallback.NO_BLOCK || !crossOff(offset, blocks, length)) {
+                diverge();
+            }
+        });
+        return Long.MAX_VALUE;
+    }
+
+    private boolean crossOff(long offset, DirectBuffer blocks, int length) {
+        for (int block = 0;
+                block < length && offset + block == firstDoubt();
+                block += EventBlock.length(blocks, block)) {
+            if (EventBlock.checksum(blocks, block) != waiting.element().checksum) {
+                return false;
+            }
+            waiting.remove();
+        }
+        return true;
+    }
+
+    private void diverge() {
+        sequencer.diverge("its history holds events that the shard doesn't have:"
+                + " wrong ones, or ones that an operator's override gave up");
+    }
 }

@@ -383,7 +383,10 @@ public final class InboundLink implements LinkHandler {
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
                     desk.replication.withdrawWaiver();
                 }
-                replies.overrideState(desk.replication.incarnation(), desk.replication.isOverridePending());
+                replies.overrideState(
+                        desk.replication.incarnation(),
+                        desk.replication.isOverridePending(),
+                        desk.replication.promised());
             }
             default -> {
                 return false;

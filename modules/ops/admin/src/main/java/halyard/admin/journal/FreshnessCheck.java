@@ -11,6 +11,7 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ShardState;
 import halyard.orders.Era;
 import halyard.runtime.Security;
+import halyard.shardprotocol.ReplicaFrames;
 import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import halyard.venue.VenueFile;
@@ -92,7 +93,13 @@ final class FreshnessCheck {
     private static Map<Integer, List<Word>> ask(Venue venue, Consumer<String> notes) {
         try {
             Security security = venue.credentials().ofAnyMember();
-            return ReplicaLink.probeAll(venue, security).parallelStream()
+            List<ShardState> shards = ReplicaLink.probeAll(venue, security);
+            shards.stream()
+                    .flatMap(shard -> shard.replicas().stream())
+                    .filter(state -> state.note().contains(ReplicaFrames.OTHER_RELEASE))
+                    .findFirst()
+                    .ifPresent(state -> notes.accept("A running replica can't be asked how far it is: " + state));
+            return shards.parallelStream()
                     .collect(Collectors.toMap(ShardState::id, shard -> wordsOf(shard, venue, security)));
         } catch (IllegalArgumentException noCredentials) {
             notes.accept("The running replicas can't be asked how far they are: " + noCredentials.getMessage());
