@@ -8,6 +8,9 @@
 
 **Fix.** A logon with a grace period waits 0.35 s at most, as over FIX.
 
-**Cost.** Its first requests may get retryable rejects on a slow host. A grace period under the advised second can still run out.
+**Cost.** Its first requests may get retryable rejects on a slow host.
 
-**Test.** `FirstRequestTest.aLogonWithAGracePeriodDoesNotWaitAsLongForShardsThatAreAway`.
+**Still open.** The wait is [now 250 ms](starting-gateway-outlasts-grace.md), and the primary allows 150 ms. So a logon in the period's last 100 ms, at a gateway that has just started while a shard is away, is too late.
+Naming the session to the other shards during that wait would close that gap, and has not been tried. Nothing helps on a slower host: a primary can't tell an unread logon from none, and must cancel on time.
+
+**Test.** `GuardedLogonAtStartTest`, whose `oneThatIsSentAtTheLastMomentKeepsItsOrders` is expected to fail.

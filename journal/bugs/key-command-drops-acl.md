@@ -10,6 +10,6 @@ folder's default one, and renewed credentials went back to mode 600, which shut 
 **Fix.** Every rewrite of an operator's file goes through `VenueFolder.replace`. Its draft now starts as a copy with all extended attributes, in a private folder that hands down no ACL (`Drafts`).
 A secret that everybody could use still gets mode 600. Writing in place would keep everything, but a power cut could then leave half a file.
 
-**Cost.** The file is written twice. A hard link to it still keeps the old text.
+**Cost.** The file is written twice. [Hard links](hard-link-keeps-old-file.md) were fixed later.
 
 **Test.** `FileAccessTest`, with `setfacl` and `getfacl`.

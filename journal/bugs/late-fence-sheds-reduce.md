@@ -12,4 +12,6 @@ A longer window was the other way. It would let the reduce of a client that has 
 
 **Cost.** The date is still late by the link's quickest trip. Where that is over 100 ms one way, a client without generations can still get this retryable reject.
 
-**Test.** `ReconnectOrderTest.norIfThatFenceIsSlowToCome`.
+**Still open.** Round trips can't show how a link's delay is shared between its directions. So a fence just before the logon and one a trip after it can look the same, and in the second case the reduce must not go. A generation tells them apart.
+
+**Test.** `ReconnectOrderTest.norIfThatFenceIsSlowToCome`. With 160 ms one way, `norIfItIsSlowerStill` is expected to fail.

@@ -8,6 +8,7 @@
 
 **Tried.** The time of day was the first version's fallback, and lost fills under a wrong clock.
 
-**Left to try.** The time that two sites agree on, for the time that a machine was off.
+**Why it stays.** Only the time of day is left to say whether an entry came before the logon. Take a run in which it did, and one in which it came after while the clocks were behind by as much, and were put right at the reboot.
+Every disk and clock then reads the same in both, even if two sites agree. Leaving the report out in the first would lose a fill in the second.
 
 **Test.** `SeedsTest.inNoneOfThoseDoRebootsMakeReportsStartEarly` is expected to fail whenever a seed meets it.

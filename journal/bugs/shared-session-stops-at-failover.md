@@ -10,6 +10,8 @@
 
 Not built: a flag in the logon, so that the one that is there first stays. It would save one move, but change two protocols and do nothing at a gateway of 0.3.0.
 
+Sharing clients don't evict each other in turn. On real processes, two or three Python clients on one, two or six gateways logged on at most three times each. One that had no gateway left got retryable rejects.
+
 **Cost.** The client that started earlier moves once. If its home has no free gateway, a Java client spends a logon or two each minute on finding that out.
 
 **Test.** `RivalClientsTest.twoThatShareTheSessionBothGoOnWhenTheyMeetAtAGateway`, and Python's `test_one_that_shares_its_session_leaves_a_gateway_to_the_other`.

@@ -25,6 +25,11 @@ public final class Drafts implements AutoCloseable {
         return Files.copy(original, folder.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
     }
 
+    /** One more name for the original itself. */
+    public Path linkTo(Path original) throws IOException {
+        return Files.createLink(folder.resolve("link"), original);
+    }
+
     @Override
     public void close() throws IOException {
         FolderTree.delete(folder);

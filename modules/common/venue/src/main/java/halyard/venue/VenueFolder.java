@@ -1,5 +1,7 @@
 package halyard.venue;
 
+import java.nio.charset.StandardCharsets;
+import java.io.RandomAccessFile;
 import halyard.runtime.Drafts;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
@@ -101,6 +103,7 @@ public record VenueFolder(Path root) {
             boolean keepsAccess = exists && mayKeep.test(Files.getPosixFilePermissions(target));
             try (var drafts = new Drafts(folder)) {
                 Path draft = keepsAccess ? drafts.copyOf(target) : drafts.blank();
+                Path linked = keepsAccess && (int) Files.getAttribute(target, "unix:nlink") > 1 ? drafts.linkTo(target) : null;
                 Files.setPosixFilePermissions(draft, PRIVATE); // The original may be read-only.
                 Files.writeString(draft, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
                 if (exists) {
@@ -110,9 +113,30 @@ public record VenueFolder(Path root) {
                 Files.move(draft, target, StandardCopyOption.ATOMIC_MOVE);
                 // Or a power cut could bring back a file that lists a revoked key.
                 new FileDisk(folder).syncFolder();
+                if (linked != null) {
+                    // Its hard links must change too. The draft stands in while the file itself is half written.
+                    overwrite(linked, text);
+                    Files.move(linked, target, StandardCopyOption.ATOMIC_MOVE);
+                    new FileDisk(folder).syncFolder();
+                }
             }
         } catch (IOException e) {
             throw new UncheckedIOException("can't write " + file, e);
+        }
+    }
+
+    private static void overwrite(Path file, String text) throws IOException {
+        Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(file);
+        boolean wasReadOnly = !Files.isWritable(file) && file.toFile().setWritable(true);
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        try (var out = new RandomAccessFile(file.toFile(), "rw")) {
+            out.write(bytes);
+            out.setLength(bytes.length);
+            out.getFD().sync();
+        } finally {
+            if (wasReadOnly) {
+                Files.setPosixFilePermissions(file, permissions);
+            }
         }
     }
 

@@ -49,6 +49,19 @@ class FileAccessTest {
         assertThat(Files.getPosixFilePermissions(leaked)).isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
 
+    @Test
+    void aHardLinkToTheVenueFileGetsEveryChange() throws Exception {
+        Path file = files.folder.venueFile();
+        Path link = Files.createLink(root.resolve("link.toml"), file);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r--r--"));
+
+        Authority.renew(files.file, List.of("gateway"));
+
+        assertThat(link).hasSameTextualContentAs(file);
+        assertThat(Files.isSameFile(link, file)).isTrue();
+        assertThat(Files.getPosixFilePermissions(file)).isEqualTo(PosixFilePermissions.fromString("r--r--r--"));
+    }
+
     private void assertRenewalKeepsAccessTo(String file) throws Exception {
         String access = shell("getfacl -n " + file);
         String text = Files.readString(root.resolve(file));

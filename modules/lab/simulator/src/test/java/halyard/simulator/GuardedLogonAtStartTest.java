@@ -4,6 +4,10 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Test;
+import java.util.OptionalLong;
+import halyard.orders.Sharding;
+import halyard.fakeruntime.KnownBug;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeWorld;
@@ -24,6 +28,30 @@ final class GuardedLogonAtStartTest {
         restartGatewayWithout(shardAway);
         long startNs = world.nowNs();
 
+        assertThat(logOnByWebSocket().heard).contains("logon_accepted");
+        assertThat((world.nowNs() - startNs) / MS).isLessThan(GRACE_MS);
+    }
+
+    @Test
+    @KnownBug("cold-logon-loses-grace")
+    void oneThatIsSentAtTheLastMomentKeepsItsOrders() {
+        venue.awaitAllServing();
+        world.runFor(SECOND);
+        var client = new PlainClient(venue, Site.NORTH, 14, 1, OptionalLong.empty());
+        var watcher = new PlainClient(venue, Site.WEST, 15, 1, OptionalLong.empty());
+        client.cancelOnDisconnect(1020);
+        client.buy("order");
+        client.awaitAnswer("order");
+        client.close();
+
+        restartGatewayWithout(1 - Sharding.shardOf(1, 2)); // A second later.
+        logOnByWebSocket();
+        world.runFor(200 * MS);
+
+        assertThat(watcher.heard).containsExactly("order RESTED");
+    }
+
+    private TextCaller logOnByWebSocket() {
         var caller = new TextCaller(venue, Site.SOUTH);
         world.runFor(MS);
         caller.becomeWebSocket();
@@ -31,9 +59,7 @@ final class GuardedLogonAtStartTest {
         caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY
                 + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS);
         world.runUntil(() -> caller.heard.indexOf("logon_accepted") > 0, 2 * SECOND);
-
-        assertThat(caller.heard).contains("logon_accepted");
-        assertThat((world.nowNs() - startNs) / MS).isLessThan(GRACE_MS);
+        return caller;
     }
 
     @ParameterizedTest

@@ -24,12 +24,7 @@ final class KeysTest extends PlainScenario {
     @ValueSource(strings = {"order", "guard", "replace", "cancel", "mass cancel"})
     void nothingSentAfterARevocationIsSequenced(String kind) {
         PlainClient client = logOnWithOrder(Site.WEST);
-        Operator.changeRules(
-                venue,
-                venue.replica(Site.NORTH, 0),
-                List.of(Revocation.of(Firm.digestOf(SimulatedVenue.KEY))),
-                objection -> isRevoked = true);
-        venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
+        revoke(SimulatedVenue.KEY);
         long position = venue.replica(Site.NORTH, 0).replica().position();
 
         switch (kind) {
@@ -46,14 +41,26 @@ final class KeysTest extends PlainScenario {
     }
 
     @Test
+    void norDoesALogonWriteToItsSessionsRecord() {
+        venue.gateway(Site.WEST).serveText();
+        run(1000);
+        var caller = new TextCaller(venue, Site.WEST);
+        run(1);
+        caller.becomeWebSocket();
+        run(500);
+        revoke(SimulatedVenue.KEY);
+        long position = venue.replica(Site.NORTH, 0).replica().position();
+
+        caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY + "', 'session': 1, 'wants_generation': true");
+        run(2000);
+
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);
+    }
+
+    @Test
     void anotherKeysRevocationLeavesCancelOnDisconnectWorking() {
         PlainClient client = logOnWithOrder(Site.SOUTH);
-        Operator.changeRules(
-                venue,
-                venue.replica(Site.NORTH, 0),
-                List.of(Revocation.of(Firm.digestOf("another"))),
-                objection -> isRevoked = true);
-        venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
+        revoke("another");
         run(500);
 
         client.cancelOnDisconnect(500);
@@ -84,5 +91,14 @@ final class KeysTest extends PlainScenario {
 
         run(500);
         assertThat(Objects.requireNonNull(core.get()).isSurelyBad("new")).isTrue();
+    }
+
+    private void revoke(String key) {
+        Operator.changeRules(
+                venue,
+                venue.replica(Site.NORTH, 0),
+                List.of(Revocation.of(Firm.digestOf(key))),
+                objection -> isRevoked = true);
+        venue.await("the revocation", SimulatedVenue.SECOND, () -> isRevoked);
     }
 }

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -128,6 +129,15 @@ final class ReconnectOrderTest extends PlainScenario {
     void norIfThatFenceIsSlowToCome() {
         network.setDelay(NORTH, WEST, 120 * SimulatedVenue.MS, 0);
         run(2000);
+
+        theNewConnectionIsNotShedForTheOldOnesFence();
+    }
+
+    @Test
+    @KnownBug("late-fence-sheds-reduce")
+    void norIfItIsSlowerStill() {
+        network.setDelay(NORTH, WEST, 160 * SimulatedVenue.MS, 0);
+        run(150_000); // Until the link has forgotten its quicker trips.
 
         theNewConnectionIsNotShedForTheOldOnesFence();
     }

@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.SessionKey;
 import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
@@ -168,7 +169,11 @@ final class InboundChannel {
                 ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
                 List<SessionValue> values =
                         EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
-                desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
+                if (values.stream().allMatch(value -> knowsAccessOf.test(SessionKey.firm(value.session())))) {
+                    desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
+                } else {
+                    replies.queryFailed(change.request());
+                }
             }
             case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
             case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);

@@ -406,6 +406,9 @@ public final class GatewayCore implements Duty {
             return;
         }
         reviewedLogins = logins.version();
+        for (Shard shard : shards) {
+            shard.records.failUnsentWrites();
+        }
         for (Session session : List.copyOf(openSessions)) {
             Login now = session.isOpen() ? logins.renew(session.login) : session.login;
             if (now == null) {

@@ -50,6 +50,13 @@ public final class SessionRecords {
         writes.add(new Request(value.session(), value, listener));
     }
 
+    /** They may have come with a key that has just ended. The sessions that go on write again. */
+    public void failUnsentWrites() {
+        for (int left = writes.waiting.size(); left > 0; left--) {
+            writes.waiting.remove().listener.onRecord(null);
+        }
+    }
+
     /** Runs a step within 100 ms, in place of any that waits for the same session. */
     public void retryLater(int session, Runnable step) {
         retries.put(session, step);

@@ -265,6 +265,7 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void changeSessions(long request, int epoch, List<SessionValue> values) {
+        tellHeeded();
         byte[] bytes = EncodedLists.encode(values, SessionValue::write);
         commit(new ChangeSessionsEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
