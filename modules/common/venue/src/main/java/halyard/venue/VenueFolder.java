@@ -1,11 +1,11 @@
 package halyard.venue;
 
-import java.nio.charset.StandardCharsets;
-import java.io.RandomAccessFile;
 import halyard.runtime.Drafts;
 import halyard.runtime.FileDisk;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -103,7 +103,9 @@ public record VenueFolder(Path root) {
             boolean keepsAccess = exists && mayKeep.test(Files.getPosixFilePermissions(target));
             try (var drafts = new Drafts(folder)) {
                 Path draft = keepsAccess ? drafts.copyOf(target) : drafts.blank();
-                Path linked = keepsAccess && (int) Files.getAttribute(target, "unix:nlink") > 1 ? drafts.linkTo(target) : null;
+                Path linked = keepsAccess && (int) Files.getAttribute(target, "unix:nlink") > 1
+                        ? drafts.linkTo(target)
+                        : null;
                 Files.setPosixFilePermissions(draft, PRIVATE); // The original may be read-only.
                 Files.writeString(draft, text, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.SYNC);
                 if (exists) {

@@ -4,14 +4,14 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
-import java.util.OptionalLong;
-import halyard.orders.Sharding;
-import halyard.fakeruntime.KnownBug;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.Sharding;
 import halyard.orders.Site;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

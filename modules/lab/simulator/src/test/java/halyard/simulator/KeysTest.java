@@ -51,7 +51,8 @@ final class KeysTest extends PlainScenario {
         revoke(SimulatedVenue.KEY);
         long position = venue.replica(Site.NORTH, 0).replica().position();
 
-        caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY + "', 'session': 1, 'wants_generation': true");
+        caller.sendMessage(
+                "'type': 'logon', 'key': '" + SimulatedVenue.KEY + "', 'session': 1, 'wants_generation': true");
         run(2000);
 
         assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(position);

@@ -1,6 +1,5 @@
 package halyard.engine.sequencer;
 
-import halyard.orders.SessionKey;
 import halyard.engine.RelayedLink;
 import halyard.engine.Replies;
 import halyard.engine.Request;
@@ -12,6 +11,7 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl.PullQuotes;
+import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.TripLog;
