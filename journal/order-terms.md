@@ -26,7 +26,7 @@ So it still asks the rules about one step at a time. The phase comes from the fe
 
 A book is *whole* until one step has no explanation. After that, any step that didn't fit was at first excused, and so a planted lost order passed. Now it must meet or name an order of unknown terms, and keep to its own price and quantity (`HiddenOrders`).
 The record's own stops are followed through other clients' trades, and each thing that no record shows has its own switch (`Allowance`). `MarketCheckTest` plants a violation of each.
-To look for false alarms, we left one client out of the record in 400 seeds. One still raised an alarm, over what a taker had left after a fill, as it did before.
+To look for false alarms, we left one client out of the record in 616 seeds with the whole market. Three raised one, from [two causes](bugs/check-misjudges-among-others.md).
 Two tests of the feed alone had to go, since other firms' stops and icebergs now do both: an ADD under an old order ID, and two unacked steps at one position.
 
 The simulator does have the history, and gives every entry to the reference book.

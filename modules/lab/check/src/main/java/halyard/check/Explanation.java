@@ -31,6 +31,7 @@ final class Explanation {
 
     private final KnownBook book;
     private final MarketAudit market;
+    private final SweepAudit sweeps;
     private final Step step;
     private final AckedAction acked;
     private final SeenAck ack;
@@ -39,9 +40,10 @@ final class Explanation {
     private final Action action = new Action();
     private int featureLevel = FeatureLevel.CURRENT;
 
-    Explanation(KnownBook book, MarketAudit market, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
+    Explanation(KnownBook book, MarketAudit market, SweepAudit sweeps, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
         this.book = book;
         this.market = market;
+        this.sweeps = sweeps;
         this.step = step;
         this.feed = feed;
         this.everyIdIsKnown = everyIdIsKnown;
@@ -131,7 +133,7 @@ final class Explanation {
         }
         Outcome refusal = assuming ? possibleRefusal(named) : null;
         if (ack.isOfQuote()) {
-            return new QuoteRules(orderId -> assuming && wasRemoved(orderId), featureLevel)
+            return new QuoteRules(old -> assuming && wasRemoved(old.id()) && sweeps.mayBeTaking(old), featureLevel)
                     .decide(book, rules, terms, action, ack, refusal);
         }
         if (ack.form == SeenAck.Form.TRIGGER) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Compares one action's fill reports with as much as is known of its trades, and looks for reports that are missing. */
@@ -39,7 +40,8 @@ final class FillAudit {
         trades = events == null ? null : tradesAmong(events);
     }
 
-    void run() {
+    /** Orders up to {@code lastUnknownTradeBusted} may have lost fills that the record can't name. */
+    void run(long lastUnknownTradeBusted) {
         if (ack != null && trades != null && ack.fillCount != trades.size()) {
             evidence.findings.report(
                     Promise.RIGHT, ack, "disagrees with the feed, which has " + trades.size() + " trades");
@@ -49,7 +51,7 @@ final class FillAudit {
         }
         int count = trades != null ? trades.size() : ack != null ? ack.fillCount : Integer.MAX_VALUE;
         if (ruling != null && !(ruling.cuts().isEmpty() && step.cuts.isEmpty())) {
-            checkCuts(ruling.cuts());
+            checkCuts(ruling.cuts(), lastUnknownTradeBusted);
         }
         if (count == 0 && step.fills.isEmpty()) {
             return;
@@ -84,7 +86,7 @@ final class FillAudit {
         requireOwnersReports(ownerReports, count);
     }
 
-    private void checkCuts(List<Ruling.Cut> due) {
+    private void checkCuts(List<Ruling.Cut> due, long lastUnknownTradeBusted) {
         var orders = new HashMap<Long, RestingOrder>();
         due.forEach(cut -> orders.put(cut.order().id(), cut.order()));
         for (SeenAck cut : step.cuts) {
@@ -94,7 +96,8 @@ final class FillAudit {
             }
             if (order == null
                     || order.open() != cut.openQuantity
-                    || order.filled() != cut.filledQuantity
+                    || order.filled() < cut.filledQuantity
+|| (order.filled() > cut.filledQuantity && order.id() > lastUnknownTradeBusted)
                     || !order.owner().equals(new RestingOrder.Owner(cut.account, cut.session, cut.refId))) {
                 evidence.findings.report(Promise.RIGHT, cut, "is wrong: the rules leave " + order);
             }
@@ -130,9 +133,9 @@ final class FillAudit {
             return null;
         }
         RestingOrder maker = makers.get(fill.index);
-        boolean mayHideMore = evidence.hasMarket && KnownBook.isAnonymous(maker);
-        if (mayHideMore ? fill.openQuantity < maker.open() : fill.openQuantity != maker.open()) {
-            return "the order had " + maker.open() + " left";
+        String fault = faultOfRest(fill, maker, maker.open());
+        if (fault != null) {
+            return fault;
         }
         RestingOrder.Owner owner = maker.owner();
         return KnownBook.isAnonymous(maker)
@@ -159,10 +162,14 @@ final class FillAudit {
             return "the uncross filled order " + buyer.id() + " of session "
                     + buyer.owner().session();
         }
-        long left = ruling == null
-                ? fill.openQuantity
-                : ruling.trades().get(fill.index).takerLeft();
-        return fill.openQuantity == left ? null : "the order had " + left + " left";
+        return ruling == null
+                ? null
+                : faultOfRest(fill, Objects.requireNonNull(ruling.order()), ruling.trades().get(fill.index).takerLeft());
+    }
+
+    private @Nullable String faultOfRest(SeenFill fill, RestingOrder order, long left) {
+        boolean mayHideMore = evidence.hasMarket && KnownBook.isAnonymous(order);
+        return fill.openQuantity == left || (mayHideMore && fill.openQuantity > left) ? null : "the order had " + left + " left";
     }
 
     private boolean mayOwnReplacedOrder(SeenFill fill, SeenAck replace) {

@@ -14,16 +14,16 @@ import halyard.referencebook.Ruling;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Rules on one side of a quote at a time, since each has a sequence number and an ack of its own. */
 final class QuoteRules {
-    private final LongPredicate wasSwept;
+    private final Predicate<RestingOrder> wasSwept;
     private final boolean hasWholeQuotes;
 
     /** A record shows neither every sweep nor the feature level, so the caller says what to assume. */
-    QuoteRules(LongPredicate wasSwept, int featureLevel) {
+    QuoteRules(Predicate<RestingOrder> wasSwept, int featureLevel) {
         this.wasSwept = wasSwept;
         hasWholeQuotes = featureLevel >= FeatureLevel.WHOLE_QUOTES;
     }
@@ -57,7 +57,7 @@ final class QuoteRules {
     }
 
     private void addIfItLosesItsPlace(@Nullable RestingOrder old, long price, long size, List<RestingOrder> leaving) {
-        if (old != null && (size == 0 || size > old.open() || price != old.price() || wasSwept.test(old.id()))) {
+        if (old != null && (size == 0 || size > old.open() || price != old.price() || wasSwept.test(old))) {
             leaving.add(old);
         }
     }

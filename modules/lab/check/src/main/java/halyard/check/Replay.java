@@ -65,7 +65,7 @@ final class Replay {
             findings.count(Verdict.BOOK_UNKNOWN);
         } else {
             AckedAction acked = step.acked.get(0);
-            var explanation = new Explanation(book, market, step, events, everyIdIsKnown);
+            var explanation = new Explanation(book, market, sweeps, step, events, everyIdIsKnown);
             boolean mayBeHidden = explanation.rulings.isEmpty()
                     && evidence.mayHideOrdersOn(instrument)
                     && (evidence.hasMarket || showsNewPeak(events))
@@ -77,8 +77,9 @@ final class Replay {
             }
         }
         RestingOrder.Owner replaced = ownerOfTaker(step, ruling);
+        long lastUnknownTradeBusted = book == null ? 0 : book.lastUnknownTradeBusted;
         List<RestingOrder> makers = follow(step, survivor, events, ruling);
-        new FillAudit(evidence, step, survivor, events, makers, ruling, replaced).run();
+        new FillAudit(evidence, step, survivor, events, makers, ruling, replaced).run(lastUnknownTradeBusted);
         return isUncross;
     }
 

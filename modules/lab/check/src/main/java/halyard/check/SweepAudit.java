@@ -55,6 +55,21 @@ final class SweepAudit {
         running.removeIf(sweep -> sweep.done.part().end() < position);
     }
 
+    /** Whether a sweep that is under way may be about to take this side of a quote. */
+    boolean mayBeTaking(RestingOrder side) {
+        RestingOrder.Owner owner = side.owner();
+        return evidence.settings.allows(Allowance.SWEPT_QUOTES)
+                || isMassCancelled(side.id(), owner.account(), owner.session())
+                || evidence.massCancels.isGuarded(owner.account(), owner.session());
+    }
+
+    private boolean isMassCancelled(long orderId, int account, int session) {
+        return running.stream()
+                        .anyMatch(sweep -> sweep.done.asked().isOwner(account, session)
+                                && (orderId <= sweep.lastCovered || !sweep.exact))
+                || evidence.massCancels.isInDoubtFor(instrument, account, session);
+    }
+
     private void followDayOrders(Step step, AckedAction acked) {
         SeenAck ack = acked.ack();
         if (ack.cancelCause == CancelCause.END_OF_DAY) {
@@ -95,11 +110,7 @@ final class SweepAudit {
         boolean mayBeAnothers = !evidence.settings.wholeHistory();
         boolean asked = switch (ack.cancelCause) {
             case MASS_CANCEL ->
-                mayBeAnothers
-                        || running.stream()
-                                .anyMatch(sweep -> sweep.done.asked().isOwner(ack.account, ack.session)
-                                        && (ack.orderId <= sweep.lastCovered || !sweep.exact))
-                        || evidence.massCancels.isInDoubtFor(instrument, ack.account, ack.session);
+mayBeAnothers || isMassCancelled(ack.orderId, ack.account, ack.session);
             case OPERATOR -> evidence.settings.allows(Allowance.DESK_CANCELS);
             case DELISTING -> evidence.settings.allows(Allowance.DELISTINGS);
             case DISCONNECT -> mayBeAnothers || evidence.massCancels.isGuarded(ack.account, ack.session);

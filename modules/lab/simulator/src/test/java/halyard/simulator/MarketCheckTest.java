@@ -8,11 +8,17 @@ import halyard.check.Checker;
 import halyard.check.RecordWriter;
 import halyard.check.Violation;
 import halyard.client.Cursors;
+import halyard.client.Failure;
+import halyard.client.Reply;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.CallKind;
+import halyard.orders.ClientId;
 import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
+import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
+import halyard.orders.SelfTradeMode;
 import halyard.orders.Site;
 import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
@@ -130,6 +136,7 @@ final class MarketCheckTest extends MarketScenario {
             case DESK_CANCELS -> command(new MarketControl.Cancel(1, 3, stop.clientId, 0));
             case DELISTINGS -> command(new MarketControl.Delist(1));
             case CLOCK_STEPS -> session.send(with(buy(2, "early", 1, 900), terms -> terms.expiresMicros = expiry));
+            case SWEPT_QUOTES -> renewAQuoteBehindAMassCancel(session, unrecorded());
             case SHARED_STOPS -> {
                 Action cancel = buy(3, "cancel", 0, 0);
                 cancel.kind = ActionKind.CANCEL;
@@ -144,6 +151,53 @@ final class MarketCheckTest extends MarketScenario {
         assertThat(Checker.check(record, AMONG_OTHERS.allowing(EnumSet.complementOf(EnumSet.of(kind))))
                         .violations())
                 .hasSize(1);
+    }
+
+    @Test
+    void aRecordedMassCancelExplainsAQuoteThatLosesItsPlace() {
+        renewAQuoteBehindAMassCancel(recorded(0, 0), new ReportLog(venue, Site.NORTH, 2, Cursors.NONE, loop -> record.recorderFor(loop).clientLoop()));
+
+        assertFinds(null, CheckSettings.SIMULATION);
+    }
+
+    @Test
+    void anIcebergThatAnotherClientHasMetMayHaveMoreLeftAfterAnUncross() {
+        ReportLog session = recorded(0, 0);
+        session.send(with(buy(1, "iceberg", 500, 900), terms -> terms.peak = 50));
+        unrecorded().send(sell(2, "other", 1, 900));
+        command(new MarketControl.StartCall(1, CallKind.OPENING, MINUTE_MICROS, TradingState.OPEN, false));
+        session.send(sell(3, "own", 10, 900));
+        command(new MarketControl.Uncross(1));
+
+        assertFinds(null, AMONG_OTHERS);
+    }
+
+    @Test
+    void aCutMayLackTheBustedFillOfAnotherClientsTrade() {
+        ReportLog session = recorded(0, 0);
+        session.send(sell(1, "resting", 10, 900));
+        unrecorded().send(buy(2, "other", 3, 900));
+        command(trades().get(0));
+        session.send(with(buy(1, "own", 1, 900), terms -> terms.selfTrade = SelfTradeMode.CANCEL_RESTING));
+
+        assertFinds(null, AMONG_OTHERS);
+    }
+
+    private void renewAQuoteBehindAMassCancel(ReportLog maker, ReportLog canceller) {
+        maker.send(quote("first", 1, 800));
+        canceller.core.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("sweep")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult result) {}
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new AssertionError(failure);
+            }
+        });
+        canceller.wake();
+        run(1);
+        maker.send(quote("same", 1, 800));
+        assertThat(maker.reports).anyMatch(report -> report.startsWith("first REQUOTE"));
     }
 
     private ReportLog recorded(long sent, long taken) {

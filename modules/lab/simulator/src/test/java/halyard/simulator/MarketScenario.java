@@ -2,7 +2,10 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.events.EventKind;
 import halyard.orders.Action;
+import halyard.orders.MarketControl;
+import java.util.ArrayList;
 import halyard.orders.Control;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
@@ -21,6 +24,16 @@ abstract class MarketScenario extends PlainScenario {
                 List.of(controls),
                 objection -> assertThat(objection).isEmpty());
         run(100);
+    }
+
+    final List<Control> trades() {
+        var trades = new ArrayList<Control>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.FILL) {
+                trades.add(event.bustOfFill(0));
+            }
+        });
+        return trades;
     }
 
     final long nowMicros() {

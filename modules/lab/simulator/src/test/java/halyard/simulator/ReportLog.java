@@ -59,6 +59,10 @@ final class ReportLog implements ClientListener, FeedListener {
         venue.await("a logon", SimulatedVenue.SECOND, () -> core.isReady() && core.feedPosition(0) >= 0);
     }
 
+    void wake() {
+        loop.wake();
+    }
+
     /** Sends them together, and returns their answers. */
     List<String> send(Action... actions) {
         long first = lastTag + 1;

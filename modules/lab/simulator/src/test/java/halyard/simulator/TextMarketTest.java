@@ -294,16 +294,6 @@ final class TextMarketTest extends MarketScenario {
         run(3000);
     }
 
-    private List<Control> trades() {
-        var trades = new ArrayList<Control>();
-        HistoryReader.read(venue, 0, event -> {
-            if (event.kind == EventKind.FILL) {
-                trades.add(event.bustOfFill(0));
-            }
-        });
-        return trades;
-    }
-
     private static List<String> bustsHeardBy(TextCaller caller) {
         return reportsHeardBy(caller, "H");
     }
