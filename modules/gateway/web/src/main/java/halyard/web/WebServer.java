@@ -14,6 +14,7 @@ import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.net.Peers;
 import halyard.web.orders.Chains;
+import halyard.web.orders.UncheckedAmendments;
 import halyard.web.socket.SocketServer;
 import halyard.web.viewers.Viewers;
 import io.netty.channel.socket.SocketChannel;
@@ -32,7 +33,7 @@ public final class WebServer implements Duty {
     private final Viewers viewers;
     private final SocketServer sockets;
 
-    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits) {
+    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits, UncheckedAmendments unchecked) {
         PoolThread<WebServer> thread = threads.own();
         requestCore = new TextCore(host, thread.meters(), loop);
         socketCore = threads.isFeedThread() ? requestCore : new TextCore(host, thread.meters(), loop);
@@ -42,7 +43,7 @@ public final class WebServer implements Duty {
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
         market = new MarketData(requestCore, host.feed().hub(), loop);
         viewers = new Viewers(host, requestCore.core);
-        chains = new Chains(loop);
+        chains = new Chains(loop, unchecked);
         sockets = new SocketServer(host, threads, socketCore, viewers, market, chains);
         api = new Api(host, threads, requestCore, viewers, market, sockets, chains);
     }
@@ -50,16 +51,17 @@ public final class WebServer implements Duty {
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
         WorkerPool<WebServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
+        var unchecked = new UncheckedAmendments();
         return host.<WebServer>startPool(
                 Service.HTTP.toString(),
                 loop,
-                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
+                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits, unchecked),
                 server -> {
                     feeds.startWorkers(
                             loop,
                             "web-feed",
                             host.feed().workers(),
-                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits));
+                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits, unchecked));
                     server.listen(loop, address);
                 });
     }

@@ -162,6 +162,7 @@ class HttpTest extends VenueTest {
             }
         }
 
+        assertThat(rested).hasSizeGreaterThanOrEqualTo(50); // In simulated time, DeepPipelineTest requires all.
         assertThat(north.get("/v1/orders?account=178").ok().get("orders").findValuesAsText("client_id"))
                 .containsExactlyInAnyOrderElementsOf(rested);
     }

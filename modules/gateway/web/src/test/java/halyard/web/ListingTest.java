@@ -4,6 +4,8 @@ import static halyard.web.Caller.assertHas;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import halyard.runtime.Address;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ListingTest extends VenueTest {
@@ -36,6 +38,31 @@ class ListingTest extends VenueTest {
     }
 
     @Test
+    void aReplaceThatANewGatewayRejectedStillNamesItsOrder() {
+        north.place(102, "I4", "a", "buy", "5", "1");
+        String ids = "{'account':102,'instrument':'i4','client_id':'%s','ref_id':'%s'";
+        String replace = ids + ",'quantity':5,'price':2}";
+        venue.freeze(Site.values());
+        Address started = venue.newServerOnThisFile(Site.WEST);
+        var fresh = new Caller(started, "key-1");
+        try {
+            assertThat(List.of(
+                            fresh.post("/v1/orders/replace", replace.formatted("b", "a")),
+                            fresh.post("/v1/orders/replace", replace.formatted("c", "b")),
+                            new Caller(started, "no-key").post("/v1/orders/replace", replace.formatted("c", "x"))))
+                    .allMatch(answer -> answer.status() == 503);
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+        TestVenue.await(() -> fresh.get("/v1/orders?account=102").status() == 200);
+
+        assertHas(fresh.post("/v1/orders/cancel", ids.formatted("d", "c") + "}").ok(), "{'outcome':'cancelled','ref_id':'a'}");
+        fresh.place(102, "I4", "b", "buy", "7", "1");
+        assertHas(fresh.post("/v1/orders/cancel", ids.formatted("e", "b") + "}").ok(), "{'outcome':'cancelled','ref_id':'b'}");
+    }
+
+    @Test
     void aGatewayThatIsOutOfTouchDoesNotSayThatNothingIsListed() {
         north.get("/v1/instruments").ok();
         venue.freeze(Site.values());
@@ -43,6 +70,8 @@ class ListingTest extends VenueTest {
             var fresh = new Caller(venue.newServer(Site.WEST), "key-1");
 
             assertThat(fresh.get("/v1/instruments").status()).isEqualTo(503);
+            var started = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");
+            assertThat(started.get("/v1/instruments").status()).isEqualTo(503);
             try (Stream stream = fresh.stream("'session':1")) {
                 assertHas(stream.ask("{'type':'instruments'}"), "{'type':'reject','cause':'unreachable'}");
             }

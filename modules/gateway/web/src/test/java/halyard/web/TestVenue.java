@@ -112,7 +112,7 @@ final class TestVenue implements AutoCloseable {
         return new Caller(address(site), "key-" + firm);
     }
 
-    /** Another server in the site, which has had no request. */
+    /** Another port of the site's running gateway. It has had no request, but knows the keys. */
     Address newServer(Site site) {
         return newServer(host(site));
     }

@@ -23,22 +23,9 @@ final class FixLookupsTest extends PlainScenario {
     private static final int STORM = 12_000;
     private static final int CANCELS_A_MILLISECOND = 20;
 
-    /** With a real venue's credit. */
     @Override
     ReplicaSettings settings() {
-        ReplicaSettings tiny = ReplicaSettings.tiny();
-        return new ReplicaSettings(
-                tiny.journal(),
-                tiny.history(),
-                tiny.maxInFlightBytes(),
-                ReplicaSettings.of(Tuning.DEFAULT).maxWaiting(),
-                tiny.latestIds(),
-                tiny.checkpointBytes(),
-                tiny.maxKeptBytes(),
-                tiny.chunkBytes(),
-                tiny.markEvery(),
-                tiny.reservedDiskBytes(),
-                tiny.maxOpenOrders());
+        return withARealCredit();
     }
 
     @Test

@@ -6,6 +6,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeNetwork;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Site;
+import halyard.venue.Tuning;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -26,6 +27,22 @@ abstract class PlainScenario {
 
     ReplicaSettings settings() {
         return ReplicaSettings.tiny();
+    }
+
+    static ReplicaSettings withARealCredit() {
+        ReplicaSettings tiny = ReplicaSettings.tiny();
+        return new ReplicaSettings(
+                tiny.journal(),
+                tiny.history(),
+                tiny.maxInFlightBytes(),
+                ReplicaSettings.of(Tuning.DEFAULT).maxWaiting(),
+                tiny.latestIds(),
+                tiny.checkpointBytes(),
+                tiny.maxKeptBytes(),
+                tiny.chunkBytes(),
+                tiny.markEvery(),
+                tiny.reservedDiskBytes(),
+                tiny.maxOpenOrders());
     }
 
     @BeforeEach

@@ -12,6 +12,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
+import halyard.venue.Firm;
 import halyard.venue.Venue;
 import halyard.web.WebServer;
 import halyard.web.WebThreads;
@@ -188,6 +189,13 @@ public final class Api {
                     // It has no IDs to name, and gets its own answer elsewhere.
                 }
             });
+        }
+    }
+
+    void noteUnchecked(Exchange exchange, HttpRequest request, byte[] body) {
+        String key = keyOf(request);
+        if (key != null && exchange.asked != null && exchange.asked.kind != null) {
+            sessions.chains.noteUnchecked(exchange.asked.kind, body, Firm.digestOf(key));
         }
     }
 

@@ -37,14 +37,16 @@ public final class Chains {
     private record Refusal(RequestNote note, long limitNs, BadRequest problem, Reply reply) {}
 
     private final Loop loop;
+    private final UncheckedAmendments unchecked;
     private final PortNotes notes = new PortNotes();
     /** HTTP has no lasting connection, so all of a firm's notes are shared. */
     private final Int2ObjectHashMap<Notebook> byFirm = new Int2ObjectHashMap<>();
 
     private final List<Refusal> refusals = new ArrayList<>();
 
-    public Chains(Loop loop) {
+    public Chains(Loop loop, UncheckedAmendments unchecked) {
         this.loop = loop;
+        this.unchecked = unchecked;
     }
 
     /**
@@ -91,6 +93,23 @@ public final class Chains {
         }
     }
 
+    /** For an action that is rejected because its key can't be checked. */
+    public void noteUnchecked(ActionKind kind, byte[] body, String keyDigest) {
+        try {
+            Fields fields = Fields.ofJson(body);
+            String symbol = fields.text(Field.INSTRUMENT);
+            Action action = Requests.withoutTerms(kind, Requests.orderName(fields, UNHEARD), fields);
+            var own = new SpelledId(action.account, symbol, action.clientId);
+            if (!action.hasRef()) {
+                unchecked.forget(keyDigest, own);
+            } else if (symbol.length() <= MAX_SYMBOL_LENGTH && !action.refId.equals(action.clientId)) {
+                unchecked.add(keyDigest, own, new SpelledId(action.account, symbol, action.refId));
+            }
+        } catch (BadRequest e) {
+            // It has no IDs to name.
+        }
+    }
+
     /** See {@link Notebook#onAck}. */
     public void onAck(GatewayCore core, EventReader event, boolean isOriginal) {
         notebookOf(SessionKey.firm(event.action.session)).onAck(core, event, isOriginal);
@@ -116,6 +135,10 @@ public final class Chains {
         var own = new SpelledId(action.account, symbol, action.clientId);
         Notebook notebook = notebookOf(login.firm().id());
         ToldChain chain = action.hasRef() ? Requests.chain(action, fields) : null;
+        if (chain == null && action.hasRef()) {
+            chain = unchecked.chainFrom(login.keyDigest(), new SpelledId(action.account, symbol, action.refId));
+        }
+        unchecked.forget(login.keyDigest(), own);
         return chain != null
                 ? notebook.note(core, own, chain)
                 : notebook.note(core, own, action.hasRef() ? action.refId : null, null);
