@@ -33,7 +33,8 @@ public final class WebServer implements Duty {
     private final Viewers viewers;
     private final SocketServer sockets;
 
-    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits, UncheckedAmendments unchecked) {
+    private WebServer(
+            Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits, UncheckedAmendments unchecked) {
         PoolThread<WebServer> thread = threads.own();
         requestCore = new TextCore(host, thread.meters(), loop);
         socketCore = threads.isFeedThread() ? requestCore : new TextCore(host, thread.meters(), loop);

@@ -19,7 +19,9 @@ class FirstRequestTest extends VenueTest {
     @ParameterizedTest
     @ValueSource(strings = {"/v1/depth?instrument=I3", "/v1/trades?instrument=I3", "/v1/fills", "/v1/orders"})
     void aFirstQueryIsAnswered(String query) {
-        assertThat(new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-1").get(query).status())
+        assertThat(new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-1")
+                        .get(query)
+                        .status())
                 .isEqualTo(200);
     }
 

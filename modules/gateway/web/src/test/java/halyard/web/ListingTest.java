@@ -57,9 +57,13 @@ class ListingTest extends VenueTest {
         }
         TestVenue.await(() -> fresh.get("/v1/orders?account=102").status() == 200);
 
-        assertHas(fresh.post("/v1/orders/cancel", ids.formatted("d", "c") + "}").ok(), "{'outcome':'cancelled','ref_id':'a'}");
+        assertHas(
+                fresh.post("/v1/orders/cancel", ids.formatted("d", "c") + "}").ok(),
+                "{'outcome':'cancelled','ref_id':'a'}");
         fresh.place(102, "I4", "b", "buy", "7", "1");
-        assertHas(fresh.post("/v1/orders/cancel", ids.formatted("e", "b") + "}").ok(), "{'outcome':'cancelled','ref_id':'b'}");
+        assertHas(
+                fresh.post("/v1/orders/cancel", ids.formatted("e", "b") + "}").ok(),
+                "{'outcome':'cancelled','ref_id':'b'}");
     }
 
     @Test

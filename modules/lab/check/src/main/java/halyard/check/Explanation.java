@@ -40,7 +40,13 @@ final class Explanation {
     private final Action action = new Action();
     private int featureLevel = FeatureLevel.CURRENT;
 
-    Explanation(KnownBook book, MarketAudit market, SweepAudit sweeps, Step step, @Nullable List<FeedEvent> feed, boolean everyIdIsKnown) {
+    Explanation(
+            KnownBook book,
+            MarketAudit market,
+            SweepAudit sweeps,
+            Step step,
+            @Nullable List<FeedEvent> feed,
+            boolean everyIdIsKnown) {
         this.book = book;
         this.market = market;
         this.sweeps = sweeps;

@@ -97,7 +97,7 @@ final class FillAudit {
             if (order == null
                     || order.open() != cut.openQuantity
                     || order.filled() < cut.filledQuantity
-|| (order.filled() > cut.filledQuantity && order.id() > lastUnknownTradeBusted)
+                    || (order.filled() > cut.filledQuantity && order.id() > lastUnknownTradeBusted)
                     || !order.owner().equals(new RestingOrder.Owner(cut.account, cut.session, cut.refId))) {
                 evidence.findings.report(Promise.RIGHT, cut, "is wrong: the rules leave " + order);
             }
@@ -164,12 +164,17 @@ final class FillAudit {
         }
         return ruling == null
                 ? null
-                : faultOfRest(fill, Objects.requireNonNull(ruling.order()), ruling.trades().get(fill.index).takerLeft());
+                : faultOfRest(
+                        fill,
+                        Objects.requireNonNull(ruling.order()),
+                        ruling.trades().get(fill.index).takerLeft());
     }
 
     private @Nullable String faultOfRest(SeenFill fill, RestingOrder order, long left) {
         boolean mayHideMore = evidence.hasMarket && KnownBook.isAnonymous(order);
-        return fill.openQuantity == left || (mayHideMore && fill.openQuantity > left) ? null : "the order had " + left + " left";
+        return fill.openQuantity == left || (mayHideMore && fill.openQuantity > left)
+                ? null
+                : "the order had " + left + " left";
     }
 
     private boolean mayOwnReplacedOrder(SeenFill fill, SeenAck replace) {

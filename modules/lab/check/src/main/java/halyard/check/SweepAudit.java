@@ -109,8 +109,7 @@ final class SweepAudit {
     private void requireCause(SeenAck ack) {
         boolean mayBeAnothers = !evidence.settings.wholeHistory();
         boolean asked = switch (ack.cancelCause) {
-            case MASS_CANCEL ->
-mayBeAnothers || isMassCancelled(ack.orderId, ack.account, ack.session);
+            case MASS_CANCEL -> mayBeAnothers || isMassCancelled(ack.orderId, ack.account, ack.session);
             case OPERATOR -> evidence.settings.allows(Allowance.DESK_CANCELS);
             case DELISTING -> evidence.settings.allows(Allowance.DELISTINGS);
             case DISCONNECT -> mayBeAnothers || evidence.massCancels.isGuarded(ack.account, ack.session);

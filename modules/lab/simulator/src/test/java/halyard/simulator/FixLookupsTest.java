@@ -6,7 +6,6 @@ import halyard.engine.ReplicaSettings;
 import halyard.gateway.GatewaySettings;
 import halyard.orders.Site;
 import halyard.venue.Service;
-import halyard.venue.Tuning;
 import java.util.List;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;

@@ -155,7 +155,14 @@ final class MarketCheckTest extends MarketScenario {
 
     @Test
     void aRecordedMassCancelExplainsAQuoteThatLosesItsPlace() {
-        renewAQuoteBehindAMassCancel(recorded(0, 0), new ReportLog(venue, Site.NORTH, 2, Cursors.NONE, loop -> record.recorderFor(loop).clientLoop()));
+        renewAQuoteBehindAMassCancel(
+                recorded(0, 0),
+                new ReportLog(
+                        venue,
+                        Site.NORTH,
+                        2,
+                        Cursors.NONE,
+                        loop -> record.recorderFor(loop).clientLoop()));
 
         assertFinds(null, CheckSettings.SIMULATION);
     }

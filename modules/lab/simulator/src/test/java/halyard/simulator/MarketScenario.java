@@ -4,12 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.events.EventKind;
 import halyard.orders.Action;
-import halyard.orders.MarketControl;
-import java.util.ArrayList;
 import halyard.orders.Control;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 

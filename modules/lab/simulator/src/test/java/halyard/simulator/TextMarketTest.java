@@ -14,7 +14,6 @@ import halyard.orders.DirectoryChange;
 import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.venue.Service;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
