@@ -22,6 +22,7 @@ public final class NameList {
     private static final int CUT = 16;
     private static final int HAS_EXPECTED = 32;
     private static final int HAS_ROOT = 64;
+    private static final int EXPECTS_NO_ORDER = 128;
 
     // In the byte that follows a name.
     private static final int HAS_LIMITS = 1;
@@ -89,6 +90,9 @@ public final class NameList {
     public boolean isCut;
     /** The first ID of the order that the gateway checked the request against, or empty. */
     public final ClientId expected = new ClientId();
+    /** That order had yet to come, so nothing was checked. It is sent from feature level 7. */
+    public boolean expectsNoOrder;
+
     /** The ID that the chain began with, or empty. A first name that leads there needs no look at the others. */
     public final ClientId root = new ClientId();
 
@@ -107,6 +111,7 @@ public final class NameList {
         size = 0;
         isCut = false;
         expected.clear();
+        expectsNoOrder = false;
         root.clear();
     }
 
@@ -161,12 +166,16 @@ public final class NameList {
         }
         isCut = other.isCut;
         expected.set(other.expected);
+        expectsNoOrder = other.expectsNoOrder;
         root.set(other.root);
     }
 
     public void write(ByteWriter out) {
-        out.writeByte(
-                size | (isCut ? CUT : 0) | (expected.isEmpty() ? 0 : HAS_EXPECTED) | (root.isEmpty() ? 0 : HAS_ROOT));
+        out.writeByte(size
+                | (isCut ? CUT : 0)
+                | (expectsNoOrder ? EXPECTS_NO_ORDER : 0)
+                | (expected.isEmpty() ? 0 : HAS_EXPECTED)
+                | (root.isEmpty() ? 0 : HAS_ROOT));
         if (!expected.isEmpty()) {
             expected.write(out);
         }
@@ -200,6 +209,7 @@ public final class NameList {
         }
         clear();
         isCut = (head & CUT) != 0;
+        expectsNoOrder = (head & EXPECTS_NO_ORDER) != 0;
         if ((head & HAS_EXPECTED) != 0) {
             expected.read(in);
         }

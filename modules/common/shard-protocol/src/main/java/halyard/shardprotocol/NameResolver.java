@@ -21,6 +21,13 @@ public final class NameResolver {
     /** The list must have a name. */
     public Resolution resolve(NameList names, IdUses uses, ClientId firstId) {
         Resolution resolution = decide(names, uses, firstId);
+        if (names.expectsNoOrder && resolution == Resolution.SEQUENCED) {
+            resolution = switch (uses.of(firstId, named)) {
+                case PENDING -> Resolution.PENDING;
+                case NEW_ORDER -> Resolution.UNDECIDED;
+                default -> resolution;
+            };
+        }
         boolean isUnexpected = resolution.hasFirstId() && !names.expected.isEmpty() && !names.expected.equals(firstId);
         return isUnexpected ? Resolution.UNDECIDED : resolution;
     }

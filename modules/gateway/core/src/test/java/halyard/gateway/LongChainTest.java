@@ -558,6 +558,21 @@ class LongChainTest {
     }
 
     @Test
+    void aReplaceThatWasCheckedBeforeItsOrderCameIsRejected() {
+        for (String order : List.of("late", "lost")) {
+            RequestNote note = client.read(replace("of-" + order, order));
+            note.expectNoOrder();
+            if (order.equals("late")) {
+                sequence(order(order));
+            }
+            client.send(replace("of-" + order, order), note);
+            venue.run(400);
+        }
+
+        assertThat(client.answers).containsExactly("of-late OVERLOAD", "of-lost acked");
+    }
+
+    @Test
     void aCancelThatLacksAPrimaryDoesNotBlameTheLoad() {
         loseThePrimary();
         client.send(cancel("r200"));

@@ -51,6 +51,21 @@ class QuoteIdsTest extends SharedVenue {
         }
     }
 
+    @Test
+    void aSessionIsToldWhatAnothersQuoteTakesFromItsSides() {
+        String symbol = venue().newSymbol();
+        try (var maker = venue().trader(NORTH);
+                var other = venue().trader(NORTH)) {
+            maker.ask(quote("own", symbol).replace("132=2", "132=1")).has("297=0");
+            maker.ask(quote("p", symbol)).has("297=0");
+            other.ask(quote("q", symbol).replace("132=2", "132=3").replace("135=5", "135=4"))
+                    .has("297=0");
+
+            maker.next().has("150=4|39=4|11=p|54=1|151=0.0|20016=REQUOTE");
+            maker.next().has("150=D|39=0|20010=own|54=2|151=4.0");
+        }
+    }
+
     private static String quote(String id, String symbol) {
         return "35=i|117=%s|1=1|296=1|302=set|304=1|295=1|299=e|55=%s|132=2|133=9|134=5|135=5".formatted(id, symbol);
     }

@@ -3,6 +3,7 @@ package halyard.fix;
 import static halyard.fix.RawClient.order;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
 
 import java.time.LocalDate;
 import java.time.ZoneOffset;
@@ -39,6 +40,22 @@ class ReplaceTermsTest extends SharedVenue {
             owner.ask("35=D|11=a" + scope + had.replace("DATE", date)).has("150=0");
             owner.ask(replace + "|11=b").has(answer);
             other.ask(replace + "|11=c").has(answer);
+        }
+    }
+
+    @Test
+    void aStopThatHasEndedIsNotTakenForParkedWhileItsRepeatIsOnItsWay() {
+        String scope = "|1=1|54=1|38=5|55=" + venue().newSymbol();
+        String stop = "35=D|11=a|40=3|99=7" + scope;
+        try (var owner = venue().trader(NORTH);
+                var other = venue().trader(WEST)) {
+            owner.ask(stop).has("150=0");
+            owner.ask("35=F|11=c|41=a" + scope).has("150=4");
+            other.send(stop);
+            other.send("35=G|11=b|41=a|40=2|44=6" + scope);
+
+            other.next().has("11=a|97=Y");
+            other.next().has("35=9|20007=REFUSED_NO_OPEN_ORDER");
         }
     }
 

@@ -105,6 +105,20 @@ class ClearingTest extends VenueTest {
     }
 
     @Test
+    void anIcebergHasItsReserveAsATakerToo() {
+        try (ClearingReader trades = fromNow("trades")) {
+            rival.post("/v1/orders", with(order(204, "I14", "s", "sell", "9", "5"), "'peak':'3'"))
+                    .ok();
+            north.post("/v1/orders", with(order(108, "I14", "b", "buy", "50", "5"), "'peak':'5'"))
+                    .ok();
+
+            assertThat(trades.take(3))
+                    .map(trade -> trade.at("/buyer/reserve").asText())
+                    .containsExactly("45", "40", "40");
+        }
+    }
+
+    @Test
     void orderEventsShowWhatTheFeedHides() {
         try (ClearingReader orders = fromNow("orders")) {
             north.post("/v1/orders", with(order(102, "I3", "stop", "buy", "1", "market"), "'stop_price':'10'"))

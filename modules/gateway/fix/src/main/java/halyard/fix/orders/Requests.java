@@ -70,7 +70,7 @@ public final class Requests {
             OrderQueries queries,
             Consumer<Request> onInvalid) {
         this.onInvalid = onInvalid;
-        termsCheck = new TermsCheck(context, session, orders, queries, open::newest);
+        termsCheck = new TermsCheck(context, session, marks, orders, queries, open::newest);
         this.context = context;
         this.session = session;
         this.marks = marks;

@@ -3,6 +3,7 @@ package halyard.fix.orders;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.OrderQueries;
 import halyard.fix.reports.Orders;
+import halyard.fix.resume.Marks;
 import halyard.fix.session.SessionContext;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Lookup;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class TermsCheck {
     private final SessionContext context;
     private final Session session;
+    private final Marks marks;
     private final Orders orders;
     private final OrderQueries queries;
     private final Function<Name, @Nullable Request> unanswered;
@@ -25,11 +27,13 @@ final class TermsCheck {
     TermsCheck(
             SessionContext context,
             Session session,
+            Marks marks,
             Orders orders,
             OrderQueries queries,
             Function<Name, @Nullable Request> unanswered) {
         this.context = context;
         this.session = session;
+        this.marks = marks;
         this.orders = orders;
         this.queries = queries;
         this.unanswered = unanswered;
@@ -47,18 +51,27 @@ final class TermsCheck {
                 .name(action.account, action.instrument, note.basis().named());
         Order known = orders.anyNamed(name);
         Request first = unanswered.apply(name);
-        // A stop may have been triggered since its last report, so only the venue can say that it is parked.
+        Action coming = first != null && first.action.kind == ActionKind.NEW ? first.action : null;
+        // A stop may have been triggered since its last report, or be coming as a repeat, so only the venue can say
+        // that it is parked.
         if (known != null && known.timeInForce != null && !terms.dropTheStopOf(known.terms)) {
             note.expect(known.name.id);
             end(replace, terms, terms.fit(known.side, known.timeInForce, known.terms));
-        } else if (first != null && first.action.kind == ActionKind.NEW) {
+        } else if (coming != null && !terms.dropTheStopOf(coming.terms())) {
             note.expect(name.id);
-            end(replace, terms, terms.fit(first.action.side, first.action.timeInForce, first.action.terms()));
+            end(replace, terms, terms.fit(coming.side, coming.timeInForce, coming.terms()));
         } else {
             queries.ask(action, note.basis(), () -> !replace.released, (status, state) -> {
                 boolean open = status == OrderStatus.OPEN;
                 note.expect(state.clientId);
-                end(replace, terms, !open || terms.fit(state.side, state.timeInForce(), state.details.terms));
+                boolean mayYetCome = status == OrderStatus.UNKNOWN || status == OrderStatus.RESERVED;
+                if (mayYetCome && marks.of(action.instrument).hasLevel7()) {
+                    note.expectNoOrder();
+                }
+                boolean fits = open
+                        ? terms.fit(state.side, state.timeInForce(), state.details.terms)
+                        : coming == null || !mayYetCome;
+                end(replace, terms, fits);
             });
             if (replace.resubmission) {
                 context.server().stir(() -> passIfRepeat(replace, terms));

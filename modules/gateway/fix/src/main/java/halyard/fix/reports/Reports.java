@@ -158,16 +158,16 @@ public final class Reports {
         afterStep(event, order, !own.maker && own.index == event.result.fillCount - 1, repeat);
     }
 
-    /** A side that its account's next quote has replaced gets no report. */
+    /** A side that its own session's next quote has replaced gets no report. */
     public void onCut(EventReader event) {
         OpenOrder after = event.cut.order;
-        boolean isRequote = event.cutCause() == CancelCause.REQUOTE;
-        if (isRequote && tradedQuotes.isEmpty()) {
+        boolean isOwnRequote = event.cutCause() == CancelCause.REQUOTE && after.session == event.action.session;
+        if (isOwnRequote && tradedQuotes.isEmpty()) {
             return;
         }
         Name name = sharedCaches.name(after.account, after.instrument, after.clientId);
         Order known = find(name, after.orderId, after.details.terms);
-        if (known == null && isRequote) {
+        if (known == null && isOwnRequote) {
             return;
         }
         Order order = known != null ? known : adopt(name, after.orderId, after.side, after.details.terms, event, false);
@@ -177,7 +177,7 @@ public final class Reports {
         if (after.openQuantity == 0) {
             order.end(Order.CANCELLED, after.filledQuantity);
         }
-        if (!isRequote) {
+        if (!isOwnRequote) {
             writer.cut(event, order);
         }
         afterStep(event, order, false, false);

@@ -121,6 +121,11 @@ public final class ShardCursor {
         return atLogon != null && atLogon.changeUntold() ? atLogon.position() : Marks.UNCHANGED;
     }
 
+    /** As of the logon. It is false until the shard has answered. */
+    public boolean hasLevel7() {
+        return storesAnswered;
+    }
+
     public boolean isStarted() {
         return started;
     }

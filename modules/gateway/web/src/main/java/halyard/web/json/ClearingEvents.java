@@ -40,9 +40,8 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
                 .decimal("quantity", instrument.lot(), event.fill.quantity)
                 .name("taker_side", event.stepKind == StepKind.UNCROSS ? null : event.result.side);
         OwnFill taker = event.owner == EventReader.NO_OWNER ? group.taker() : group.owner();
-        party(taker)
-                .decimal("open_quantity", instrument.lot(), taker.openQuantity)
-                .end();
+        party(taker);
+        takersQuantities(taker, event).end();
         OwnFill maker = group.maker();
         party(maker);
         openQuantities(maker.openQuantity, event.fill.makerDetails).end();
@@ -124,6 +123,20 @@ public record ClearingEvents(JsonOut out, Catalogue firms, Instrument instrument
                 .text("firm", firms.nameOf(firm))
                 .integer("account", account)
                 .integer("session", SessionKey.number(session));
+    }
+
+    /** An iceberg comes in with a whole peak. Of a buyer in an uncross, the event has only what it ends with. */
+    private JsonOut takersQuantities(OwnFill taker, EventReader event) {
+        Result step = event.result;
+        long peak = step.details.terms.peak;
+        if (peak == OrderTerms.NO_PEAK || taker.openQuantity == step.openQuantity) {
+            return openQuantities(taker.openQuantity, step.details);
+        }
+        out.decimal("open_quantity", instrument.lot(), taker.openQuantity);
+        long shown = peak - (taker.filledQuantity - step.filledBefore) % peak;
+        return event.stepKind == StepKind.UNCROSS
+                ? out
+                : out.decimal("reserve", instrument.lot(), Math.max(0, taker.openQuantity - shown));
     }
 
     private JsonOut openQuantities(long open, OrderDetails details) {

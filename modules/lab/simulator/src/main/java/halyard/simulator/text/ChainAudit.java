@@ -210,8 +210,14 @@ final class ChainAudit {
                 && request.connection instanceof FixConnection
                 && meant.stream()
                         .filter(id -> !history.wasTriggeredBy(id, request.heardThrough))
+                        .filter(id -> !hadEndedBy(id, request.heardThrough))
                         .flatMap(id -> sent.usesOf(id).stream())
                         .anyMatch(use -> use.action.terms().hasStop());
+    }
+
+    private boolean hadEndedBy(String firstId, long position) {
+        TrueOrder order = history.orderAt(firstId, position);
+        return order != null && order.open() == 0;
     }
 
     /** The order at the end of a chain without reuse, or null if the request's gateway need not know every link. */

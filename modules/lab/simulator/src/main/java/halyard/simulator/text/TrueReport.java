@@ -20,10 +20,14 @@ sealed interface TrueReport {
         return cause().firstId();
     }
 
-    /** A mass quote's own ack tells of its sides, and of those that they replace. */
+    /** A mass quote's own ack tells of its sides, and of its session's that they replace. */
     default boolean isSentOverFix() {
-        return !(cause().action().isQuote()
-                && (this instanceof Ack || this instanceof Cut || cause().fillCount() == 0));
+        if (!cause().action().isQuote()) {
+            return true;
+        }
+        return this instanceof Cut cut
+                ? cut.order().origin().action().session != cause().action().session
+                : !(this instanceof Ack) && cause().fillCount() > 0;
     }
 
     static String nameOf(int instrument, int epoch, long sequence) {

@@ -59,6 +59,7 @@ public final class RequestNote {
     private RequestNote basis = this;
 
     private @Nullable ClientId expectedFirstId;
+    private boolean expectsNoOrder;
 
     /** The note that its own ID had before, while that is busy. */
     private @Nullable RequestNote earlier;
@@ -111,6 +112,11 @@ public final class RequestNote {
         expectedFirstId = firstId.copy();
     }
 
+    /** The same if it turns out to mean any order. */
+    public void expectNoOrder() {
+        expectsNoOrder = true;
+    }
+
     /** Until this is false, a client that heard of its failure could give the ID that it names to another order too soon. */
     public boolean isBeingChecked(long nowNs) {
         return nowNs < checkedByNs;
@@ -140,6 +146,7 @@ public final class RequestNote {
         if (namesFirstId) {
             return;
         }
+        names.expectsNoOrder = expectsNoOrder;
         if (expectedFirstId != null) {
             names.expected.set(expectedFirstId);
         }

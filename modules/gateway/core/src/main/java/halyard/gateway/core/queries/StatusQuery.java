@@ -57,6 +57,7 @@ final class StatusQuery extends AccountQuery {
     @Override
     public void ask(ReplicaRequests replica, long id) {
         names.expected.clear();
+        names.expectsNoOrder = false;
         replica.queryOrder(id, account, instrument, clientId, bust, names.size() == 0 ? null : names);
     }
 
