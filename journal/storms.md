@@ -47,7 +47,7 @@ With an outside client's 10,000 sessions, North's death rejected 48,000 actions 
 
 ## Still open
 
-- Once a gateway's own threads are full, it doesn't recover while the load lasts. It sheds whole sockets, clients leave it, and all that they had sent is in doubt. 3 million of the rejects were then lookups of such orders, past their deadlines.
+- Once a gateway's own threads are full, it sheds whole sockets, and all that a closed one had sent is in doubt. The lookups of such orders [used to keep it full](bugs/resubmissions-bury-the-venue.md).
 - Sessions that come to a trading gateway are now spread over its other workers. No storm has been run with that.
 - `scenario lagging-standby --runs 1` had an ack gap of 942 ms with 2.03 million entries missing, where the aim is 600. No greater lag was tried.
 - The generator's lag after the kill was not traced.

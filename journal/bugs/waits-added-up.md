@@ -7,5 +7,8 @@
 **Cause.** Each layer started a clock of its own.
 
 **Fix.** [One deadline for each request](../deadlines.md).
+At first it counted only 0.45 s of a wait in the socket, so one of over 0.9 s still ended late. And queries for trading status, depth, trades and fills kept clocks of their own. Both are fixed.
 
-**Test.** `UnboundedPipelineTest.aWaitInTheSocketAndOneForASilentPrimaryDoNotAddUp` and `QueriesTest.aListThatABusyReplicaHasNotBegunIsRejectedInTime`.
+**Cost.** A request that has waited 0.75 to 1.8 s has less time for its ack, down to 0.55 s.
+
+**Test.** `WaitedCancelTest`, `UnboundedPipelineTest.aWaitInTheSocketAndOneForASilentPrimaryDoNotAddUp` and `QueriesTest.aListThatABusyReplicaHasNotBegunIsRejectedInTime`.

@@ -46,6 +46,25 @@ class UnboundedPipelineTest {
     }
 
     @Test
+    void soIsOneOfResubmissions() {
+        IntStream.range(0, 40_000).forEach(i -> client.resubmit(sell("id-" + i, 1, 100)));
+        venue.run(2000);
+
+        assertThat(client.closed ? 0 : 40_000 - client.answers.size()).isZero();
+    }
+
+    @Test
+    void ordersInDoubtAreSequencedSoThatTheyStopComingBack() {
+        IntStream.range(0, 5000).forEach(i -> client.resubmit(sell("id-" + i, 1, 100)));
+        venue.run(2000);
+
+        assertThat(client.answers.stream()
+                        .filter(answer -> answer.contains("RESTED"))
+                        .count())
+                .isEqualTo(5000);
+    }
+
+    @Test
     @KnownBug("known-29-cancels-not-always-first")
     void aCancelPassesTheOrdersThatWaitInItsSocket() {
         int orders = 5000;

@@ -64,6 +64,31 @@ class WaitedCancelTest implements LinkHandler {
         assertThat(heard).containsOnlyOnce("\"request\":\"7\"");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '"',
+            value = {
+                "cancel | 'client_id':'c','account':1,'instrument':'A','ref_id':'a'",
+                "mass_cancel | 'client_id':'c','scope':'firm'",
+                "trading_status | 'instrument':'A'",
+                "depth | 'instrument':'A'",
+                "trades | 'instrument':'A'"
+            })
+    void aLongWaitInTheSocketAndOneForStalledMatchersDoNotAddUp(String type, String fields) {
+        Link socket = logOn();
+        gateway.pause();
+        send(socket, RawSocket.framed("{'type':'%s','request':7,%s}".formatted(type, fields)));
+        world.runFor(1100 * MS);
+        engines.forEach(engine -> engine.stallSpawned(5000 * MS));
+        gateway.resume();
+
+        world.runFor(300 * MS);
+        assertThat(heard).doesNotContain("\"request\":\"7\"");
+        world.runFor(600 * MS);
+        assertThat(heard).containsOnlyOnce("\"request\":\"7\"");
+    }
+
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
         heard.append(frame.getStringWithoutLengthAscii(0, length));

@@ -73,8 +73,8 @@ final class Connection extends EncodingClient implements LinkHandler {
         return server.core.awakeNs() - heardNs;
     }
 
-    /** Whether an order that is read now counts as expired. */
-    boolean sheds() {
+    /** Whether an order that is read now must be offered to {@link #sheds}. */
+    boolean isBehind() {
         long awakeNs = server.core.awakeNs();
         boolean sheds = queue.sheds(link.inputSinceNs(), awakeNs, server.core.busyNs());
         int wanted = sheds ? SHEDDING_READ_BYTES : queue.isFilled(awakeNs) ? FILLED_READ_BYTES : 0;
@@ -85,21 +85,27 @@ final class Connection extends EncodingClient implements LinkHandler {
         return sheds;
     }
 
-    /** An order that is read before its deadline shows that the queue is short enough for its client. */
-    void shed(long request, long deadlineNs) {
-        if (deadlineNs <= server.loop.nanoTime() && queue.isOverrun(server.core.busyNs())) {
+    /**
+     * Returns whether the order is done with. One that is read before its deadline shows that the queue is short enough for
+     * its client, and a resubmission may have been sent past its own. No resubmission is rejected here: looking it up costs
+     * as much as sequencing it, and only the latter keeps it from coming back.
+     */
+    boolean sheds(long request, boolean resubmission, long deadlineNs) {
+        boolean mayBeLate = resubmission ? deadlineNs == 0 : deadlineNs <= server.loop.nanoTime();
+        if (mayBeLate && queue.isOverrun(server.core.busyNs())) {
             close(CloseCode.UNAVAILABLE, SocketQueue.OVERRUN);
-        } else {
+        } else if (!resubmission) {
             Objects.requireNonNull(session).shed(request);
         }
+        return closed || !resubmission;
     }
 
     RiskFrames risk() {
         return new RiskFrames(new RiskRequests(server.core, Objects.requireNonNull(session)), () -> link);
     }
 
-    Deadline stamp(Deadline deadline, boolean isShed) {
-        return deadline.stamp(link.inputSinceNs(), server.loop.recentNanoTime(), isShed);
+    Deadline stamp(Deadline deadline) {
+        return deadline.stamp(link.inputSinceNs(), server.loop.recentNanoTime(), false);
     }
 
     /** Returns whether the link has gone, with the frame being read, to a thread that serves feeds. */

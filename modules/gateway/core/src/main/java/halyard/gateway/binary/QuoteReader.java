@@ -34,18 +34,16 @@ final class QuoteReader {
             return;
         }
         boolean resubmission = message.resubmissionRaw() != 0;
-        boolean sheds = connection.sheds();
+        boolean isBehind = connection.isBehind();
         for (var entry : message.sbeRewind().entries()) {
             String fault = problem == null ? RequestReader.problemOfTag(entry.attemptTag()) : problem;
             if (fault != null) {
                 connection.onInvalid(entry.request(), fault);
-            } else if (sheds && !resubmission) {
-                connection.shed(entry.request(), entry.deadlineNs());
-            } else {
+            } else if (!isBehind || !connection.sheds(entry.request(), resubmission, entry.deadlineNs())) {
                 action.instrument = entry.instrument();
                 action.attemptTag = entry.attemptTag();
                 action.setQuote(entry.bidPrice(), entry.bidQuantity(), entry.offerPrice(), entry.offerQuantity());
-                connection.stamp(deadline, sheds);
+                connection.stamp(deadline);
                 session.submit(
                         entry.request(),
                         action,

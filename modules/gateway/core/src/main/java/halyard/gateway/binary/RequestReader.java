@@ -198,12 +198,12 @@ final class RequestReader {
                         query.account(),
                         query.instrument(),
                         action.clientId,
-                        connection.stamp(deadline, false));
+                        connection.stamp(deadline));
             }
             case OpenOrdersRequestDecoder.TEMPLATE_ID -> {
                 var query = new OpenOrdersRequestDecoder().wrapAndApplyHeader(frame, 0, header);
                 session.queryOpenOrders(
-                        query.request(), query.account(), query.instrument(), connection.stamp(deadline, false));
+                        query.request(), query.account(), query.instrument(), connection.stamp(deadline));
             }
             case SubscribeDecoder.TEMPLATE_ID -> subscribe(session, connection);
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
@@ -216,13 +216,13 @@ final class RequestReader {
                         .risk()
                         .onChange(
                                 new RiskChangeRequestDecoder().wrapAndApplyHeader(frame, 0, header),
-                                connection.stamp(deadline, false));
+                                connection.stamp(deadline));
             case RiskRequestDecoder.TEMPLATE_ID ->
                 connection
                         .risk()
                         .onQuestion(
                                 new RiskRequestDecoder().wrapAndApplyHeader(frame, 0, header),
-                                connection.stamp(deadline, false));
+                                connection.stamp(deadline));
             case MassCancelDecoder.TEMPLATE_ID -> massCancel(session, connection);
             case CancelOnDisconnectDecoder.TEMPLATE_ID ->
                 closeFor(
@@ -260,9 +260,7 @@ final class RequestReader {
         action.kind = KINDS[submit.getCode(SubmitDecoder.kindEncodingOffset())];
         boolean resubmission = submit.getCode(SubmitDecoder.resubmissionEncodingOffset()) != 0;
         long deadlineNs = hasDeadlines() ? submit.getLong(SubmitDecoder.deadlineNsEncodingOffset()) : 0;
-        boolean sheds = connection.sheds();
-        if (sheds && !resubmission && !action.kind.isUrgent()) {
-            connection.shed(request, deadlineNs);
+        if (connection.isBehind() && !action.kind.isUrgent() && connection.sheds(request, resubmission, deadlineNs)) {
             return;
         }
         boolean isNew = action.kind == ActionKind.NEW;
@@ -278,7 +276,7 @@ final class RequestReader {
         if (!isNew) {
             readId(refId, action.refId);
         }
-        connection.stamp(deadline, sheds);
+        connection.stamp(deadline);
         session.submit(request, action, resubmission, deadlineNs == 0 ? deadline : deadline.expireAt(deadlineNs));
     }
 
@@ -292,7 +290,7 @@ final class RequestReader {
         session.massCancel(
                 message.request(),
                 new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId),
-                connection.stamp(deadline, false));
+                connection.stamp(deadline));
     }
 
     private @Nullable String readTerms() {

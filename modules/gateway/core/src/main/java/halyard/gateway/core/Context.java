@@ -23,6 +23,10 @@ public record Context(
         RateLimits rates) {
     /** On the {@linkplain AwakeClock#busyNs busy clock}, so that what piles up in a long pause is read before anything is called late. */
     public long answerByNs(Deadline deadline) {
-        return clock.busyNsAt(deadline.answerByNs(), loop.recentNanoTime());
+        return busyNsAt(deadline.answerByNs());
+    }
+
+    public long busyNsAt(long loopNs) {
+        return clock.busyNsAt(loopNs, loop.recentNanoTime());
     }
 }

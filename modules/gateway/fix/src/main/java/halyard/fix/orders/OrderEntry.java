@@ -110,7 +110,7 @@ public final class OrderEntry extends QuietClient {
     public void onRequest(FIXMessage message, long number, Deadline deadline) {
         switch (MsgType.of(message)) {
             case MsgType.SECURITY_LIST_REQUEST -> lists.onRequest(message, number);
-            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number);
+            case MsgType.SECURITY_STATUS_REQUEST -> statuses.onRequest(message, number, deadline.answerByNs());
             default -> onOrderRequest(message, number, deadline);
         }
     }

@@ -41,14 +41,14 @@ final class SecurityStatuses {
         this.refusals = refusals;
     }
 
-    void onRequest(FIXMessage message, long number) {
+    void onRequest(FIXMessage message, long number, long answerByNs) {
         AllowedTags.check(message, MsgType.SECURITY_STATUS_REQUEST);
         String id = Fields.required(message, Tag.SECURITY_STATUS_REQ_ID).toString();
         String symbol = Fields.required(message, Tag.SYMBOL).toString();
         Interest interest = Interest.of(message);
         Instrument instrument = context.core().instruments().bySymbol(symbol);
         if (instrument != null) {
-            ask(new Asker(number, id, instrument), interest);
+            ask(new Asker(number, id, instrument, answerByNs), interest);
         } else if (context.core().knowsAllListings()) {
             begin(id, symbol, UNKNOWN).put(Tag.TEXT, "there is no such instrument");
             context.sender().send();
@@ -64,10 +64,10 @@ final class SecurityStatuses {
             earlier.unsubscribe();
         }
         if (interest != Interest.CHANGES_TOO) {
-            session.queryTradingStatus(instrument, asker);
+            session.queryTradingStatus(instrument, asker.answerByNs, asker);
         } else if (subscribers.size() < MAX_SUBSCRIPTIONS) {
             subscribers.put(instrument, asker);
-            asker.watch = session.watchTradingStatus(instrument, asker);
+            asker.watch = session.watchTradingStatus(instrument, asker.answerByNs, asker);
         } else {
             String problem = "a connection may subscribe to " + MAX_SUBSCRIPTIONS + " instruments";
             refusals.invalidWithNoStatus(asker.number, MsgType.SECURITY_STATUS_REQUEST, asker.id, problem);
@@ -86,10 +86,12 @@ final class SecurityStatuses {
         private final long number;
         private final String id;
         private final Instrument instrument;
+        private final long answerByNs;
         private @Nullable StatusWatch watch;
         private boolean answered;
 
-        Asker(long number, String id, Instrument instrument) {
+        Asker(long number, String id, Instrument instrument, long answerByNs) {
+            this.answerByNs = answerByNs;
             this.number = number;
             this.id = id;
             this.instrument = instrument;
@@ -125,7 +127,7 @@ final class SecurityStatuses {
                 watch.end();
             }
             if (!answered) {
-                session.queryTradingStatus(instrument.id(), this);
+                session.queryTradingStatus(instrument.id(), answerByNs, this);
             }
         }
 

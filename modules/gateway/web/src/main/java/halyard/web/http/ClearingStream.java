@@ -5,6 +5,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Rewind;
@@ -219,7 +220,7 @@ final class ClearingStream extends QuietClient implements Peer.Protocol {
 
     private void askFresh(int shard) {
         freshPositions[shard] = ASKED;
-        session.queryFresh(shard, new Freshness() {
+        session.queryFresh(shard, core.context.loop().nanoTime() + Deadline.ANSWER_NS, new Freshness() {
             @Override
             public void onConfirmed(long position) {
                 freshPositions[shard] = position;

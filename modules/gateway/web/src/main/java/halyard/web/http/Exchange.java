@@ -114,6 +114,11 @@ final class Exchange implements Reply {
         return connection.peer;
     }
 
+    @Override
+    public long answerByNs() {
+        return deadline.answerByNs();
+    }
+
     void unknown() {
         respondRetryable(HttpResponseStatus.GATEWAY_TIMEOUT, 0, Reports.unknown());
     }

@@ -196,12 +196,12 @@ final class FillPage extends QuietClient {
         sinceNs = core.awakeNs();
         Arrays.fill(freshPositions, Long.MAX_VALUE);
         for (int shard = 0; shard < cursors.length; shard++) {
-            askFresh(shard);
+            askFresh(shard, asker.answerByNs());
         }
     }
 
-    private void askFresh(int shard) {
-        session.queryFresh(shard, new Freshness() {
+    private void askFresh(int shard, long answerByNs) {
+        session.queryFresh(shard, answerByNs, new Freshness() {
             @Override
             public void onConfirmed(long position) {
                 freshPositions[shard] = position;
@@ -259,7 +259,8 @@ final class FillPage extends QuietClient {
             more |= position < freshPositions[shard];
             started &= position != Session.NO_POSITION && freshPositions[shard] != Long.MAX_VALUE;
         }
-        if (full || !more || (started && tookNs > READ_LIMIT_NS)) {
+        boolean isDue = tookNs > READ_LIMIT_NS || exchange.peer().clockNs() > exchange.answerByNs();
+        if (full || !more || (started && isDue)) {
             json.end().array("busts");
             busts.forEach(Runnable::run);
             exchange.answer(

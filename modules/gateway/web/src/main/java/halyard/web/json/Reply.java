@@ -1,5 +1,6 @@
 package halyard.web.json;
 
+import halyard.gateway.core.session.Deadline;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.web.net.Peer;
@@ -9,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 public interface Reply {
     /** The connection that asked. */
     Peer peer();
+
+    /** On the loop's clock. Ask as the request is started. */
+    default long answerByNs() {
+        return Deadline.answerTimeOfInput(peer().inputSinceNs(), peer().dueToBeReadNs());
+    }
 
     void answer(JsonOut message);
 

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class FeedView extends QuietClient {
     private static final long IDLE_LIMIT_NS = 60_000_000_000L;
-    private static final long WAIT_LIMIT_NS = 1_500_000_000;
     private static final int MAX_WAITING = 256;
     private static final int RETRY_MS = 100;
     private static final int ROOM_RETRY_MS = 1000;
@@ -72,7 +71,7 @@ abstract class FeedView extends QuietClient {
         var question = new Question(reply, answer);
         waiting.add(question);
         places.take(question.firm);
-        session.queryFresh(shard, question);
+        session.queryFresh(shard, question.answerByNs, question);
     }
 
     /** Stops answering. The view stays until it is idle, so that it isn't built again at once. */
@@ -98,9 +97,10 @@ abstract class FeedView extends QuietClient {
             prepare();
             answerWaiting();
         }
-        while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {
-            RejectCause cause = core.canReach(shard) ? RejectCause.OVERLOAD : RejectCause.UNREACHABLE;
-            takeFirst().reply.reject(cause, RETRY_MS, null);
+        for (Question question : List.copyOf(waiting)) {
+            if (question.reply.peer().clockNs() > question.answerByNs) {
+                question.onUnconfirmed(core.canReach(shard) ? RejectCause.OVERLOAD : RejectCause.UNREACHABLE, null);
+            }
         }
         if (core.awakeNs() - askedNs > IDLE_LIMIT_NS) {
             close();
@@ -164,13 +164,14 @@ abstract class FeedView extends QuietClient {
         private final Reply reply;
         private final int firm;
         private final Supplier<JsonOut> answer;
-        private final long sinceNs = core.awakeNs();
+        private final long answerByNs;
         private long freshPosition = Long.MAX_VALUE;
 
         Question(Reply reply, Supplier<JsonOut> answer) {
             this.reply = reply;
             firm = reply.peer().firm();
             this.answer = answer;
+            answerByNs = reply.answerByNs();
         }
 
         @Override

@@ -36,7 +36,7 @@ final class StatusDesk extends QuietClient {
     void ask(int instrument, Reply reply) {
         var question = new Question(reply);
         waiting.add(question);
-        session.queryTradingStatus(instrument, question);
+        session.queryTradingStatus(instrument, reply.answerByNs(), question);
     }
 
     @Override

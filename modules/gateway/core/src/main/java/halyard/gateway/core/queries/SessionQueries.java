@@ -63,19 +63,19 @@ public final class SessionQueries {
         }
     }
 
-    public void tradingStatus(int instrument, StatusListener listener, @Nullable StatusWatch watch) {
+    public void tradingStatus(int instrument, long answerByNs, StatusListener listener, @Nullable StatusWatch watch) {
         List<Shard> shards = core.shardsOf(instrument);
         if (hasRoom(shards.get(0))) {
             new TradingStatusQuery(session, core.instruments(), instrument, shards, listener, watch)
-                    .start(core.busyNs() + Deadline.ANSWER_NS);
+                    .start(core.context.busyNsAt(answerByNs));
         } else {
             listener.onFailed(RejectCause.OVERLOAD, null);
         }
     }
 
-    public void fresh(Shard shard, Freshness listener) {
+    public void fresh(Shard shard, long answerByNs, Freshness listener) {
         if (shard.queries.admits(session.firmId())) {
-            FreshQuery.start(session, shard, core.busyNs() + Deadline.ANSWER_NS, listener);
+            FreshQuery.start(session, shard, core.context.busyNsAt(answerByNs), listener);
         } else {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
         }

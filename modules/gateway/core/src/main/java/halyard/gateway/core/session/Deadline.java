@@ -16,6 +16,10 @@ public final class Deadline {
     /** Of a wait in the socket, only so much counts towards the answer. A cancel must still get its chance after a pause of the gateway. */
     private static final long MAX_COUNTED_WAIT_NS = 450_000_000;
 
+    /** More of a wait counts where that keeps the promise, as long as a takeover's time is left. */
+    private static final long LATEST_ANSWER_NS = 1_800_000_000;
+
+    private static final long LEAST_CHANCE_NS = 550_000_000;
     private static final long PAST = 0;
 
     private long answerByNs;
@@ -27,9 +31,17 @@ public final class Deadline {
         return Math.min(sinceNs, Long.MAX_VALUE - LIFE_NS) + LIFE_NS;
     }
 
+    /** When a request must be answered that is read now, and came no earlier than that. */
+    public static long answerTimeOfInput(long sinceNs, long nowNs) {
+        long waitNs = nowNs - Math.min(sinceNs, nowNs);
+        long leftNs = ANSWER_NS - Math.min(waitNs, MAX_COUNTED_WAIT_NS);
+        long promisedNs = Math.max(LATEST_ANSWER_NS - waitNs, LEAST_CHANCE_NS);
+        return nowNs + (waitNs < LATEST_ANSWER_NS ? Math.min(leftNs, promisedNs) : leftNs);
+    }
+
     /** For a request that is read now, and reached this host no earlier than {@code sinceNs}. */
     public Deadline stamp(long sinceNs, long nowNs, boolean shed) {
-        answerByNs = Math.max(Math.min(sinceNs, nowNs), nowNs - MAX_COUNTED_WAIT_NS) + ANSWER_NS;
+        answerByNs = answerTimeOfInput(sinceNs, nowNs);
         expiresNs = expiryOfInput(sinceNs);
         isShed = shed;
         return this;

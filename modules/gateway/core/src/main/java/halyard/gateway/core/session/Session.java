@@ -259,21 +259,21 @@ public final class Session {
      * Asks for the trading status of a listed instrument, or with 0 of all. The listener may hear a failure during this
      * call.
      */
-    public void queryTradingStatus(int instrument, StatusListener listener) {
-        queries.tradingStatus(instrument, listener, null);
+    public void queryTradingStatus(int instrument, long answerByNs, StatusListener listener) {
+        queries.tradingStatus(instrument, answerByNs, listener, null);
     }
 
     /** The same for one instrument, and then its changes until the watch or the session ends. The caller bounds how many. */
-    public StatusWatch watchTradingStatus(int instrument, StatusListener listener) {
+    public StatusWatch watchTradingStatus(int instrument, long answerByNs, StatusListener listener) {
         var watch = new StatusWatch(this, core.shardOf(instrument), instrument, listener);
         watches.add(watch);
-        queries.tradingStatus(instrument, listener, watch);
+        queries.tradingStatus(instrument, answerByNs, listener, watch);
         return watch;
     }
 
     /** For answers that are made from the feed. The listener may hear a failure during this call. */
-    public void queryFresh(int shard, Freshness listener) {
-        queries.fresh(core.shards[shard], listener);
+    public void queryFresh(int shard, long answerByNs, Freshness listener) {
+        queries.fresh(core.shards[shard], answerByNs, listener);
     }
 
     /**
