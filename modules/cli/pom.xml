@@ -50,6 +50,30 @@
 
   <build>
     <finalName>halyard-cli</finalName>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>default-test</id>
+            <configuration>
+              <excludedGroups>timed</excludedGroups>
+            </configuration>
+          </execution>
+          <!-- Tests that hold a cluster to a time limit run with no other beside them. -->
+          <execution>
+            <id>timed</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>timed</groups>
+              <forkCount>1</forkCount>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
   </build>
 
   <profiles>

@@ -14,12 +14,14 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real processes, sockets and files. */
 @Timeout(300)
+@Tag("timed")
 class ClusterCommandsTest {
     @TempDir
     Path folder = Path.of("");

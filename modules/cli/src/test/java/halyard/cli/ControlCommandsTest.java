@@ -531,12 +531,16 @@ class ControlCommandsTest {
                 .toArray());
     }
 
-    /** A cluster that is not warmed up may shed part of a burst. */
+    /** A cluster that is not warmed up may shed part of a burst, but not for seconds on end. */
     private static CompletableFuture<Receipt> submitPastOverload(HalyardClient client, Request request) {
+        return submitPastOverload(client, request, 30);
+    }
+
+    private static CompletableFuture<Receipt> submitPastOverload(HalyardClient client, Request request, int resends) {
         return client.submit(request)
                 .exceptionallyComposeAsync(
-                        thrown -> isOverload(thrown)
-                                ? submitPastOverload(client, request)
+                        thrown -> resends > 0 && isOverload(thrown)
+                                ? submitPastOverload(client, request, resends - 1)
                                 : CompletableFuture.failedFuture(thrown),
                         CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS));
     }

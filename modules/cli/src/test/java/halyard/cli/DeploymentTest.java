@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.io.TempDir;
  * hosts file maps them to loopback.
  */
 @Timeout(300)
+@Tag("timed")
 class DeploymentTest {
     private static final List<String> OTHERS = List.of("south-engine-1", "west-engine-1", "north-gateway-1");
 

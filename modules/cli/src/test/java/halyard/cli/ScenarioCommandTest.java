@@ -3,9 +3,11 @@ package halyard.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("timed")
 class ScenarioCommandTest {
     @TempDir
     Path folder = Path.of("");

@@ -15,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -258,6 +260,31 @@ class HalyardClientTest {
                 assertThat(receipts.get(i).join().clientId()).isEqualTo("a-" + i);
             }
         }
+    }
+
+    @Test
+    void threadsThatContendKeepNoneOfThemWaiting() {
+        loop.execute(() -> gateway.onAttempt = gateway::ack);
+        ExecutorService threads = Executors.newFixedThreadPool(8);
+        try (HalyardClient client = builder.connect()) {
+            // Few at a time, so that only a stall makes them late, and not the backlog of a slow machine.
+            List<CompletableFuture<Duration>> waits = IntStream.range(0, 400)
+                    .mapToObj(batch -> CompletableFuture.supplyAsync(() -> timeOfFifty(client, batch), threads))
+                    .toList();
+
+            waits.forEach(wait -> assertThat(wait.join()).isLessThan(Duration.ofSeconds(2)));
+        } finally {
+            threads.shutdownNow();
+        }
+    }
+
+    private static Duration timeOfFifty(HalyardClient client, int batch) {
+        long startNs = System.nanoTime();
+        IntStream.range(0, 50)
+                .mapToObj(i -> client.submit(order(batch + "-" + i)))
+                .toList()
+                .forEach(CompletableFuture::join);
+        return Duration.ofNanos(System.nanoTime() - startNs);
     }
 
     @Test

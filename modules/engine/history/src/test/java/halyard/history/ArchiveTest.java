@@ -182,6 +182,18 @@ final class ArchiveTest {
     }
 
     @Test
+    void anAgeingIndexGrowsByFewBytesForEachAction() {
+        var replica = new Replica(12, CAPPED);
+        for (int actions = 10_000; actions <= 30_000; actions += 10_000) {
+            replica.trade(10_000);
+            replica.world.runFor(60 * SECOND);
+            // Pages and slices this small cost more for each action than a real venue's.
+            assertThat((double) indexBytes(replica) / actions).isLessThan(12.5);
+        }
+        replica.checkSome(2000);
+    }
+
+    @Test
     void archivedFillsOfLongSweepsKeepTheirInstruments() {
         for (int hashBits : new int[] {8, IdHasher.BITS}) {
             var replica =

@@ -37,6 +37,19 @@ class IdIndexTest {
     }
 
     @Test
+    void theRunsStayFewWhileTheyAgeIntoSlices() {
+        var replica = new Replica(1);
+        replica.trade(10_000);
+        replica.world.runFor(20 * SECOND);
+
+        assertThat(replica.files(Run.PREFIX))
+                .hasSizeLessThan(40)
+                .filteredOn(name -> !name.contains("-slice-"))
+                .hasSizeLessThan(15);
+        replica.checkSome(200);
+    }
+
+    @Test
     void aGroupOfManyBlocksIsReadWholeFromMemoryAndFromDisk() {
         var replica = new Replica(2);
         ScopedId taker = replica.market.sweep(1500);

@@ -138,7 +138,7 @@ public final class LoadRun {
     public String toJson(LoadReport report, String flow) {
         return settings.startAt == null
                 ? report.toJson()
-                : ReportJson.ofPart(report, tally, settings.part, flow + " from " + settings.startAt);
+                : ReportJson.ofPart(report, tally, settings.part, flow + " from " + settings.startAt.get());
     }
 
     private void awaitSessions() {
@@ -157,10 +157,10 @@ public final class LoadRun {
 
     /** Returns how far ahead the start is. A late start would count as the venue's latency, so it is refused. */
     private long awaitStart() {
-        Instant startAt = settings.startAt;
-        if (startAt == null) {
+        if (settings.startAt == null) {
             return HEAD_START_NS;
         }
+        Instant startAt = settings.startAt.get();
         Duration left = Duration.between(Instant.now(), startAt);
         if (left.isNegative()) {
             throw new LoadException(

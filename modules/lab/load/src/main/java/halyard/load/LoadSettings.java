@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** How a {@link LoadRun} sends its flow. Every setter returns this object. */
@@ -60,7 +61,7 @@ public final class LoadSettings {
     Duration silence;
 
     @Nullable
-    Instant startAt;
+    Supplier<Instant> startAt;
 
     @Nullable
     Dialect dialect;
@@ -222,6 +223,12 @@ public final class LoadSettings {
 
     /** The flow's time 0, by this machine's clock. The default is as soon as the run is ready. */
     public LoadSettings startAt(@Nullable Instant startAt) {
+        this.startAt = startAt == null ? null : () -> startAt;
+        return this;
+    }
+
+    /** The same, for a time that is first asked for when the run is ready. */
+    LoadSettings startOnceReady(Supplier<Instant> startAt) {
         this.startAt = startAt;
         return this;
     }

@@ -33,7 +33,10 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -323,7 +326,14 @@ class LoadRunTest {
     void machinesSendOneFlowBetweenThemAndTheirReportsMerge(@TempDir Path folder) throws IOException {
         Profile profile =
                 Profile.of(1, Phase.of(8_000, 0.5)).withScope(new FlowScope(FlowScope.DEFAULT.instruments(), 1, 2000));
-        Instant start = Instant.now().plusSeconds(8);
+        var unready = new AtomicInteger(2 * Site.COUNT);
+        var start = new CompletableFuture<Instant>().orTimeout(1, TimeUnit.MINUTES);
+        Supplier<Instant> onceAllAreReady = () -> {
+            if (unready.decrementAndGet() == 0) {
+                start.complete(Instant.now().plusSeconds(2));
+            }
+            return start.join();
+        };
         var pool = Executors.newCachedThreadPool();
         var runs = new ArrayList<CompletableFuture<LoadReport>>();
         var files = new ArrayList<Path>();
@@ -332,7 +342,8 @@ class LoadRunTest {
                 var own =
                         new LoadSettings(settings.venue, Firm::name).threads(1).warmUp(false);
                 var run = new LoadRun(
-                        own.silence(Duration.ofSeconds(20)).part(part).startAt(start), part.of(profile));
+                        own.silence(Duration.ofSeconds(20)).part(part).startOnceReady(onceAllAreReady),
+                        part.of(profile));
                 Path file = folder.resolve("report-" + files.size());
                 files.add(file);
                 runs.add(CompletableFuture.supplyAsync(() -> runInto(file, run), pool));
@@ -341,7 +352,7 @@ class LoadRunTest {
         List<LoadReport> reports = runs.stream().map(CompletableFuture::join).toList();
         pool.shutdown();
 
-        assertThat(Instant.now()).isAfter(start);
+        assertThat(Instant.now()).isAfter(start.join());
         var merge = new ReportMerge(files);
         assertThat(merge.problems()).isEmpty();
         JsonNode json = new ObjectMapper().readTree(merge.toJson());
