@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Nothing counts as received that the session's present client didn't get. */
 class ReceiptsTest extends SharedVenue {
@@ -119,6 +121,23 @@ class ReceiptsTest extends SharedVenue {
 
         try (var client = logOn(SOUTH, session, "HALYARD")) {
             client.ask(order("behind-any-replay", 1, symbol, "buy", "1", "5")).has("150=F");
+        }
+    }
+
+    /** Its first Logons were lost, or one was refused. */
+    @ParameterizedTest
+    @CsvSource({"2, 1, true", "2, 1, false", "50, 1, true", "50, 1, false", "2, 2, true", "2, 2, false"})
+    void aNewSeriesOfNumbersTakesNoReceiptBack(long number, long expected, boolean saysExpected) {
+        RawClient yesterday = confirmAFill().client;
+        yesterday.number = number;
+
+        try (var client = goOn(yesterday, saysExpected ? "|789=" + expected : "")) {
+            client.send("35=4|36=" + (client.number + 1));
+            if (!saysExpected) {
+                client.send("35=2|16=0|7=" + expected);
+                skipTo(client, 35, "4");
+            }
+            client.ask("35=q|530=7|11=behind-any-replay-" + client.session).has("35=r");
         }
     }
 

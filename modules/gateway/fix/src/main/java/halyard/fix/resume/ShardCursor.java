@@ -306,7 +306,7 @@ public final class ShardCursor {
     /** Returns whether that proves an earlier connection's receipt false. This one must then end. */
     boolean onLacked(long number) {
         firstLacked = Math.min(firstLacked, number);
-        if (atLogon == null || number >= atLogon.writer().receiptNumber()) {
+        if (atLogon == null || !atLogon.writer().isRefutedBy(number)) {
             return false;
         }
         atLogon = atLogon.withoutReceipt();
@@ -357,11 +357,15 @@ public final class ShardCursor {
         // The client may have been told of a lost era's cut, and have voided reports that now stand again.
         boolean mayKnowALostEra = changed && cuts().soFar().skipsAnyAfter(last == null ? 0 : last.era());
         Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
-        if (last != null && (from.doubts(last) || firstLacked < mark.writer().receiptNumber())) {
+        boolean isSameSeries = !from.answered().equals(Answered.NONE)
+                && context.logon().number() > mark.answered().beforeNumber();
+        if (last != null && (from.doubts(last) || (isSameSeries && mark.writer().isRefutedBy(firstLacked)))) {
             start = start.withoutReceipt();
         }
         // Such a client says only with its ResendRequest how far it has read.
-        Writer writer = context.logon().hidesNextExpected() && start.writer().receiptNumber() > 0
+        Writer writer = isSameSeries
+                        && context.logon().hidesNextExpected()
+                        && start.writer().receiptNumber() > 0
                 ? new Writer(
                         from.logonMicros(),
                         start.writer().firstPosition(),

@@ -9,4 +9,9 @@ package halyard.fix.resume;
  */
 public record Writer(long logonMicros, long firstPosition, long receiptNumber) {
     public static final Writer UNKNOWN = new Writer(0, 0, 0);
+
+    /** A client that gave a receipt has read a Logon's answer, so one that lacks message 1 has begun a new series. */
+    boolean isRefutedBy(long firstLacked) {
+        return firstLacked > 1 && firstLacked < receiptNumber;
+    }
 }
