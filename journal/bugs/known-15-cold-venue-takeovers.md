@@ -33,10 +33,11 @@ Every 10 ms of a long turn, the thread repeats the statuses that are overdue, to
 Lookups now have flow control. The same load then caused no takeover and no handover.
 
 A thread that gets no core for a whole takeover timeout is still replaced. Its peers can't tell that from a frozen process.
+And a primary whose matcher is four timeouts behind still hands over to a peer that keeps up. That happened once, on a cold and starved cluster with the timeout of a large one, and stopped acks for 225 ms.
 
 ## Cost
 
-One more reading of the clock for each group of attempts.
+One more reading of the clock for each frame, group of attempts and held attempt.
 
 ## Test
 

@@ -8,6 +8,6 @@ South closed the link without a word, dialled again, and got the same frame. A r
 **Fix.** The limit covers the longest sightings too, and a dialler logs a frame that is too long.
 
 **A wrong guess:** that one overlapping dial replaced another. Only the dial that is kept says hello.
-The guess came from starved real processes, whose link to West kept closing for 13 s, once with "a lane carried more than parcels". That is how a dialler reads the refusal of a lane whose link has ended. This fix doesn't explain those closings.
+The guess came from starved real processes, whose link to West kept closing for 13 s, once with "a lane carried more than parcels". That is how a dialler reads the refusal of a lane whose link has ended. Those closings had [another cause](busy-replica-closes-links.md).
 
 **Test.** `LongTimelineTest`.

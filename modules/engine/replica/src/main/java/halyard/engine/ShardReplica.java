@@ -167,7 +167,7 @@ public final class ShardReplica implements Duty {
         admission = new Admission(replication, sequencer, matcher, room, pulse, settings.maxWaiting());
         controls = new Controls(loop, shard, venue.shardCount(), matcher, sequencer, admission);
         sessionWrites = new SessionWrites(matcher, sequencer, admission, room);
-        var arrivals = new Arrivals(admission, shard, venue.shardCount());
+        var arrivals = new Arrivals(admission, pulse, shard, venue.shardCount());
         var credits = new Credits(settings.creditStep());
         syncs = new SyncWatch(journal);
         files = new VenueFiles(venue, shard, site);

@@ -16,16 +16,28 @@ class LongTurnTest {
     private final Site site = shard.primary();
     private final int epoch = shard.replicas.get(site.ordinal()).epoch();
     private final ShardLink gateway = shard.connect(site);
+    private long longestSilenceMicros;
 
     @Test
-    void aPrimaryThatIsBusyForHalfASecondKeepsItsShard() {
+    void aPrimaryThatIsBusyKeepsItsShardAndItsGateways() {
         takeOneTurnOver(100, 5 * MS);
 
         assertThat(shard.replicas).extracting(ShardReplica::epoch).containsOnly(epoch);
+        assertThat(longestSilenceMicros).isLessThan(60_000);
     }
 
     @Test
-    void oneThatIsStuckForAsLongIsReplaced() {
+    void oneThatIsBusyForSecondsDoesNotTakeItsUnreadPeersForLost() {
+        int linesBefore = world.logs().size();
+
+        takeOneTurnOver(600, 5 * MS);
+
+        assertThat(world.logs().stream().skip(linesBefore).map(Object::toString))
+                .noneMatch(line -> line.contains("stops leading") || line.contains("the link"));
+    }
+
+    @Test
+    void oneThatIsStuckIsReplaced() {
         takeOneTurnOver(1, 500 * MS);
 
         assertThat(shard.replicas).allMatch(replica -> replica.epoch() > epoch);
@@ -40,11 +52,13 @@ class LongTurnTest {
                 loop.pause();
                 world.runFor(eachNs);
                 loop.resume();
+                longestSilenceMicros = Math.max(longestSilenceMicros, loop.wallMicros() - gateway.toldMicros);
             }
         };
         for (int i = 0; i < orders; i++) {
             gateway.submit(TestShard.order(1, "id-" + i, Side.SELL, 1, 100));
         }
+        world.runFor(10 * MS); // That turn ends this run.
         world.runFor(1500 * MS);
     }
 }

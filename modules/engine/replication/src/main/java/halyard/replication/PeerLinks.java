@@ -115,6 +115,10 @@ final class PeerLinks {
                 }
             } else if (Math.max(nowNs - activeNs, order.stalledNs(nowNs)) > timeouts.deadLinkNs()
                     || peer.lanes.stalledNs(nowNs) > 2 * timeouts.deadLinkNs()) {
+                if (peer.heard) {
+                    loop.log("drops the link to " + peer.site + ": "
+                            + (nowNs - activeNs > timeouts.deadLinkNs() ? "it is silent" : "a lane has stalled"));
+                }
                 replace(null, 0);
             } else if (nowNs >= nextLaneUseNs) {
                 nextLaneUseNs = nowNs + timeouts.settleNs();

@@ -368,6 +368,7 @@ public final class Replication {
             diverge("it raised a divergence alarm before this start");
         }
         excuseOwnPause(nowNs);
+        lastTurnNs = nowNs;
         self.clock.compare(nowNs, sightings.timeline);
         self.stamps.watch(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
@@ -444,6 +445,7 @@ public final class Replication {
 
     /** For the middle of a long turn. It decides nothing. */
     public void repeatOverdueStatuses(long nowNs) {
+        excuseOwnPause(nowNs); // Bit by bit, so all of it counts: its peers have not given it up.
         outbox.repeatOverdueStatuses(nowNs);
     }
 
@@ -462,8 +464,8 @@ public final class Replication {
     /** Peers seem silent to a replica that wasn't running. */
     private void excuseOwnPause(long nowNs) {
         long pauseNs = nowNs - lastTurnNs - 2 * timeouts.heartbeatNs();
-        lastTurnNs = nowNs;
         if (pauseNs > 0) {
+            lastTurnNs += pauseNs;
             self.leaderHeardNs = Math.min(nowNs, self.leaderHeardNs + Math.min(pauseNs, timeouts.patienceNs()));
             self.disk.excuse(pauseNs);
             links.excuse(Math.min(pauseNs, timeouts.patienceNs()));

@@ -85,7 +85,6 @@ public final class Admission implements MatcherView.Answers {
                 hold(attempt, nowNs);
             }
         }
-        pulse.onProgress();
     }
 
     @Override
@@ -215,6 +214,7 @@ public final class Admission implements MatcherView.Answers {
 
     /** It waits for any answer that is on its way, which could otherwise take the attempt for its own repeat. */
     private boolean settleHeld(Attempt attempt) {
+        pulse.onProgress();
         if (refuseIfDue(attempt) || (!attempt.isAsked && settle(attempt))) {
             return true;
         }

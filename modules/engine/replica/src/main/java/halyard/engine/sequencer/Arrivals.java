@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.engine.Pulse;
 import halyard.engine.RelayedLink;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -23,6 +24,7 @@ public final class Arrivals {
     private static final long MAX_AGE_NS = 1_000_000_000;
 
     private final Admission admission;
+    private final Pulse pulse;
     private final int shard;
     private final int shardCount;
     private final Attempt[] group = new Attempt[KnownIds.GROUP];
@@ -39,7 +41,8 @@ public final class Arrivals {
     private long fencesSeen;
     private IntPredicate knowsAccessOf = firm -> false;
 
-    public Arrivals(Admission admission, int shard, int shardCount) {
+    public Arrivals(Admission admission, Pulse pulse, int shard, int shardCount) {
+        this.pulse = pulse;
         this.admission = admission;
         this.shard = shard;
         this.shardCount = shardCount;
@@ -121,6 +124,7 @@ public final class Arrivals {
             admission.offer(group, count, nowNs);
             count = 0;
         }
+        pulse.onProgress();
     }
 
     void discard() {

@@ -156,6 +156,10 @@ public final class InboundLink implements LinkHandler {
         statusDue = false;
     }
 
+    void flush() {
+        link.flush();
+    }
+
     void work(long nowNs, long ownPauseNs) {
         heardNs += ownPauseNs;
         if (nowNs - heardNs > maxSilenceNs

@@ -101,6 +101,7 @@ public final class InboundLinks {
             for (InboundLink inboundLink : all) {
                 if (inboundLink.isLiveGateway() && !inboundLink.isFinished()) {
                     inboundLink.sendStatus(phase, diskIsStuck, census.openOrders(), announcedNote, nowNs);
+                    inboundLink.flush();
                 }
             }
         }
