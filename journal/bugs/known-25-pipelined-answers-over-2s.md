@@ -16,7 +16,5 @@ A pipeline with no new order or replace in it is [never closed](known-29-cancels
 
 **Test.** `UnboundedPipelineTest`, `SocketQueueTest`, and `OverrunTest` in the web and FIX modules.
 
-**Partly open.** On b85b30ca the finder's script failed twice: with a slowest answer of 2.7 s on a busy machine, and of 3.1 s on an idle one, where the script itself stalled for 0.9 s.
-One run on 6ff5b363 passed, with 2.3 s and a stall of 0.5 s. Whether the host or a change between them is the cause is not known, and no test shows it.
-With [one deadline for each request](../deadlines.md) it failed once more, at a load average of about 100 on 32 cores: 9 of 1,440 orders were late, the slowest took 3.0 s, and the script stalled for 0.7 s.
-On a machine that ran nothing else it passed, with 2.5 s and a stall of 0.9 s.
+**The finder's script still reports a few answers of about 3 s.** That wait is its own. It has 256 Python threads, times an answer when its reader has come to it, and allows only for its main thread's longest stall, of about 1 s.
+The same load from three processes that poll their sockets, and never lagged by over 30 ms, had no late answer in three runs. The slowest of 8,011 took 1.48 s, and the slowest close 1.49 s. On the same build, the finder's script reported 3 of 1,224 as late.

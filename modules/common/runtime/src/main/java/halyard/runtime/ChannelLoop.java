@@ -94,7 +94,7 @@ public abstract class ChannelLoop implements Loop {
         channel.pipeline().addFirst(clock, new ReadGate(this, readTurns, channel, clock));
     }
 
-    /** Queues the arrival of a channel from another loop. Safe from any thread. */
+    /** Queues the arrival of a channel from another loop, or a step of a handshake. A turn takes only a few. Safe from any thread. */
     final void admit(Runnable arrival) {
         arrivals.add(arrival);
         wake();

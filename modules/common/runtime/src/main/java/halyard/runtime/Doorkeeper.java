@@ -39,6 +39,7 @@ final class Doorkeeper {
 
     private final NettyLoop loop;
     private final Sockets sockets;
+    private final HandshakePace pace;
     private final Map<Channel, Admitted> admitted = new HashMap<>();
     private Security security = Security.NONE;
     private Roster reviewed = security.roster();
@@ -48,6 +49,7 @@ final class Doorkeeper {
     Doorkeeper(NettyLoop loop, Sockets sockets) {
         this.loop = loop;
         this.sockets = sockets;
+        pace = new HandshakePace(loop);
         notices = loop::log;
     }
 
@@ -120,6 +122,7 @@ final class Doorkeeper {
         Consumer<SocketChannel> secured = channel -> {
             SslHandler tls = NativeTls.around(
                     security.contexts().of(End.CLIENT).newEngine(channel.alloc(), address.bareHost(), address.port()));
+            channel.pipeline().addLast(pace.inFrontOf(tls));
             Handshake.begin(channel, tls, true, session -> true, distrust(address));
             setUp.accept(channel);
         };
