@@ -14,5 +14,5 @@ template numbers, which they refuse; the newer side then reads the reason from t
 
 **Test.** `ShardReplicaTest.aNodeOfAnotherReleaseIsRefusedByName`.
 
-**Left.** A model tester found two places that refuse rightly but don't name the cause. Against engines of 0.1.0 a gateway logs only that the link closed,
-and `halyard journal` says of another release's replicas only that none has answered.
+**Later.** A model tester found two places that refused rightly but didn't name the cause. A gateway logged only that the link had closed, since an engine from before trunks refuses without a strand's number.
+A trunk now passes such a frame on (`TrunksTest.theRefusalOfAServerThatKnowsNoTrunksIsHeard`). And `halyard journal` said only that no replica had answered; it now adds the refusal.

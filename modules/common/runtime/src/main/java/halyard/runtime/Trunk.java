@@ -143,7 +143,11 @@ final class Trunk implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         heardNs = trunks.nanoTime();
         int number = length < HEADER_LENGTH ? 0 : frame.getInt(0);
-        if (number > 0) {
+        if (wasDialled && number > lastNumber) {
+            // A release from before trunks refuses without a strand's number, and its frame tells which it is.
+            List.copyOf(strands.values()).forEach(strand -> strand.deliver(frame));
+            link.close();
+        } else if (number > 0) {
             Strand strand = strands.get(number);
             if (strand != null) {
                 received.wrap(frame, HEADER_LENGTH, length - HEADER_LENGTH);

@@ -1,4 +1,5 @@
 package halyard.engine;
+import halyard.shardprotocol.ChannelLink;
 
 import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
@@ -100,11 +101,14 @@ public final class RelayedLink implements Link {
         return (int) Math.min(Integer.MAX_VALUE, committed - leftProcess);
     }
 
+    /** A channel's gateway ends it on the refusal, so the other workers keep their link. */
     @Override
     public void close() {
         if (open) {
             open = false;
-            toSequencer.post(socket::close);
+            if (!(socket instanceof ChannelLink)) {
+                toSequencer.post(socket::close);
+            }
         }
     }
 }

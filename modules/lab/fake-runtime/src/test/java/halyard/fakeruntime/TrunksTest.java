@@ -54,6 +54,21 @@ class TrunksTest {
     }
 
     @Test
+    void theRefusalOfAServerThatKnowsNoTrunksIsHeard() {
+        server.kill();
+        world.newLoop("server", 0).start(loop -> {
+            loop.listen(address(0), MAX_FRAME, link -> {
+                var end = new End(link, 0);
+                end.send("too old");
+                return end;
+            });
+            return nowNs -> Long.MAX_VALUE;
+        });
+
+        assertThat(connect(0).heard).containsExactly("open", "too old", "closed");
+    }
+
+    @Test
     void eachStrandClosesByItselfAndTheConnectionEndsWithTheLast() {
         End first = connect(0);
         End second = connect(1);

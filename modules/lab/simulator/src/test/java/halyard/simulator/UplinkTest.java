@@ -1,4 +1,9 @@
 package halyard.simulator;
+import halyard.shardprotocol.sbe.OnChannelEncoder;
+import org.agrona.MutableDirectBuffer;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.QueryOrderEncoder;
+import halyard.shardprotocol.ChannelLink;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
@@ -40,7 +45,7 @@ final class UplinkTest {
     private final SimulatedVenue venue = new SimulatedVenue(world, 1, line -> log.add(line.text()));
     private final FakeLoop process = world.newLoop("workers", Site.SOUTH.ordinal());
     private final Uplink uplink = new Uplink(venue.venue, Site.SOUTH, GatewaySettings.TINY.withCredit(64), 1);
-    private int connections;
+    private final List<Link> sockets = new ArrayList<>();
     private long framesFromReplicas;
     private int ids;
 
@@ -61,8 +66,22 @@ final class UplinkTest {
         trade(trader, 20);
 
         assertThat(framesOf(() -> trade(trader, 500))).isLessThan(withOneFeed * 5 / 4);
-        assertThat(connections).isEqualTo(Site.COUNT);
+        assertThat(sockets).hasSize(Site.COUNT);
         assertThat(feeds).allSatisfy(feed -> assertThat(feed.heard).isEqualTo(updates(501, 1020)));
+    }
+
+    @Test
+    void aMalformedQueryEndsOnlyItsWorkersChannel() {
+        Onlooker feed = new Worker().watch();
+        Session trader = new Worker().logOn(1, new Onlooker());
+
+        sockets.forEach(socket -> sendUnknownRequest(socket, 2));
+        trade(trader, 20);
+        world.runFor(1000 * MS);
+
+        assertThat(log).filteredOn(line -> line.contains("refused a worker")).hasSize(Site.COUNT);
+        assertThat(log).noneMatch(line -> line.contains("dropped the link"));
+        assertThat(feed.heard).isEqualTo(updates(1, 20));
     }
 
     @Test
@@ -172,6 +191,20 @@ final class UplinkTest {
         world.runFor(100 * MS);
     }
 
+    private static void sendUnknownRequest(Link trunk, int channel) {
+        var header = new MessageHeaderEncoder();
+        MutableDirectBuffer frame = trunk.claim(64);
+        frame.putInt(0, 1); // The trunk's only strand.
+        int request = new OnChannelEncoder()
+                .wrapAndApplyHeader(frame, Integer.BYTES, header)
+                .channel(channel)
+                .limit();
+        int end = new QueryOrderEncoder().wrapAndApplyHeader(frame, request, header).limit();
+        header.templateId(9999);
+        trunk.commit(end);
+        trunk.flush();
+    }
+
     private void submit(Session session) {
         var order = new Action();
         order.account = 1;
@@ -251,7 +284,7 @@ final class UplinkTest {
             return loop.connect(address, maxFrameLength, new LinkHandler() {
                 @Override
                 public void onOpen(Link link) {
-                    connections++;
+                    sockets.add(link);
                     handler.onOpen(link);
                 }
 

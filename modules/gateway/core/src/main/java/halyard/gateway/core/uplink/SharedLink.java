@@ -152,6 +152,7 @@ final class SharedLink implements LinkHandler {
         heardNs = clock.nowNs();
         try {
             switch (check(frame)) {
+                case RefusalDecoder.TEMPLATE_ID -> drop(ReplicaFrames.reasonOfRefusal(frame, header));
                 case OnChannelDecoder.TEMPLATE_ID -> onChannel(ChannelLink.unwrap(frame, length, inner));
                 case ReplicaStatusDecoder.TEMPLATE_ID -> onStatus(frame, length);
                 case CreditDecoder.TEMPLATE_ID -> {
@@ -174,17 +175,17 @@ final class SharedLink implements LinkHandler {
         if (!ReplicaFrames.isWellFormed(frame, header)) {
             throw new MalformedDataException("it does not speak the shard protocol");
         }
-        if (header.templateId() == RefusalDecoder.TEMPLATE_ID) {
-            throw new MalformedDataException(ReplicaFrames.reasonOfRefusal(frame, header));
-        }
         return header.templateId();
     }
 
     private void onChannel(int number) {
-        check(inner);
+        boolean isRefusal = check(inner) == RefusalDecoder.TEMPLATE_ID;
         CarriedChannel channel = channelsByNumber.get(number);
-        if (channel != null) {
+        if (channel != null && !isRefusal) {
             channel.onAnswer(header, inner, loop.recentNanoTime());
+        } else if (channel != null && channel.cutOff()) {
+            loop.log("shard " + shard + ": the replica in " + site + " refused a worker's query: "
+                    + ReplicaFrames.reasonOfRefusal(inner, header));
         }
     }
 
