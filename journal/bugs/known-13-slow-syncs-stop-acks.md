@@ -36,6 +36,17 @@ So two syncs in a row can't keep 2 s, however they are scheduled. The prototype 
 One sync would need a voter to store the new epoch's entries before the promises are durable. But a candidate may choose its journal only from votes that a power cut can't undo: a voter that forgot its promise could confirm more of the old primary's entries, which the new journal lacks.
 A proposal avoids that for one voter, and there too the promise reaches the disk first. Storing both in one write needs the promise inside the journal, which changes the format and every start. We did not risk the acks for it.
 
+### What one sync would gain
+
+A third prototype never wrote a promise. That is unsafe, but no design that stores it with the start record can be faster.
+
+| in the simulator, ms without an ack | now | with free promises |
+| --- | ---: | ---: |
+| the test's handover, with one order in flight | 2,954 | 1,904 |
+| North is lost under 20 orders a second, at four moments of a sync | 3,119 to 3,149 | 2,119 to 3,119 |
+
+So that design would pass the test, and still miss the promise. Under load a write is always under way, and the new epoch's comes behind it.
+
 ## Cost
 
 A candidate that asks early makes no proposal, which costs a round trip to West. During an election, the note that tells damage from a torn write is later. Real processes were not measured again.

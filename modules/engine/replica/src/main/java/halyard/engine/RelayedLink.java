@@ -1,9 +1,9 @@
 package halyard.engine;
-import halyard.shardprotocol.ChannelLink;
 
 import halyard.engine.sequencer.Convoy;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
+import halyard.shardprotocol.ChannelLink;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;

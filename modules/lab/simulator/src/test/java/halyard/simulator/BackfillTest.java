@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -205,6 +206,21 @@ final class BackfillTest extends Scenario {
         assertThat(timesLogged("repairs its history"))
                 .as("pages that North fetched to pass them on")
                 .isZero();
+    }
+
+    @Test
+    @KnownBug("shard-waits-for-its-past")
+    void twoThatAreStillFetchingGoOnWithoutTheOnlyWholeOne() {
+        emptyAndSlowItsBackfill(south);
+        restartWith(west, FakeDisk::wipe);
+        awaitJumpAndSlowTheBackfill(west);
+        world.runFor(SECOND);
+
+        north.losePower();
+        Action order = send(south, 1).get(0);
+        world.runFor(2 * SECOND);
+
+        assertThat(venue.ackOf(order)).isNotNull();
     }
 
     private void leaveWestWithAnEmptySouth() {

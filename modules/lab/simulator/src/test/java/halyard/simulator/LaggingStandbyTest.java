@@ -4,10 +4,12 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 /** North dies while South is far behind. */
@@ -42,16 +44,32 @@ final class LaggingStandbyTest extends Scenario {
     @Test
     @KnownBug("known-27-standby-far-behind")
     void acksResumeWithinTwoSecondsWhenSouthLacksMoreThanWestKeepsOfItsJournal() {
-        isolate(south);
-        longestPauseWhileTrading(north, 15 * SECOND);
-        west.loop().setSendWindow(WINDOW);
-        venue.losePower(Site.NORTH);
-        join(south, west);
+        loseNorthAfterALongCut();
         long fromNs = world.nowNs();
         Action order = send(west, 1).get(0);
         world.runUntil(() -> venue.ackOf(order) != null, 60 * SECOND);
 
         assertThat((world.nowNs() - fromNs) / MS).as("ms without an ack").isLessThanOrEqualTo(2000);
+    }
+
+    @Test
+    void theFirstAckAfterThatDoesNotDependOnWestsDisk() {
+        loseNorthAfterALongCut();
+        Action order = send(west, 1).get(0);
+        runUntil("the ack", 60 * SECOND, () -> venue.ackOf(order) != null);
+        venue.acceptLoss(); // The ledger can't follow an override.
+        venue.clients.forEach(SimulatedClient::leave);
+
+        restartWith(west, FakeDisk::wipe);
+        world.runFor(3 * SECOND);
+        assertThat(Operator.resume(venue, south, Site.NORTH)).isEmpty();
+        assertThat(Operator.resume(venue, west, Site.NORTH)).isEmpty();
+
+        runUntil("the resume", 10 * SECOND, () -> south.isIn(Phase.PRIMARY));
+        assertThat(south.replica().position())
+                .isGreaterThanOrEqualTo(
+                        Objects.requireNonNull(venue.ackOf(order)).position());
+        restartWith(north, FakeDisk::wipe);
     }
 
     @Test
@@ -80,6 +98,14 @@ final class LaggingStandbyTest extends Scenario {
         assertThat(longestPauseWhileTrading(west, SECOND)).isLessThan(300 * MS);
         assertThat(west.isIn(Phase.PRIMARY)).isTrue();
         south.loop().setWorkerLatency("history-index", MS, MS);
+    }
+
+    private void loseNorthAfterALongCut() {
+        isolate(south);
+        longestPauseWhileTrading(north, 15 * SECOND);
+        west.loop().setSendWindow(WINDOW);
+        venue.losePower(Site.NORTH);
+        join(south, west);
     }
 
     /** Returns the bytes that South lacks. */

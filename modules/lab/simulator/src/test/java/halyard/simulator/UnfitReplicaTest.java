@@ -4,6 +4,7 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
@@ -83,6 +84,17 @@ final class UnfitReplicaTest extends Scenario {
 
         runUntil("South's lead", 8 * SECOND, () -> south.isIn(Phase.PRIMARY));
         trade(south, 5);
+    }
+
+    @Test
+    @KnownBug("shard-waits-for-its-past")
+    void andOrdersAreTakenMeanwhile() {
+        venue.replicas.forEach(this::restartWithoutIndex);
+        runUntilLogged(north, "leads epoch");
+        Action order = send(south, 1).get(0);
+        world.runFor(2 * SECOND);
+
+        assertThat(venue.ackOf(order)).isNotNull();
     }
 
     private void restartWithoutIndex(SimulatedReplica replica) {

@@ -1,9 +1,4 @@
 package halyard.simulator;
-import halyard.shardprotocol.sbe.OnChannelEncoder;
-import org.agrona.MutableDirectBuffer;
-import halyard.shardprotocol.sbe.MessageHeaderEncoder;
-import halyard.shardprotocol.sbe.QueryOrderEncoder;
-import halyard.shardprotocol.ChannelLink;
 
 import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
@@ -28,12 +23,16 @@ import halyard.runtime.ForwardingLoop;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.OnChannelEncoder;
+import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
+import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -199,7 +198,9 @@ final class UplinkTest {
                 .wrapAndApplyHeader(frame, Integer.BYTES, header)
                 .channel(channel)
                 .limit();
-        int end = new QueryOrderEncoder().wrapAndApplyHeader(frame, request, header).limit();
+        int end = new QueryOrderEncoder()
+                .wrapAndApplyHeader(frame, request, header)
+                .limit();
         header.templateId(9999);
         trunk.commit(end);
         trunk.flush();
