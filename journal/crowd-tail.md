@@ -62,7 +62,7 @@ The first worker has little to spare there all the same: by the client's count o
 ## FIX
 
 One run of 200,000 a second from 1,992 sessions on a cold venue and a calm host, with the new gaps and all nodes off the first 7 cores, but before the collector's stall was fixed:
-the p99 was 0.6 to 2 s in each of the first four seconds, and 31 to 103 ms in each of the other six. 2% was rejected, and 1,266 rows ended unresolved. The run to compare it with lost about 4 cores to the host, and says nothing.
+the p99 was 0.6 to 2 s in each of the first four seconds, and 31 to 103 ms in each of the other six. 2% was rejected, and 1,266 rows [ended unresolved](bugs/fix-load-leaves-rows-unresolved.md). The run to compare it with lost about 4 cores to the host, and says nothing.
 
 ## A site's loss
 

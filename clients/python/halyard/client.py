@@ -263,7 +263,7 @@ class Client:
             # The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup.
             listed = self._listing.get(symbol.upper())
             try:
-                async with asyncio.timeout(self._patience_s):
+                async with asyncio.timeout(self._session.lateness.shorten(self._patience_s)):
                     ack = await submission.run(listed.shard if listed else None)
             except TimeoutError:
                 raise submission.failure() from None
@@ -279,7 +279,7 @@ class Client:
         client_id = str(request["client_id"]) if is_action or kind == "change_risk" else None
         patience_s = self._patience_s if is_action else self._query_patience_s
         try:
-            async with asyncio.timeout(patience_s):
+            async with asyncio.timeout(self._session.lateness.shorten(patience_s) if is_action else patience_s):
                 if kind == "mass_quote":
                     return await mass_quote(self._session, request, patience_s)
                 return await (mass_cancel(self._session, request) if is_action else self._session.ask(request))

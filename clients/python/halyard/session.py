@@ -18,6 +18,7 @@ from .errors import Cut, HistoryChanged, Invalid, Refused
 from .finder import Finder, Moving, Taken, log
 from .generations import Generations
 from .messages import Ack, Fill, Json
+from .lateness import Lateness
 from .overtaking import Overtaking
 from .resends import Resends
 from .saves import SavePoints
@@ -94,6 +95,7 @@ class Session:
         self.logon_count = 0
         self.overtaking = Overtaking(logon["session"])
         self.resends = Resends(lambda: self._socket is not None)
+        self.lateness = Lateness()
         self.save_points = SavePoints()
         self._finder = Finder(gateways, tls)
         self._generations = Generations()
@@ -272,7 +274,9 @@ class Session:
 
     async def _ping(self) -> None:
         while True:
+            due = time.monotonic() + pings.INTERVAL_S
             await asyncio.sleep(pings.INTERVAL_S)
+            self.lateness.on_timer(due)
             self._punctual_since = time.monotonic() - self._punctual_for_s()
             self._pinged_at = time.monotonic()
             if self._feed or self._attempts or self._by_name:

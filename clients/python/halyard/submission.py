@@ -9,11 +9,10 @@ from dataclasses import replace
 
 from .errors import Invalid, Rejected, Unanswered
 from .messages import Ack, Json
+from .lateness import last_leg_s
 from .overtaking import Place
 from .session import ActionName, Session, Setback, pauses
 
-# What an order that is sequenced at its deadline may need for its ack.
-_LAST_LEG_S = 0.4
 # About 20,000 actions. Cancels may take as much again.
 _MAX_UNSENT_BYTES = 4 << 20
 # A cancel waits for a move to the next gateway. When that takes longer, its caller should know.
@@ -34,7 +33,7 @@ class Submission:
         self._retry_rejected = retry_rejected
         self._deadline_ns = None if self._is_cancel else _deadline_ns(patience_s)
         # A later attempt might get no answer in time, and turn a clean reject into a doubt.
-        self._last_retry_s = time.monotonic() + patience_s - min(_LAST_LEG_S, patience_s / 4) / 4
+        self._last_retry_s = time.monotonic() + session.lateness.shorten(patience_s) - last_leg_s(patience_s) / 4
         self._last_reject = Setback("unreachable")
         self._in_flight = False
         self._in_doubt = False
@@ -124,7 +123,7 @@ class Submission:
 
 
 def _deadline_ns(patience_s: float) -> int:
-    return time.monotonic_ns() + int((patience_s - min(_LAST_LEG_S, patience_s / 4)) * 1e9)
+    return time.monotonic_ns() + int((patience_s - last_leg_s(patience_s)) * 1e9)
 
 
 async def mass_quote(session: Session, request: Json, patience_s: float) -> list[Json]:

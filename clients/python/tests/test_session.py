@@ -303,6 +303,19 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         with self.assertRaises(Rejected):
             await asyncio.wait_for(client.cancel(1, "X", "a"), 3)
 
+    async def test_a_loop_that_has_run_late_gives_up_just_after_the_deadline(self) -> None:
+        client = await self.connect()
+        await asyncio.sleep(0.05)
+        time.sleep(0.35)
+        await asyncio.sleep(0.05)
+
+        with mock.patch("asyncio.timeout", wraps=asyncio.timeout) as timeout:
+            call = asyncio.create_task(client.cancel(1, "X", "a"))
+            await asyncio.sleep(0)
+        call.cancel()
+
+        self.assertIn(1.55, [round(each.args[0], 2) for each in timeout.call_args_list])
+
     async def test_a_refused_subscription_is_tried_again_and_stops_nothing(self) -> None:
         client = await self.connect()
         await client.subscribe(["X"], lambda message: None)
