@@ -106,6 +106,9 @@ other work shared. The unchanged code now runs the seeds too: one bad seed would
 `cutOnlyAtDifference` needed 700 seeds or more, because a needless cut is mended within the same turn unless the tail
 comes in parts. A scenario now sends it in parts.
 
+The 13 rules for generations, cuts, the directory, attempt tags and order names each name their test, which may be in another module.
+So they take seconds. `aLateNameMustAgree` passed the stories of chains, and got `NameResolverTest`.
+
 ### A session's order
 
 `SendOrderAudit` numbers each attempt as it leaves the client, and reads the session's acks in their order. It
