@@ -1,4 +1,4 @@
-# Open: after a failover, a FIX cancel that names one of many rejected replaces can miss
+# After a failover, a FIX cancel that named a rejected replace missed its order
 
 **Found by** the model tester of the remaining promises.
 
@@ -6,10 +6,15 @@
 
 **Cause.** Only the gateway that rejected a request knew its order, and the next one asks only for unanswered requests.
 
-**Fix.** From level 7, each shard's mark stores the latest failed IDs of the session's open orders, with those orders' first IDs. The next gateway notes them at the logon. If some don't fit, the marks ask for the client's messages from the first of those, up to 1,000 back. The gateway notes these and doesn't answer them again.
+**Fix.** From level 7, the gateway journals each failed ID with its order's first ID, as soon as it knows that (`FailedIdLog`). A shard keeps each session's last 128 pages, of 1 to about 15 IDs, apart from its record (`EarlierValues`).
+The next gateway notes them before it answers the Logon. If a shard is too late for that, a request that names one of its IDs meanwhile gets a retryable reject.
 
-**What remains.** An entry has at most 384 bytes, so a mark holds about five such IDs, or one with IDs of 36 characters. One that doesn't fit is still lost if it is over 1,000 messages old, or the client resets its numbers or doesn't resend. So is one for another session's order. Closing that needs a table of failed IDs in the engines.
+For what has not been stored or has been pushed out, the marks ask for the client's messages again, up to 1,000 back. The gateway notes these and doesn't answer them again.
 
-**Cost.** A session's value may have 255 characters, not 96.
+**Limits.** The log is bounded, as a gateway's own notes are, and a firm's logs share 32 MB on a shard. And if a gateway dies before any primary has the ID, and the client then resets its numbers, no survivor can know it.
 
-**Test.** `FailedIdsTest`.
+**Tried first.** The mark itself held the IDs, and had room for one to five. Putting them in the ID index would need no bound, but the next gateway wouldn't know which to withdraw when one is used again, and could cancel a wrong order.
+
+**Cost.** Up to 35 KB for a session on each shard, and one more query at its logon. A reject can make a journal entry, so a gateway has at most 16 on their way to a shard. A session's value may have 255 characters, not 96.
+
+**Test.** `FailedIdsTest`, and the engine's `SessionRecordsTest.theLatestPagesOfFailedIdsOutliveTheJournalAndStayOutOfTheRecord`.

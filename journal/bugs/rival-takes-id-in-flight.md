@@ -18,7 +18,7 @@ The amendment reached the other order.
 1. A name is dated by the gateway's monotonic clock. The primary takes the least that its own clock can have shown then, and looks up the position that it had sequenced by that moment (`PositionTimeline`).
    Earlier moments are [dated by stamps](chain-invalid-after-takeover.md).
 2. The first name of a cut list is sure if it leads where the chain's root does. Otherwise it has its usual limits.
-3. The two names must differ.
+3. The two names must differ, and the last must not have been a new order's.
 4. An unheard ID gets a stand-in, which later amendments with that ID wait for.
 5. The order is noted for its own client. Only that seed tests it.
 

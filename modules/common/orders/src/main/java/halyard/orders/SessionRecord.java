@@ -25,6 +25,9 @@ public record SessionRecord(
     /** The most records that one message may read or write. */
     public static final int MAX_IN_A_MESSAGE = 2048;
 
+    /** The same for {@link SessionValue.Slot#FAILED_IDS}. They are long to read, and are written when a shard is busiest. */
+    public static final int MAX_LOGS_IN_A_MESSAGE = 16;
+
     private static final int HAS_FORMER_NOTES = 1;
     private static final int NAMES_HOLDERS = 2;
     private static final int HAS_GUARD_DATE = 4;
@@ -98,9 +101,12 @@ public record SessionRecord(
     }
 
     public @Nullable Stored in(SessionValue.Slot slot) {
-        return values.stream()
-                .filter(stored -> stored.value.slot() == slot)
-                .findAny()
-                .orElse(null);
+        List<Stored> all = allIn(slot);
+        return all.isEmpty() ? null : all.get(all.size() - 1);
+    }
+
+    /** Oldest first. Earlier values come only in a checkpoint, or if a query gives the complement of the session's key. */
+    public List<Stored> allIn(SessionValue.Slot slot) {
+        return values.stream().filter(stored -> stored.value.slot() == slot).toList();
     }
 }

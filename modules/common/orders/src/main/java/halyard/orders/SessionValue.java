@@ -20,10 +20,14 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
         RANK,
         /** Its version becomes {@link SessionRecord#guardMicros}, and the value itself is not kept. */
-        GUARD_DATE
+        GUARD_DATE,
+        /** The IDs of FIX amendments that got no ack, from feature level 7. The latest {@link #MAX_KEPT} values are kept. */
+        FAILED_IDS
     }
 
-    private static final int MAX_TEXT_LENGTH =
+    public static final int MAX_KEPT = 128;
+
+    public static final int MAX_TEXT_LENGTH =
             255; // Release 0.3.0 reads 96, so gateways write more only from feature level 7.
     private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
     private static final Pattern START = Pattern.compile("[0-9a-z]{1,12}");

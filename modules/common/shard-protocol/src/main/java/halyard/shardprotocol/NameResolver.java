@@ -59,7 +59,8 @@ public final class NameResolver {
                 return isGoodEnough(likely, names, found == Resolution.UNUSED) ? likely : ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
-            boolean isSentAgain = isFirstSequenced && !name.id.equals(names.idAt(0));
+            boolean wasANewOrder = names.root.equals(name.id) && !names.beginsUnheard();
+            boolean isSentAgain = isFirstSequenced && !name.id.equals(names.idAt(0)) && !wasANewOrder;
             // A gateway ends a list short of its root once it has seen two orders.
             boolean isRoot = found == Resolution.UNUSED || names.root.isEmpty() || names.root.equals(name.id);
             boolean isSure = (isLast && (isAmendment ? isSentAgain : isRoot)) || (i == 0 && firstId.equals(names.root));

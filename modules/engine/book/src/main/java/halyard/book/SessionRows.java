@@ -59,6 +59,10 @@ public final class SessionRows {
         this.source = source;
     }
 
+    public SessionRows newInTheSamePages() {
+        return new SessionRows(source);
+    }
+
     public long get(int session, Column column) {
         long block = blockOf(session);
         if (block == 0) {

@@ -8,6 +8,7 @@ import halyard.orders.Action;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
+import halyard.orders.Site;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,25 @@ class SessionRecordsTest {
         assertThat(textsIn(restarted.connect(restarted.primary()).set(marks(300, "again"))))
                 .hasSize(300)
                 .containsOnly("kept");
+    }
+
+    @Test
+    void theLatestPagesOfFailedIdsOutliveTheJournalAndStayOutOfTheRecord() {
+        int session = SessionKey.of(1, 1);
+        List<SessionValue> pages = IntStream.rangeClosed(1, 200)
+                .mapToObj(
+                        version -> new SessionValue(session, SessionValue.Slot.FAILED_IDS, version, "page " + version))
+                .toList();
+        assertThat(textsIn(shard.connect(shard.primary()).set(pages))).containsOnly("page 200");
+        shard.trade(flow(1, 3000));
+        shard.restart(Site.WEST, disks.get(Site.WEST.ordinal()), ReplicaSettings.tiny());
+        shard.awaitAllServing();
+        shard.trade(flow(3001, 3100));
+
+        shard.assertSameState();
+        assertThat(shard.connect(Site.WEST).recordOf(~session).values())
+                .map(SessionRecord.Stored::value)
+                .isEqualTo(pages.subList(200 - SessionValue.MAX_KEPT, 200));
     }
 
     private static List<Action> flow(int first, int last) {

@@ -56,6 +56,7 @@ import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
 import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
@@ -356,6 +357,19 @@ public final class ShardLink implements LinkHandler {
                 .limit());
         shard.await(() -> answered);
         return records;
+    }
+
+    SessionRecord recordOf(int key) {
+        answered = false;
+        byte[] bytes =
+                EncodedLists.<Integer>encode(List.of(key), (each, to) -> to.writeVarLong(Integer.toUnsignedLong(each)));
+        send(frame -> new QuerySessionsEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(0)
+                .putSessions(bytes, 0, bytes.length)
+                .limit());
+        shard.await(() -> answered);
+        return records.get(0);
     }
 
     /** Tells the replica of this link's clock, and returns its reading. */

@@ -401,6 +401,19 @@ class LongChainTest {
     }
 
     @Test
+    void norDoesOneWhoseOrderAndReplaceBothLoseTheirIds() {
+        client.read(order("a"));
+        client.read(replace("b", "a"));
+        RequestNote cancel = client.read(cancel("b"));
+        venue.run(5);
+        sequence(replace("a", "other"));
+        sequence(replace("b", "other"));
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+    }
+
+    @Test
     void aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt() {
         RequestNote waiting = client.read(replace("waiting", "unheard"));
         Action taking = cancel("other");

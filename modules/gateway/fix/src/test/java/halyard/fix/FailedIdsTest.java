@@ -4,8 +4,8 @@ import static halyard.fix.RawClient.order;
 import static halyard.fix.TestVenue.ACME_KEY;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
+import static halyard.orders.Site.WEST;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import java.util.List;
 import java.util.TreeMap;
@@ -24,14 +24,48 @@ class FailedIdsTest extends SharedVenue {
     }
 
     @Test
-    void theMarkHasTheLatest() {
+    void theShardHasTheLatest() {
         cancelAfterAReset(3);
     }
 
     @Test
-    @KnownBug("fix-cancel-misses-after-failover")
     void aResetLosesNoneOfTheOthers() {
         cancelAfterAReset(40);
+    }
+
+    @Test
+    void norOneOfAnotherSessionsOrder() {
+        String symbol = venue().newSymbol();
+        try (var owner = venue().trader(WEST)) {
+            owner.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+        }
+        RawClient first = venue().trader(NORTH);
+        rejectReplaces(first, symbol, 3);
+        first.logOut();
+
+        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
+            again.ask(cancel(symbol)).has("150=4|20010=a");
+        }
+    }
+
+    @Test
+    void anIdThatHasFailedAgainNamesItsLaterOrderEvenAtItsFirstGateway() {
+        String symbol = venue().newSymbol();
+        RawClient first = venue().trader(NORTH);
+        first.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
+        first.ask(order("z", 1, symbol, "buy", "1", "5")).has("150=0");
+        rejectReplaces(first, symbol, 10);
+        first.logOut();
+
+        RawClient second = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session);
+        while (!isRejected(second, rejected.firstEntry().getValue().replace("41=a", "41=z"))) {
+            rejected.pollFirstEntry();
+        }
+        second.logOut();
+
+        try (var third = RawClient.loggedOn(venue().address(NORTH), ACME_KEY, first.session)) {
+            third.ask(cancel(symbol)).has("150=4|20010=z");
+        }
     }
 
     private void cancelAfterAReset(int rejects) {
@@ -44,9 +78,9 @@ class FailedIdsTest extends SharedVenue {
     }
 
     @Test
-    void theClientIsAskedForTheOthersAndGetsNoSecondAnswer() {
+    void theClientIsAskedForWhatTheShardHasNoRoomForAndGetsNoSecondAnswer() {
         String symbol = venue().newSymbol();
-        RawClient first = logOutAfterRejects(symbol, 40);
+        RawClient first = logOutAfterRejects(symbol, 700);
 
         try (var again = new RawClient(venue().address(SOUTH), first.session)) {
             again.number = first.number;
@@ -66,21 +100,33 @@ class FailedIdsTest extends SharedVenue {
     private RawClient logOutAfterRejects(String symbol, int count) {
         RawClient client = venue().trader(NORTH);
         client.ask(order("a", 1, symbol, "buy", "1", "5")).has("150=0");
-        venue().operator().change(List.of(new Setting.Rate(1, 1)));
-        while (rejected.size() < count) {
-            long number = client.number;
-            String replace = "35=G|11=r" + number + "|41=a|1=1|40=2|38=1|44=6|55=" + symbol;
-            client.send(replace);
-            if (client.next().get(20020).equals("RATE_LIMIT")) {
-                rejected.put(number, replace);
-            }
-        }
+        rejectReplaces(client, symbol, count);
         client.clock = () -> "20990101-00:00:00.000";
         client.logOut();
         return client;
     }
 
+    private void rejectReplaces(RawClient client, String symbol, int count) {
+        venue().operator().change(List.of(new Setting.Rate(1, 1)));
+        while (rejected.size() < count) {
+            long number = client.number;
+            String replace = "35=G|11=" + idOf(number) + "|41=a|1=1|40=2|38=1|44=6|55=" + symbol;
+            if (isRejected(client, replace)) {
+                rejected.put(number, replace);
+            }
+        }
+    }
+
+    private static boolean isRejected(RawClient client, String replace) {
+        client.send(replace);
+        return client.next().get(20020).equals("RATE_LIMIT");
+    }
+
+    private static String idOf(long number) {
+        return "r%035d".formatted(number);
+    }
+
     private String cancel(String symbol) {
-        return "35=F|11=c|1=1|41=r" + rejected.firstKey() + "|55=" + symbol;
+        return "35=F|11=c|1=1|41=" + idOf(rejected.firstKey()) + "|55=" + symbol;
     }
 }

@@ -338,14 +338,13 @@ class ResumeTest extends SharedVenue {
                 true,
                 1L << 52,
                 new Writer(1L << 52, Long.MAX_VALUE / 4, 2_000_000_000),
-                new Answered(1L << 40, 1L << 48),
-                List.of());
+                new Answered(1L << 40, 1L << 48));
 
         var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
         assertThat(Mark.parse("~1.2s.a.5"))
                 .as("as 0.1.0 stored it")
-                .isEqualTo(new Mark(100, 90, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE, List.of()));
+                .isEqualTo(new Mark(100, 90, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE));
     }
 
     @Test

@@ -129,7 +129,8 @@ public final class MatchedState {
     public byte[] recordsOf(List<Integer> keys) {
         return EncodedLists.encode(
                 keys.stream()
-                        .map(key -> sessions.of(key, position).atLevel(featureLevel))
+                        .map(key -> key < 0 ? sessions.withEarlierValues(~key, position) : sessions.of(key, position))
+                        .map(record -> record.atLevel(featureLevel))
                         .toList(),
                 SessionRecord::write);
     }

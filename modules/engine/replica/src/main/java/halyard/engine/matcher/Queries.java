@@ -9,6 +9,7 @@ import halyard.orders.ClientId;
 import halyard.orders.Definitions;
 import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
+import halyard.orders.MalformedDataException;
 import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
@@ -137,7 +138,11 @@ final class Queries {
     }
 
     void querySessions(long request, ByteReader keys) {
-        List<Integer> sessions = EncodedLists.readAll(keys, SessionRecord.MAX_IN_A_MESSAGE, ByteReader::readVarInt);
+        List<Integer> sessions =
+                EncodedLists.readAll(keys, SessionRecord.MAX_IN_A_MESSAGE, in -> (int) in.readVarLong());
+        if (sessions.stream().filter(key -> key < 0).count() > SessionRecord.MAX_LOGS_IN_A_MESSAGE) {
+            throw new MalformedDataException("a query asks for too many sessions' earlier values");
+        }
         if (parts.isServing()) {
             replies.sessions(request, parts.matcher().state().recordsOf(sessions));
         } else {

@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.CRC32C;
 import org.agrona.collections.IntObjConsumer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each session's {@link SessionRecord}, packed into the books' pages. A firm's session 0 also stands for the firm, as in a drop copy.
@@ -27,6 +27,8 @@ public final class SessionRecords {
     private final List<View> views = new ArrayList<>();
     private long stamp = 1;
     private long hash;
+    /** Null until it is needed, since it takes pages of its own. */
+    private @Nullable EarlierValues earlier;
 
     public SessionRecords(SessionRows rows) {
         this.rows = rows;
@@ -34,6 +36,16 @@ public final class SessionRecords {
     }
 
     public SessionRecord of(int session, long position) {
+        return of(session, position, List.of());
+    }
+
+    SessionRecord withEarlierValues(int session, long position) {
+        return of(session, position, earlier == null ? List.of() : earlier.of(session));
+    }
+
+    private SessionRecord of(int session, long position, List<SessionRecord.Stored> earlierValues) {
+        var values = new ArrayList<>(earlierValues);
+        values.addAll(valuesOf(session).values());
         // Those notes were the only actions that a session 0 ever had.
         boolean hasNotes = rows.get(firmOf(session), Column.REPORT_NUMBER) > 0;
         return new SessionRecord(
@@ -41,7 +53,7 @@ public final class SessionRecords {
                 rows.get(session, Column.REPORT_NUMBER),
                 rows.get(session, Column.REPORT_POSITION),
                 hasNotes,
-                List.copyOf(valuesOf(session).values()),
+                values,
                 rows.get(session, Column.GUARD_DATE),
                 false);
     }
@@ -72,7 +84,7 @@ public final class SessionRecords {
 
     /** Covers the values. It is 0 when there are none, as before format 6. */
     public long hash() {
-        return hash;
+        return hash + (earlier == null ? 0 : earlier.hash());
     }
 
     public void forEach(long position, IntObjConsumer<SessionRecord> reader) {
@@ -106,6 +118,10 @@ public final class SessionRecords {
         SessionRecord.Stored last = values.put(value.slot(), stored);
         encodedValues.set(session, EncodedLists.encode(values.values(), SessionRecord.Stored::write));
         hash += hashOf(stored) - (last == null ? 0 : hashOf(last));
+        if (last != null && value.slot() == SessionValue.Slot.FAILED_IDS) {
+            earlier = earlier == null ? new EarlierValues(rows) : earlier;
+            earlier.add(last);
+        }
         // The sequencer reads these.
         if (value.slot() == SessionValue.Slot.GENERATION) {
             rows.set(session, Column.PROGRAM_START, value.startMicros());
@@ -149,9 +165,7 @@ public final class SessionRecords {
     }
 
     private static long hashOf(SessionRecord.Stored stored) {
-        var checksum = new CRC32C();
-        checksum.update(EncodedLists.encode(List.of(stored), SessionRecord.Stored::write));
-        return checksum.getValue();
+        return EarlierValues.checksumOf(EncodedLists.encode(List.of(stored), SessionRecord.Stored::write));
     }
 
     /** Delivers each record once, as it was when the view was opened: in its turn, or else just before it changes. */
@@ -171,6 +185,7 @@ public final class SessionRecords {
         public boolean advance(int budget) {
             for (int i = 0; i < budget && next != SessionRows.END; i++, next = rows.after(next)) {
                 deliver(next);
+                i += earlier == null ? 0 : earlier.of(next).size();
             }
             if (next == SessionRows.END) {
                 views.remove(this);
@@ -181,7 +196,7 @@ public final class SessionRecords {
         private void deliver(int session) {
             long changed = rows.get(session, Column.STAMP);
             if (session >= next && changed != 0 && changed < ownStamp) {
-                reader.accept(session, of(session, position));
+                reader.accept(session, withEarlierValues(session, position));
             }
         }
     }

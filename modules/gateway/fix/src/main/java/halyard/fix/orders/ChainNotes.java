@@ -46,15 +46,17 @@ final class ChainNotes {
         Action action = request.action;
         var own = new SpelledId(
                 action.account, context.instrument(action.instrument).symbol(), action.clientId);
-        if (request.isAction()) {
-            failedIds.onIdUsed(own);
-        }
         ClientId named = action.hasRef() ? action.refId : request.namedId;
         ClientId firstId = named == null ? null : reportedFirstId(own, named);
         if (!request.isQuestion()) {
-            return notebook.note(core, own, named, firstId);
+            RequestNote note = notebook.note(core, own, named, firstId);
+            failedIds.onIdUsed(own, request.number, note);
+            return note;
         }
         if (request.flaw != null && !own.id().isEmpty()) {
+            if (request.isAction()) {
+                failedIds.onIdUsed(own, request.number, null);
+            }
             if (named != null && !named.isEmpty()) {
                 return notebook.noteForItself(core, own, named, firstId);
             }
@@ -69,7 +71,7 @@ final class ChainNotes {
         if (own == null) {
             return;
         }
-        failedIds.onIdUsed(own);
+        failedIds.onIdUsed(own, 0, null);
         ClientId named = Echo.amends(MsgType.of(message)) ? RequestReader.idOrEmpty(message, Tag.ORIG_CL_ORD_ID) : null;
         if (named == null || named.isEmpty()) {
             notebook.onIdTaken(core, own);
@@ -87,7 +89,7 @@ final class ChainNotes {
                 && !request.isQuestion()
                 && request.misfit == null
                 && note.hasFailed(context.server().loop.recentNanoTime())) {
-            failedIds.onFailed(note.own, request.action.instrument, request.number, note);
+            failedIds.onFailed(note, request.action.instrument, request.number);
         }
     }
 

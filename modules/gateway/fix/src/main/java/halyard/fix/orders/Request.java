@@ -54,6 +54,9 @@ public final class Request {
     /** The ID that it names has been sought among the {@link halyard.fix.reports.EarlierIds}. */
     boolean wasSought;
 
+    /** It was noted before its shard's {@link halyard.fix.resume.FailedIds} were known. */
+    boolean wasNotedEarly;
+
     boolean resubmission;
     long arrivedNs;
     final Deadline deadline;

@@ -93,6 +93,7 @@ public final class Requests {
 
     void add(Request request, long arrivedNs) {
         request.note = request.massCancel == null && request.body == null ? notes.note(request) : null;
+        request.wasNotedEarly = request.note != null && !marks.failedIds.areKnown(request.action.instrument);
         if (request.flaw != null) {
             onInvalid.accept(request);
             return;
@@ -351,6 +352,11 @@ public final class Requests {
             // Only the primary can end these waits, and it answers lookups under overload too.
             request.failure =
                     Objects.requireNonNullElse(request.failure, context.core().absenceCause(index));
+        } else if (request.wasNotedEarly
+                && request.namedId != null
+                && !isFromBeforeLogon(request)
+                && marks.failedIds.include(request.action, request.namedId)) {
+            request.failure = RejectCause.NO_PRIMARY; // Its resend will be bound to the order.
         } else if (meant != null && premature) {
             request.failure = context.core().absenceCause(context.shardOf(meant.action.instrument));
         }

@@ -6,43 +6,57 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The ID of an amendment that got no ack, with the first ID of its order, as a {@link Mark} stores them. */
-public record FailedId(int account, int instrument, ClientId id, ClientId firstId) {
+/**
+ * The ID of an amendment that got no ack, as a {@link FailedIdLog} stores it.
+ *
+ * @param firstId of its order. It is empty if the ID no longer stands for what an earlier entry says.
+ */
+record FailedId(int account, int instrument, ClientId id, ClientId firstId) {
     private static final int RADIX = Character.MAX_RADIX;
-    /** An ID may have any character, so the two follow their lengths, less one. */
-    private static final Pattern HEAD = Pattern.compile(" ([0-9a-z]{1,6})\\.([0-9a-z]{1,6})\\.([0-9a-z])([0-9a-z])");
+
+    /** An ID may have any character, so it follows its length. */
+    private static final Pattern HEAD = Pattern.compile(" ([0-9a-z]{1,6})\\.([0-9a-z]{1,6})\\.([1-9][0-9]?):");
+
+    private static final Pattern LENGTH = Pattern.compile("([0-9]{1,2}):");
 
     static List<FailedId> parseAll(String text) {
         var all = new ArrayList<FailedId>();
         Matcher head = HEAD.matcher(text);
+        Matcher length = LENGTH.matcher(text);
         while (head.lookingAt()) {
-            int middle = head.end() + number(head, 3) + 1;
-            int end = middle + number(head, 4) + 1;
+            int middle = head.end() + Integer.parseInt(head.group(3));
+            if (middle > text.length() || !length.region(middle, text.length()).lookingAt()) {
+                break;
+            }
+            int end = length.end() + Integer.parseInt(length.group(1));
             if (end > text.length()) {
                 break;
             }
             all.add(new FailedId(
-                    number(head, 1),
-                    number(head, 2),
+                    (int) Long.parseLong(head.group(1), RADIX),
+                    (int) Long.parseLong(head.group(2), RADIX),
                     ClientId.of(text.substring(head.end(), middle)),
-                    ClientId.of(text.substring(middle, end))));
+                    end == length.end() ? new ClientId() : ClientId.of(text.substring(length.end(), end))));
             head.region(end, text.length());
         }
         return all;
     }
 
+    /** How the text of every entry for that ID begins. */
+    static String key(int account, int instrument, ClientId id) {
+        return " " + Integer.toString(account, RADIX) + "." + Integer.toString(instrument, RADIX) + "." + counted(id);
+    }
+
+    String key() {
+        return key(account, instrument, id);
+    }
+
     String text() {
-        String own = id.toString();
-        String first = firstId.toString();
-        return " " + digits(account) + "." + digits(instrument) + "." + digits(own.length() - 1)
-                + digits(first.length() - 1) + own + first;
+        return key() + counted(firstId);
     }
 
-    private static String digits(int number) {
-        return Integer.toString(number, RADIX);
-    }
-
-    private static int number(Matcher head, int group) {
-        return (int) Long.parseLong(head.group(group), RADIX);
+    private static String counted(ClientId id) {
+        String text = id.isEmpty() ? "" : id.toString();
+        return text.length() + ":" + text;
     }
 }

@@ -1,138 +1,96 @@
 package halyard.fix.resume;
 
-import halyard.fix.reports.Order;
-import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.names.Notebook;
 import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.names.SpelledId;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.venue.Instrument;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes a session's failed amendments on to its next gateway, since a cancel may name an order by one. Each shard's mark
- * stores the latest few. The next gateway reads the others from the client's resent messages.
+ * Passes a session's failed amendments on to its next gateway, since a cancel may name an order by one. Each shard has a
+ * {@link FailedIdLog}. The next gateway reads what those lack from the client's resent messages.
  */
 public final class FailedIds {
     /** How many answered messages a client may be asked for again. Its new requests wait behind them. */
     public static final int MAX_REREAD = 1000;
 
-    /** What a mark's own fields leave of its text. */
-    private static final int MAX_STORED_LENGTH = 159;
-
-    private static final int MAX_FAILURES = 128;
-
-    /** {@code orderName} gives an ID of its order, once that is known. */
-    private record Failure(SpelledId own, int instrument, long number, Supplier<@Nullable ClientId> orderName) {}
-
     private final SessionContext context;
-    private final Orders orders;
-    private final Map<SpelledId, Failure> failures = new LinkedHashMap<>();
+    private final List<FailedIdLog> logs;
 
-    // The MsgSeqNums of the failures that no mark has room for lie between these.
+    // The MsgSeqNums of the failures that no log has room for lie between these.
     private long firstUnstored = Long.MAX_VALUE;
     private long lastUnstored = Long.MIN_VALUE;
 
-    FailedIds(SessionContext context, Orders orders) {
+    FailedIds(SessionContext context) {
         this.context = context;
-        this.orders = orders;
+        logs = IntStream.range(0, context.shardCount())
+                .mapToObj(shard -> new FailedIdLog(context, shard, this))
+                .toList();
     }
 
-    public void onFailed(SpelledId own, int instrument, long number, RequestNote note) {
-        add(new Failure(
-                own,
-                instrument,
-                number,
-                () -> note.sequencedName(context.server().loop.nanoTime())));
+    public void onFailed(RequestNote note, int instrument, long number) {
+        logOf(context.shardOf(instrument)).add(note.own, instrument, number, note);
     }
 
-    /** A later request has the ID, and decides what it means. */
-    public void onIdUsed(SpelledId own) {
-        if (!failures.isEmpty()) {
-            failures.remove(own);
-        }
-    }
-
-    void inherit(Mark mark) {
-        Notebook notebook = context.server()
-                .sharedCaches
-                .notes
-                .notebookOf(context.login().firm().id());
-        for (FailedId stored : mark.failedIds()) {
-            Instrument instrument = context.core().instruments().byId(stored.instrument());
-            if (instrument != null) {
-                var own = new SpelledId(stored.account(), instrument.symbol(), stored.id());
-                notebook.noteFromElsewhere(context.core(), own, stored.firstId());
-                add(new Failure(own, stored.instrument(), context.logon().number(), stored::firstId));
+    /** A later request has the ID, and decides what it means. It has no note if it was unreadable. */
+    public void onIdUsed(SpelledId own, long number, @Nullable RequestNote note) {
+        Instrument instrument = context.core().instruments().bySymbol(own.symbol());
+        if (instrument != null) {
+            FailedIdLog log = logOf(context.shardOf(instrument.id()));
+            if (log.has(own, instrument.id())) {
+                log.add(own, instrument.id(), number, note);
             }
         }
     }
 
-    /** The last connection had no room for failures among these messages. */
+    /** A Logon is answered without a shard that is late. */
+    public boolean areKnown(int instrument) {
+        return logOf(context.shardOf(instrument)).isRead();
+    }
+
+    public boolean include(Action scope, ClientId id) {
+        return logOf(context.shardOf(scope.instrument)).hasStored(scope.account, scope.instrument, id);
+    }
+
+    FailedIdLog logOf(int shard) {
+        return logs.get(shard);
+    }
+
+    void advance() {
+        logs.forEach(FailedIdLog::write);
+    }
+
+    boolean hasWork() {
+        return logs.stream().anyMatch(FailedIdLog::hasWork);
+    }
+
+    boolean areSettled() {
+        return logs.stream().allMatch(FailedIdLog::isSettled);
+    }
+
+    void onFullDisk() {
+        logs.forEach(FailedIdLog::onFullDisk);
+    }
+
+    /** There was no room for failures among these messages. */
     void onUnstored(long first, long last) {
         firstUnstored = Math.min(firstUnstored, first);
         lastUnstored = Math.max(lastUnstored, last);
     }
 
-    /** The latest that fit a mark, of those whose orders are open. Oldest first. */
-    List<FailedId> toStore(int shard) {
-        if (failures.isEmpty()) {
-            return List.of();
-        }
-        var latestFirst = new ArrayList<>(failures.values());
-        latestFirst.removeIf(failure -> context.shardOf(failure.instrument) != shard);
-        Collections.reverse(latestFirst);
-        var stored = new ArrayList<FailedId>();
-        int room = MAX_STORED_LENGTH;
-        for (Failure failure : latestFirst) {
-            ClientId firstId = firstIdOfOpenOrder(failure);
-            if (firstId == null) {
-                continue;
-            }
-            var id = new FailedId(failure.own.account(), failure.instrument, failure.own.id(), firstId);
-            room -= id.text().length();
-            if (room >= 0) {
-                stored.add(0, id);
-            } else {
-                leaveToClient(failure);
-            }
-        }
-        return stored;
-    }
-
     /** The first message that the next gateway is to ask for. */
     long firstWanted(long firstUnanswered) {
-        long earliest = firstUnanswered - MAX_REREAD;
+        long earliest = Math.max(1, firstUnanswered - MAX_REREAD);
         if (lastUnstored < earliest) {
             firstUnstored = Long.MAX_VALUE;
         }
-        return Math.min(firstUnanswered, Math.max(earliest, firstUnstored));
-    }
-
-    private void add(Failure failure) {
-        failures.put(failure.own, failure);
-        if (failures.size() > MAX_FAILURES) {
-            leaveToClient(failures.values().iterator().next());
-        }
-    }
-
-    private void leaveToClient(Failure failure) {
-        failures.remove(failure.own);
-        onUnstored(failure.number, failure.number);
-    }
-
-    private @Nullable ClientId firstIdOfOpenOrder(Failure failure) {
-        ClientId name = failure.orderName.get();
-        Order order = name == null
-                ? null
-                : orders.anyNamed(context.server().sharedCaches.name(failure.own.account(), failure.instrument, name));
-        return order != null && orders.open(order.name) != null ? order.name.id : null;
+        return logs.stream()
+                .flatMapToLong(FailedIdLog::waitingNumbers)
+                .filter(number -> number >= earliest)
+                .reduce(Math.min(firstUnanswered, Math.max(earliest, firstUnstored)), Math::min);
     }
 }

@@ -1,8 +1,6 @@
 package halyard.fix.resume;
 
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
- * @param writer like {@code answered} and {@code failedIds}, it is stored from feature level 7 on
+ * @param writer like {@code answered}, it is stored from feature level 7 on
  */
 public record Mark(
         long position,
@@ -25,8 +23,7 @@ public record Mark(
         boolean changeUntold,
         long replays,
         Writer writer,
-        Answered answered,
-        List<FailedId> failedIds) {
+        Answered answered) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -41,12 +38,11 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE, List.of());
+        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
     }
 
     /** Null for a text that this release can't read. */
-    public static @Nullable Mark parse(String whole) {
-        String text = whole.split(" ", 2)[0];
+    public static @Nullable Mark parse(String text) {
         if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,10}")) {
             return null;
         }
@@ -65,13 +61,11 @@ public record Mark(
                 numbers.length > 6
                         ? new Writer(numbers[5], numbers[6], numbers.length > 9 ? numbers[9] : 0)
                         : Writer.UNKNOWN,
-                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE,
-                FailedId.parseAll(whole.substring(text.length())));
+                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
     }
 
     Mark withCeiling(long number) {
-        return new Mark(
-                position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered, failedIds);
+        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered);
     }
 
     /** It then confirms no more than {@code earlier} did. */
@@ -84,8 +78,7 @@ public record Mark(
                 changeUntold || earlier.changeUntold || hasHistoryChanged,
                 replays,
                 writer,
-                earlier.answered,
-                hasHistoryChanged ? List.of() : failedIds);
+                earlier.answered);
     }
 
     Mark withoutReceipt() {
@@ -98,20 +91,18 @@ public record Mark(
                 changeUntold,
                 replays,
                 new Writer(writer.logonMicros(), first, 0),
-                answered,
-                failedIds);
+                answered);
     }
 
     public String text() {
         return String.join(
-                        ".",
-                        textOfLevel6(),
-                        Long.toString(writer.logonMicros(), RADIX),
-                        Long.toString(writer.firstPosition(), RADIX),
-                        Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
-                        Long.toString(answered.beforeMillis(), RADIX),
-                        Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX))
-                + failedIds.stream().map(FailedId::text).collect(Collectors.joining());
+                ".",
+                textOfLevel6(),
+                Long.toString(writer.logonMicros(), RADIX),
+                Long.toString(writer.firstPosition(), RADIX),
+                Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
+                Long.toString(answered.beforeMillis(), RADIX),
+                Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX));
     }
 
     /** Release 0.3.0 reads no more than this. */

@@ -25,7 +25,7 @@ public final class Marks {
     private static final long MAX_HEADROOM = 1 << 22;
     private static final long PERIOD_NS = 1_000_000_000;
     /** A firm's marks are then rationed, and its next logon needs one. */
-    private static final long FULL_DISK_PERIOD_NS = 30 * PERIOD_NS;
+    static final long FULL_DISK_PERIOD_NS = 30 * PERIOD_NS;
     /** A shard that is this much slower than another doesn't hold up the logon. */
     private static final long SEARCH_LIMIT_NS = 1_000_000_000;
 
@@ -60,7 +60,7 @@ public final class Marks {
     public Marks(SessionContext context, Session session, Orders orders) {
         this.session = session;
         this.context = context;
-        failedIds = new FailedIds(context, orders);
+        failedIds = new FailedIds(context);
         shards = IntStream.range(0, context.shardCount())
                 .mapToObj(shard -> new ShardCursor(context, session, orders, failedIds, shard))
                 .toList();
@@ -84,6 +84,7 @@ public final class Marks {
 
     public void onFullDisk() {
         periodNs = FULL_DISK_PERIOD_NS;
+        failedIds.onFullDisk();
     }
 
     public void advance(boolean loggedOn) {
@@ -92,6 +93,7 @@ public final class Marks {
                 shards.get(i).advance(loggedOn);
             }
         }
+        failedIds.advance();
         if (origin == null && isSearchOver()) {
             begin();
             context.stir().run();
@@ -99,7 +101,7 @@ public final class Marks {
     }
 
     public boolean hasWork() {
-        return shards.stream().anyMatch(ShardCursor::hasWork);
+        return shards.stream().anyMatch(ShardCursor::hasWork) || failedIds.hasWork();
     }
 
     /** Whether every shard's last mark is known or, when it is late, any one's. It needs a generation too. */
@@ -130,7 +132,7 @@ public final class Marks {
     }
 
     public boolean areSettled() {
-        return !awaitsReceipt && shards.stream().allMatch(ShardCursor::isSettled);
+        return !awaitsReceipt && failedIds.areSettled() && shards.stream().allMatch(ShardCursor::isSettled);
     }
 
     /** The first of the client's messages whose answer an earlier connection may have lost. */
@@ -193,12 +195,8 @@ public final class Marks {
             return;
         }
         if (!awaitsReceipt && !areSettled()) {
-            // What one shard has no room for holds back the marks of all.
-            List<List<FailedId>> failed = IntStream.range(0, shards.size())
-                    .mapToObj(failedIds::toStore)
-                    .toList();
             for (int i = 0; i < shards.size(); i++) {
-                awaitsReceipt |= shards.get(i).prepareMark(firstWithoutAnswer, failed.get(i));
+                awaitsReceipt |= shards.get(i).prepareMark(firstWithoutAnswer);
             }
         }
         if (awaitsReceipt) {

@@ -8,7 +8,6 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.KnownCuts;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
-import java.util.List;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -156,11 +155,15 @@ public final class ShardCursor {
         if (!store.isReady()) {
             return;
         }
+        failedIds.logOf(shard).onRecord(store.record());
         Mark found = atLogon();
         if (found == null) {
             last = store.latest();
             searched = true;
-            if (origin != null && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
+            boolean knowsFailedIds = failedIds.logOf(shard).read(store.record());
+            if (knowsFailedIds
+                    && origin != null
+                    && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
                 writeAgain(origin);
             }
         } else if (!started && loggedOn) {
@@ -246,7 +249,7 @@ public final class ShardCursor {
     }
 
     /** Notes the mark that a receipt for all that has been sent would earn. Returns whether there is one. */
-    boolean prepareMark(long firstUnanswered, List<FailedId> failed) {
+    boolean prepareMark(long firstUnanswered) {
         long position = Math.min(session.reportPosition(shard), owed.isEmpty() ? Long.MAX_VALUE : owed.element() - 1);
         if (!needsMark() || position < askedUpTo) {
             return false;
@@ -265,8 +268,7 @@ public final class ShardCursor {
                         atLogon.writer().logonMicros(),
                         confirmedAtLogon,
                         context.sender().nextNumber()),
-                new Answered(firstUnanswered, 0),
-                failed);
+                new Answered(firstUnanswered, 0));
         askedUpTo = position;
         answered = false;
         return true;
@@ -283,8 +285,7 @@ public final class ShardCursor {
                     false,
                     asked.replays(),
                     asked.writer(),
-                    new Answered(asked.answered().beforeNumber(), sentMillis),
-                    asked.failedIds());
+                    new Answered(asked.answered().beforeNumber(), sentMillis));
             owesWithdrawal = false;
             unwritten = true;
         }
@@ -379,10 +380,8 @@ public final class ShardCursor {
                 changed,
                 replaysAll ? from.replays() : mark.replays(),
                 writer,
-                from.answered(),
-                changed ? List.of() : mark.failedIds());
+                from.answered());
         storesAnswered = store.record().namesHolders();
-        failedIds.inherit(atLogon);
         if (mark.answered().equals(from.answered())
                 && mark.firstUnanswered() < mark.answered().beforeNumber()) {
             failedIds.onUnstored(mark.firstUnanswered(), mark.answered().beforeNumber() - 1);

@@ -54,9 +54,15 @@ public final class Notebook {
         return write(core, ofFirm, note);
     }
 
-    /** Notes an amendment that failed at another gateway, unless this port has a note of its ID. */
-    public void noteFromElsewhere(GatewayCore core, SpelledId own, ClientId firstId) {
-        if (ofFirm.get(own) == null) {
+    /** Notes a failed request that was stored at a position, unless this port has a later one. A new order has no {@code firstId}. */
+    public void noteFromElsewhere(GatewayCore core, SpelledId own, @Nullable ClientId firstId, long position) {
+        RequestNote here = ofFirm.get(own);
+        boolean isNews = here == null
+                ? firstId != null
+                : here.camePosition < position
+                        && here.hasFailed(nowNs(core))
+                        && !here.beganWith(firstId == null ? own.id() : firstId);
+        if (isNews) {
             note(core, own, firstId, firstId).onUnsent(core);
         }
     }

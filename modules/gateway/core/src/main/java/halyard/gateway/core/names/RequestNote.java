@@ -67,6 +67,7 @@ public final class RequestNote {
     private boolean isReuse;
 
     private State state = State.UNANSWERED;
+    private @Nullable ClientId ackedFirstId;
     /** How many requests that are bound to it would suffer if its ID were sequenced for another order. */
     private int holders;
 
@@ -126,14 +127,17 @@ public final class RequestNote {
         return named != null;
     }
 
-    /** A sequenced ID of the order that it names, or null while that order is in any doubt. */
-    public @Nullable ClientId sequencedName(long nowNs) {
+    /** The first ID of the order that it names, or null while that order is in any doubt. */
+    public @Nullable ClientId firstId(long nowNs) {
         RequestNote note = this;
         for (int links = 0; note != null && links < MAX_LINKS_FOLLOWED; links++) {
             if (note.checkedFirstId != null) {
                 return note.via == null || note.checkedFirstId.equals(root) ? note.checkedFirstId : null;
             }
-            if (note.namesFirstId || (note.via != null && note.via.isAcked(nowNs))) {
+            if (note.via != null && note.via.isAcked(nowNs)) {
+                return note.via.ackedFirstId;
+            }
+            if (note.namesFirstId || (note.via != null && !note.via.isAmendment())) {
                 return note.named;
             }
             note = note.meantTheNote() ? note.via : null;
@@ -237,6 +241,7 @@ public final class RequestNote {
             boolean mayHaveMadeIt = isOriginal && (isOfAmendment || !note.isAmendment());
             if (note.state == State.UNANSWERED && (mayHaveMadeIt || note.root.equals(firstId))) {
                 note.state = State.ACKED;
+                note.ackedFirstId = firstId;
                 note.unlink();
             }
         }
@@ -342,6 +347,7 @@ public final class RequestNote {
         while (earlier != null && !earlier.isBusy(nowNs)) {
             if (earlier.state == State.ACKED) {
                 state = State.ACKED; // It came as a duplicate.
+                ackedFirstId = earlier.ackedFirstId;
                 drop();
             } else {
                 earlier = earlier.earlier;
@@ -357,7 +363,7 @@ public final class RequestNote {
         return state == State.UNANSWERED && nowNs - cameNs < ANSWERED_NS;
     }
 
-    private boolean isAcked(long nowNs) {
+    public boolean isAcked(long nowNs) {
         passIdleEarlier(nowNs);
         return state == State.ACKED;
     }

@@ -256,7 +256,8 @@ public final class ReplicaRequests extends LinkRequests {
     }
 
     public void querySessions(long request, List<Integer> sessions) {
-        byte[] bytes = EncodedLists.<Integer>encode(sessions, (session, to) -> to.writeVarLong(session));
+        byte[] bytes = EncodedLists.<Integer>encode(
+                sessions, (session, to) -> to.writeVarLong(Integer.toUnsignedLong(session)));
         commit(new QuerySessionsEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .request(request)
