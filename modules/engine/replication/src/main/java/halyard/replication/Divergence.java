@@ -113,7 +113,7 @@ final class Divergence {
     private String lackOfJudge(Peer witness) {
         Peer third = peers[peers[0] == witness ? 1 : 0];
         if (self.isTwinOf(third) || witness.isTwinOf(third)) {
-            return third + " and " + (self.isTwinOf(third) ? self.site : witness.site)
+            return third.site + " and " + (self.isTwinOf(third) ? self.site : witness.site)
                     + " count as one, since one copied the other; find out which side is wrong before emptying any";
         }
         return "the third is away or too far behind to judge; bring that back, and then restart this replica";
