@@ -42,5 +42,5 @@ Each run had 13 steps, 2 shards and 40,000 actions a second with no warm-up. The
 | 2 | 334 ms; 212 and 226 ms at the two power cuts, and 16 ms at the raise | passed |
 | 3 | 7,486 ms while South was emptied, and at most 531 ms elsewhere | Promise 5 broke: 40,090 late answers, from just before that step. The others held. |
 
-In the third, both shards kept a primary through the gap, and engines and gateways of both builds took 0.7 to 1.7 s over single turns. So starvation is the likely cause, but that is not shown.
+In the third, both shards kept a primary through the gap, and engines and gateways of both builds took 0.7 to 1.7 s over single turns. So starvation is the likely cause, but that is [not shown](bugs/acks-stop-in-rolling-upgrade.md).
 All three runs ended with equal histories. A run before them stuck because the made-up release refused its own new message.

@@ -33,6 +33,7 @@ Every 10 ms of a long turn, the thread repeats the statuses that are overdue, to
 Lookups now have flow control. The same load then caused no takeover and no handover.
 
 A thread that gets no core for a whole takeover timeout is still replaced. Its peers can't tell that from a frozen process.
+Twelve nodes on two cores, at 10,000 actions a second, still had five such elections in 12 minutes. In one, a single group of attempts seems to have taken 0.7 s; the others were not traced. Heartbeats from a thread of their own were not tried.
 And a primary whose matcher is four timeouts behind still hands over to a peer that keeps up. That happened once, on a cold and starved cluster with the timeout of a large one, and stopped acks for 225 ms.
 
 ## Cost

@@ -13,6 +13,7 @@
 
 No gateway can see a cancel before it has read the bytes ahead of it, and most of those may be in the client's own buffer. Reading ahead would gain only what a reject costs beyond a read, so that wait is bounded instead:
 the orders ahead are shed after 120 ms, and [the connection is closed](known-25-pipelined-answers-over-2s.md) after 1.5 s. A pipeline of nothing but cancels, reduces or queries is read to its end, however long that takes, since closing it would drop cancels.
+The test's cancel has not even left its client when the orders ahead are answered, so no change to a gateway can pass it. A library could keep a second connection for cancels; that was not tried.
 A cancel on another connection waits for one turn of the gateway, as any request does, and then passes the queue.
 
 **Cost.** After a takeover, a text port with such a cancel sends its first orders a round trip later.
