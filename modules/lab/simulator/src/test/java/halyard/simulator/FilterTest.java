@@ -50,6 +50,7 @@ final class FilterTest {
         quiet.logOn(2, new Onlooker());
         var feed = new Onlooker();
         whole.logOn(0, feed).subscribe(1, new int[0], List.of(), false);
+        feed.awaitSubscribed(world);
 
         sell(busy.logOn(1, new Onlooker()), "s", 1, 2000);
 

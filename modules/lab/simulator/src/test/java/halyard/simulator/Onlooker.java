@@ -1,6 +1,9 @@
 package halyard.simulator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import halyard.events.EventReader;
+import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
@@ -25,6 +28,13 @@ final class Onlooker implements Client {
 
     int backlog;
     LongConsumer whenSubscribed = request -> {};
+
+    /** For a feed from now, which has started by its answer. */
+    void awaitSubscribed(FakeWorld world) {
+        var answered = new ArrayList<Long>();
+        whenSubscribed = answered::add;
+        assertThat(world.runUntil(() -> !answered.isEmpty(), 200_000_000)).isTrue();
+    }
 
     @Override
     public int backlog() {

@@ -113,6 +113,7 @@ final class UplinkTest {
         submit(trader);
         world.runFor(6 * MS);
         idle.subscribe(1, new int[] {1}, List.of(), false);
+        feed.awaitSubscribed(world);
         trade(trader, 100);
 
         assertThat(feed.heard).containsSequence(updates(3002, 3101));
