@@ -10,5 +10,6 @@
 Past the disk's rate, the firms that use it most are shed, and an alert warns beforehand.
 
 **What remains.** Random IDs are [bound by the disk](../../docs/sizing.md#random-ids), and no memory can change that for good.
+[Flow control for lookups](resubmissions-bury-the-venue.md) didn't cure it: on eight cores, the finder's script still had 76% rejected, and cancels took 15 s at p99, retries included. That wait was not traced.
 
 **Tests.** `AgedIndexTest` and `AgedShardTest`.
