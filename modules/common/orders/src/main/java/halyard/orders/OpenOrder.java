@@ -6,6 +6,9 @@ public final class OpenOrder {
 
     public static final long UNDESCRIBED = -1;
 
+    /** In a query, in place of an order ID: any open side that a quote has set, or kept from an earlier one. */
+    public static final long ANY_SIDE = Long.MAX_VALUE;
+
     public int instrument;
     public int account;
     public int session;

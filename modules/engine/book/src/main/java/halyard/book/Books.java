@@ -393,6 +393,11 @@ public final class Books {
                 && read(resting.index().findOrderOrQuote(account, instrument, id, orderId), out);
     }
 
+    /** The same for one side of an account's quote. */
+    public boolean findQuote(int account, int instrument, Side side, OpenOrder out) {
+        return openOrderCount(instrument) > 0 && read(resting.index().findQuote(account, instrument, side), out);
+    }
+
     private boolean read(int order, OpenOrder out) {
         if (order == Slab.NONE) {
             return false;

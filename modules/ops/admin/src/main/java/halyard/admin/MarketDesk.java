@@ -7,6 +7,7 @@ import halyard.orders.ClientId;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
+import halyard.orders.Side;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,19 @@ public record MarketDesk(VenueOperator operator) {
     public boolean cancel(int instrument, int account, ClientId name) {
         ShardHistory history = historyOf(instrument);
         ClientId id = history.shard().ask(link -> link.firstIdOf(account, instrument, name));
-        var cancel = new MarketControl.Cancel(instrument, account, id, 0);
+        boolean wasOpen = cancel(new MarketControl.Cancel(instrument, account, id, 0), history);
+        // A side that a quote has kept goes by an earlier quote's ID.
+        for (int sides = 0; sides < Side.values().length; sides++) {
+            wasOpen |= history.shard()
+                    .ask(link -> link.openSideOf(account, instrument, id))
+                    .map(side ->
+                            cancel(new MarketControl.Cancel(instrument, account, side.clientId, side.orderId), history))
+                    .orElse(false);
+        }
+        return wasOpen;
+    }
+
+    private boolean cancel(MarketControl.Cancel cancel, ShardHistory history) {
         long before = history.end();
         operator.journal(List.of(cancel, cancel));
         return history.find(
@@ -27,9 +40,9 @@ public record MarketDesk(VenueOperator operator) {
                         history.end(),
                         event -> event.kind == EventKind.ACTION
                                         && event.cancelCause == CancelCause.OPERATOR
-                                        && event.action.instrument == instrument
-                                        && event.action.account == account
-                                        && event.action.refId.equals(id)
+                                        && event.action.instrument == cancel.instrument()
+                                        && event.action.account == cancel.account()
+                                        && event.action.refId.equals(cancel.id())
                                 ? cancel
                                 : null)
                 .isPresent();

@@ -10,6 +10,8 @@ import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
 import halyard.orders.MarketStatus;
+import halyard.orders.OpenOrder;
+import halyard.orders.OrderStatus;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.Site;
@@ -31,6 +33,7 @@ import halyard.shardprotocol.sbe.LevelsDecoder;
 import halyard.shardprotocol.sbe.MarketsDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
+import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.OverrideStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
@@ -60,6 +63,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
@@ -350,21 +354,9 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** The ID of the new that an amendment's ID stands for. Any other ID stands for itself. */
     ClientId firstIdOf(int account, int instrument, ClientId id) throws IOException {
-        awaitFresh();
         var names = new NameList();
         names.add(id);
-        var question = new ExpandableArrayBuffer();
-        ByteWriter writer = new ByteWriter().wrap(question, 0);
-        id.write(writer);
-        writer.writeVarLong(0); // No side of a quote.
-        names.write(writer);
-        send(new QueryOrderEncoder()
-                .wrapAndApplyHeader(out, 0, header)
-                .request(0)
-                .account(account)
-                .instrument(instrument)
-                .putClientId(question, 0, writer.offset())
-                .encodedLength());
+        queryOrder(account, instrument, id, 0, names::write);
         var answer = new UnsafeBuffer();
         new FirstIdDecoder()
                 .wrapAndApplyHeader(receive(FirstIdDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
@@ -374,6 +366,39 @@ public final class ReplicaLink implements AutoCloseable {
             first.read(new ByteReader().wrap(answer, 0, answer.capacity()));
         }
         return first;
+    }
+
+    /** See {@link OpenOrder#ANY_SIDE}. */
+    Optional<OpenOrder> openSideOf(int account, int instrument, ClientId quote) throws IOException {
+        queryOrder(account, instrument, quote, OpenOrder.ANY_SIDE, writer -> {});
+        var state = new OrderStateDecoder()
+                .wrapAndApplyHeader(
+                        receive(OrderStateDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder());
+        if (state.state() != OrderStatus.OPEN.ordinal()) {
+            return Optional.empty();
+        }
+        var answer = new UnsafeBuffer();
+        state.wrapOpenOrder(answer);
+        var side = new OpenOrder();
+        side.read(new ByteReader().wrap(answer, 0, answer.capacity()));
+        return Optional.of(side);
+    }
+
+    private void queryOrder(int account, int instrument, ClientId id, long orderId, Consumer<ByteWriter> rest)
+            throws IOException {
+        awaitFresh();
+        var question = new ExpandableArrayBuffer();
+        ByteWriter writer = new ByteWriter().wrap(question, 0);
+        id.write(writer);
+        writer.writeVarLong(orderId);
+        rest.accept(writer);
+        send(new QueryOrderEncoder()
+                .wrapAndApplyHeader(out, 0, header)
+                .request(0)
+                .account(account)
+                .instrument(instrument)
+                .putClientId(question, 0, writer.offset())
+                .encodedLength());
     }
 
     /** From a block's offset, or with -1 from shortly before a position. The page is valid until the next request. */

@@ -6,8 +6,10 @@ import halyard.history.IdState;
 import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
 import halyard.orders.ClientId;
+import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.SessionKey;
+import halyard.orders.StepKind;
 import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.NameResolver;
@@ -35,6 +37,29 @@ final class MatchedNames implements IdUses {
         this.account = account;
         this.instrument = instrument;
         return resolver.resolve(names, this, firstId);
+    }
+
+    /** Finds a side that a quote has set or kept. If none is open, the order ID is 0. Returns false while that needs the disk. */
+    boolean findOpenSide(int account, int instrument, ClientId id, OpenOrder side) {
+        IdState state = history.lookUp(account, instrument, id);
+        if (state == IdState.PENDING
+                || (state == IdState.SEQUENCED && !history.readAction(account, instrument, id, stored))) {
+            return false;
+        }
+        if (state == IdState.SEQUENCED) {
+            event.wrapEvents(stored.events, 0, stored.length, stored.position);
+            while (event.next()) {
+                if ((event.stepKind == StepKind.BID || event.stepKind == StepKind.OFFER)
+                        && !event.result.outcome.isRefusal()
+                        && matcher.state().books.findQuote(account, instrument, event.result.side, side)
+                        && side.orderId == event.result.orderId) {
+                    return true;
+                }
+            }
+        }
+        side.orderId = 0;
+        side.clientId.set(id);
+        return true;
     }
 
     /** The books come first, since an old open order's new may be in the archive. */

@@ -312,6 +312,8 @@ final class Queries {
             replies.queryFailed(query.request);
         } else if (query.names.size() > 0) {
             return answerByNames(query);
+        } else if (query.orderId == OpenOrder.ANY_SIDE) {
+            return answerForAnySide(query);
         } else if (query.orderId == 0
                 ? state.books.findOpen(query.account, query.instrument, query.id, order)
                 : state.books.findOpen(query.account, query.instrument, query.id, query.orderId, order)) {
@@ -324,6 +326,15 @@ final class Queries {
             return false;
         }
         return true;
+    }
+
+    private boolean answerForAnySide(OrderQuery query) {
+        if (!names.findOpenSide(query.account, query.instrument, query.id, order)) {
+            return false;
+        }
+        query.orderId = order.orderId;
+        query.id.set(order.clientId);
+        return answer(query);
     }
 
     private boolean answerByNames(OrderQuery query) {
