@@ -65,6 +65,31 @@ final class StalePresenceTest extends PlainScenario {
         assertThat(watcher.heard).anyMatch(line -> line.endsWith(" DISCONNECT"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRequestThatAPauseHeldUpIsTheLatestOnlyIfItsConnectionStays(boolean stays) {
+        PlainClient watcher = logOn(Site.WEST);
+        PlainClient held = logOn(Site.NORTH).inGeneration(2);
+        run(50);
+        held.stopPinging();
+        venue.gateway(Site.NORTH).loop().pause();
+        held.cancelOnDisconnect(500);
+        run(200);
+        PlainClient other = logOn(Site.SOUTH).inGeneration(1);
+        other.cancelOnDisconnect(60_000);
+        other.buy("order");
+        other.awaitAnswer("order");
+        other.close();
+
+        run(200);
+        venue.gateway(Site.NORTH).loop().resume();
+        run(stays ? 500 : 20);
+        held.close();
+        run(3000);
+
+        assertThat(watcher.heard.contains("order DISCONNECT")).isEqualTo(stays);
+    }
+
     private PlainClient guarded(Site site) {
         PlainClient client = logOn(site);
         client.cancelOnDisconnect(1000);

@@ -100,7 +100,7 @@ public final class GatewayCore implements Duty {
         heldStarts = new HeldStarts(context);
         this.logins = logins;
         shards = new Shard[venue.shardCount()];
-        presence = new Presence(clock, shards);
+        presence = new Presence(context.loop(), clock, shards);
         Arrays.setAll(shards, index -> new Shard(context, index, 0, named, this::onRules, this::onControl));
         directory = new DirectoryCopies(context, logins, shards);
         startCarryingTrips();

@@ -8,7 +8,7 @@ import halyard.gateway.core.AwakeClock;
  */
 public final class LivenessProof {
     /** Longer than a round trip between any two sites, by which a close may trail retransmitted bytes. */
-    private static final long PROOF_NS = 100_000_000;
+    static final long PROOF_NS = 100_000_000;
 
     /** When its session began. Like the other times that it gives, this is on the loop's clock. */
     public final long openedNs;

@@ -2,6 +2,7 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Shard;
+import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,8 +27,9 @@ public final class Presence {
         /** 0 unless it is open, responsive, and has asked for cancel-on-disconnect. */
         int graceMs;
 
-        /** When it asked for that, on the loop's clock. */
-        long askedNs;
+        // It asked for that between these, on the loop's clock. Only a pause of this gateway sets them apart.
+        private long earliestAskedNs;
+        private long latestAskedNs;
 
         /** When the period last became 0. */
         long leftNs = Long.MAX_VALUE;
@@ -38,10 +40,16 @@ public final class Presence {
             this.session = session;
             this.logonNs = logonNs;
         }
+
+        /** A client that gave up during the pause has its close right behind the request. One that stays still means it. */
+        long askedNs(long nowNs) {
+            return Math.min(nowNs, leftNs) - latestAskedNs >= LivenessProof.PROOF_NS ? latestAskedNs : earliestAskedNs;
+        }
     }
 
     private record Timer(long dueNs, Entry entry) {}
 
+    private final Loop loop;
     private final AwakeClock clock;
     private final Shard[] shards;
     private final Int2ObjectHashMap<Entry> entries = new Int2ObjectHashMap<>();
@@ -51,7 +59,8 @@ public final class Presence {
     private final Queue<Timer> lingering = new ArrayDeque<>();
     private final Queue<Session> dismissed = new ArrayDeque<>();
 
-    public Presence(AwakeClock clock, Shard[] shards) {
+    public Presence(Loop loop, AwakeClock clock, Shard[] shards) {
+        this.loop = loop;
         this.clock = clock;
         this.shards = shards;
     }
@@ -65,7 +74,8 @@ public final class Presence {
     void onGrace(Session session) {
         Entry entry = findOrAdd(session);
         if (entry.graceMs != session.graceMs) {
-            entry.askedNs = session.nowLessPauseNs();
+            entry.earliestAskedNs = session.nowLessPauseNs();
+            entry.latestAskedNs = loop.nanoTime();
             for (Shard shard : shards) {
                 shard.lease.oweGuard(session);
             }

@@ -190,9 +190,10 @@ public final class ShardLease {
         return primary.requests.replicaKnows(FeatureLevel.SESSION_HOLDERS);
     }
 
-    private static PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs, boolean isDated) {
+    private PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs, boolean isDated) {
+        long askedNs = entry.askedNs(context.loop().nanoTime());
         long heardNs = Math.max(
-                entry.askedNs, kind == PresenceEntry.Kind.ASKED ? entry.leftNs : entry.session.livenessProof.lastNs());
+                askedNs, kind == PresenceEntry.Kind.ASKED ? entry.leftNs : entry.session.livenessProof.lastNs());
         return new PresenceEntry(
                 entry.session.key,
                 kind,
@@ -200,6 +201,6 @@ public final class ShardLease {
                 entry.logonNs,
                 entry.session.generations.own(),
                 entry.session.generations.start(),
-                isDated ? new PresenceEntry.Dates(entry.askedNs, heardNs) : null);
+                isDated ? new PresenceEntry.Dates(askedNs, heardNs) : null);
     }
 }
