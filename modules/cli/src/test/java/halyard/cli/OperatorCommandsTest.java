@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.admin.ReplicaLink;
 import halyard.admin.Wait;
+import halyard.admin.VenueOperator;
+import halyard.orders.KeyRole;
 import halyard.orders.Site;
 import halyard.testbed.ClusterFolder;
 import halyard.testbed.ClusterPlan;
@@ -138,6 +140,40 @@ class OperatorCommandsTest {
         assertThat(run("instrument show NEWCO NEWER", venueFile()).succeeds())
                 .containsPattern("NEWCO +2401 .* halted")
                 .containsPattern("NEWER +2402 .* open");
+    }
+
+    @Test
+    void norAnyAuctionOrRiskLimit() throws IOException {
+        Path file = copyOfVenueFile(
+                "plan.toml",
+                text -> text
+                        + NEWCO.replace("2401", "2411").replace("NEWCO", "PLAN")
+                        + NEWCO.replace("2401", "2412").replace("NEWCO", "RISKY"));
+
+        run("auction corridors --all --seconds 77", file).succeeds();
+        run("auction corridors PLAN --reference 500", file).succeeds();
+        run("risk remove-limit firm-1 --symbol RISKY", file).succeeds();
+
+        assertThat(run("auction show PLAN RISKY", venueFile()).succeeds()).contains("500").doesNotContain("77");
+    }
+
+    @Test
+    void aKeyIsRevokedThoughTheFileCannotBeEdited() throws IOException {
+        String digest = VenueFile.read(venueFile()).firms().get(5).keys().get(KeyRole.TRADING).get(0);
+        Path noRoomForADraft = copyOfVenueFile("v".repeat(255), text -> text);
+
+        assertThat(run("key revoke firm-6 " + digest, noRoomForADraft).status()).isNotZero();
+
+        assertThat(new VenueOperator(VenueFile.read(venueFile())).directory().glance().keys())
+                .noneMatch(key -> key.digest().equals(digest));
+    }
+
+    @Test
+    void aLevelIsInForceThoughOneEngineIsDown() throws IOException {
+        Venue venue = VenueFile.read(venueFile());
+        Path file = copyOfVenueFile("no west.toml", text -> outOfReach(text, venue, Site.WEST));
+
+        assertThat(run("upgrade", file).succeeds()).contains("is in force");
     }
 
     @Test

@@ -116,10 +116,13 @@ public final class KeyCommand {
                         holder,
                         digestStart,
                         digestsIn(operator.directory().glance()));
-                AccessKeys.revoke(source.path(), digest);
-                operator.effects().note();
-                operator.directory().revoke(List.of(Revocation.of(digest)));
-                out.println("Revoked at every gateway that is in touch. Any other takes no orders until it has heard.");
+                try {
+                    AccessKeys.revoke(source.path(), digest);
+                    operator.effects().note();
+                } finally { // A file that can't be edited must not keep a key alive.
+                    operator.directory().revoke(List.of(Revocation.of(digest)));
+                    out.println("Revoked at every gateway that is in touch. Any other takes no orders until it has heard.");
+                }
             }
         }
 

@@ -56,6 +56,7 @@ public final class RiskCommand {
             }
             Instrument instrument = symbol == null ? null : operator.instrument(symbol);
             MarketControl.RiskLimit limit = limitIn(instrument == null ? Step.ONE : instrument.lot());
+            operator.listFirst(instrument == null ? List.of() : List.of(instrument));
             operator.restrict(new MarketControl.LimitRisk(
                     Authority.OPERATOR,
                     firm.id(),

@@ -29,6 +29,8 @@ public final class UpgradeCommand extends RulesCommand {
         var heard = new HashSet<String>();
         rows.add(List.of("shard", "site", "level in force", "its engine knows", "all its gateways know"));
         for (int shard : operator.shards()) {
+            var itsObstacles = new LinkedHashSet<String>();
+            int inForce = 0;
             for (Site site : Site.values()) {
                 heard.addAll(ReplicaLink.linkedNodes(venue, shard, site));
                 ReplicaLink.Levels levels =
@@ -39,10 +41,12 @@ public final class UpgradeCommand extends RulesCommand {
                         cell(levels.inForce()),
                         cell(levels.engine()),
                         cell(levels.gateways())));
-                if (levels.inForce() < FeatureLevel.CURRENT) {
-                    behind.add(shard);
-                    noteObstacles(venue.engineOf(shard, site).name(), levels, obstacles);
-                }
+                inForce = Math.max(inForce, levels.inForce());
+                noteObstacles(venue.engineOf(shard, site).name(), levels, itsObstacles);
+            }
+            if (inForce < FeatureLevel.CURRENT) {
+                behind.add(shard);
+                obstacles.addAll(itsObstacles);
             }
         }
         UnheardNodes unheard = UnheardNodes.among(behind.isEmpty() ? List.of() : venue.clientNodes(), heard);
@@ -52,6 +56,9 @@ public final class UpgradeCommand extends RulesCommand {
         unheard.stopped()
                 .forEach(node -> out.println(node + " isn't listening. After --finish, it needs this release."));
         String level = "feature level " + FeatureLevel.CURRENT;
+        if (!behind.isEmpty() && behind.size() < venue.shardCount()) {
+            out.println("Some shards have " + level + " already, so no node can go back.");
+        }
         String notReady = level + " must wait: " + String.join("; ", obstacles);
         if (!finish) {
             print(out, rows);

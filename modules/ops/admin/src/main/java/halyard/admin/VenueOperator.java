@@ -270,6 +270,14 @@ public final class VenueOperator {
         return List.copyOf(journaled);
     }
 
+    /** Lists those that only the file has. A control for an ID that is still free would fall to whichever symbol takes it. */
+    void listFirst(List<Instrument> instruments) {
+        List<Instrument> unlisted = instruments.stream().filter(this::isUnlisted).toList();
+        if (!unlisted.isEmpty()) {
+            changeEach(unlisted, (listed, rules) -> List.of(), (each, rules) -> List.of());
+        }
+    }
+
     /** Gives each shard the settings that a plan makes of its {@link #listedOn instruments} and rules. Returns them all. */
     List<Setting> changeAll(BiFunction<List<Instrument>, Rules, List<Setting>> plan) {
         return change(shards(), (shard, rules) -> plan.apply(listedOn(shard, rules), rules));
