@@ -27,6 +27,7 @@ final class MarketControlCodec {
     private static final int NUMBERED_PULL = 17;
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
+    private static final int FURTHER_UNCROSS = 26;
 
     private MarketControlCodec() {}
 
@@ -46,6 +47,8 @@ final class MarketControlCodec {
                     call.minimumMicros(),
                     call.after().ordinal(),
                     call.forVenue() ? 1 : 0);
+        } else if (control instanceof MarketControl.Uncross uncross && uncross.seenSequence() != 0) {
+            ControlCodec.write(out, FURTHER_UNCROSS, uncross.instrument(), uncross.seenSequence());
         } else if (control instanceof MarketControl.Uncross uncross) {
             ControlCodec.write(out, uncross.forVenue() ? UNCROSS_FOR_VENUE : UNCROSS, uncross.instrument());
         } else if (control instanceof MarketControl.SetCorridor width) {
@@ -124,7 +127,8 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         readConstant(TradingState.values(), in),
                         in.readVarInt() != 0);
-            case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE);
+            case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE, 0);
+            case FURTHER_UNCROSS -> new MarketControl.Uncross(in.readVarInt(), false, in.readVarLong());
             case SET_CORRIDOR ->
                 new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
             case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());

@@ -39,7 +39,7 @@ final class Phases {
             if (identifiesCalls() && call.kind() != market.callKind()) {
                 cancelAuctionOrders(market, book);
             }
-            market.finished = null;
+            market.forgetCommands();
             market.request = call;
             startTime(market, call.minimumMicros());
             enter(market, book, TradingPhase.CALL);
@@ -50,7 +50,7 @@ final class Phases {
     void finish(Market market, long book) {
         restrictAsRequested(market);
         enter(market, book, TradingPhase.CONTINUOUS);
-        if (identifiesCalls() && market.callKind() != CallKind.REOPENING) {
+        if (identifiesCalls() && market.request != null) {
             market.finished = market.request;
         }
         market.request = null;
@@ -61,7 +61,7 @@ final class Phases {
         for (Market market : markets.all()) {
             market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
             if (isOpen(market)) {
-                market.finished = null;
+                market.forgetCommands();
             }
         }
     }
@@ -75,7 +75,7 @@ final class Phases {
 
     void onStateSet(Market market, long book, boolean wasOpen) {
         if (wasOpen != isOpen(market)) {
-            market.finished = null;
+            market.forgetCommands();
         }
         if (market.hasLapsed) {
             abandon(market, book);
@@ -170,7 +170,7 @@ final class Phases {
         return rules.stateOf(market.instrument) == TradingState.OPEN;
     }
 
-    private boolean identifiesCalls() {
+    boolean identifiesCalls() {
         return rules.featureLevel() >= FeatureLevel.IDENTIFIED_CALLS;
     }
 

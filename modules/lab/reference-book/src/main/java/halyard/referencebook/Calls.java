@@ -22,8 +22,10 @@ final class Calls {
     private boolean heldByBand;
     /** Null unless the call under way is an operator's. */
     private Input.@Nullable StartCall request;
-    /** The opening or closing call that has left the instrument as it is (A9). */
+    /** The operator's call that has left the instrument as it is (A9). */
     private Input.@Nullable StartCall finished;
+    /** The first sequence number after the last uncross by name was given, or 0 (A10). */
+    private long forcedSequence;
     /** The call under way was to close a day that has ended (A8). */
     private boolean hasLapsed;
 
@@ -44,7 +46,7 @@ final class Calls {
             if (call.kind() != kind()) {
                 Uncross.cancelLeftovers(market);
             }
-            finished = null;
+            forgetCommands();
             request = call;
             timer.start(market.nowMicros(), call.minimumMicros());
             enter(TradingPhase.CALL);
@@ -58,7 +60,7 @@ final class Calls {
 
     void onStateSet(boolean wasOpen) {
         if (wasOpen != isOpen()) {
-            finished = null;
+            forgetCommands();
         }
         if (hasLapsed) {
             abandon();
@@ -70,8 +72,13 @@ final class Calls {
     void endDay() {
         hasLapsed = kind() == CallKind.CLOSING;
         if (isOpen()) {
-            finished = null;
+            forgetCommands();
         }
+    }
+
+    private void forgetCommands() {
+        finished = null;
+        forcedSequence = 0;
     }
 
     void onBandWidened() {
@@ -103,9 +110,10 @@ final class Calls {
         }
     }
 
-    void force(boolean forVenue) {
+    void force(Input.ForceUncross command) {
         closeIfLapsed();
-        if (!market.isInCall() || (forVenue && request == null && phase != TradingPhase.CALL)) {
+        boolean isInterruption = request == null && phase != TradingPhase.CALL;
+        if (!market.isInCall() || (command.forVenue() && isInterruption)) {
             return;
         }
         AuctionPrice auction = market.auctionPrice();
@@ -113,7 +121,12 @@ final class Calls {
             market.decline(Step.Reason.NOT_OPEN);
         } else if (isOutside(market.band(), auction)) {
             market.decline(Step.Reason.PRICE_OUTSIDE_BAND);
+        } else if (isInterruption && command.seenSequence() < forcedSequence) {
+            market.decline(Step.Reason.REPEATED_CALL);
         } else {
+            if (!command.forVenue()) {
+                forcedSequence = market.nextSequence();
+            }
             uncross(auction);
         }
     }
@@ -130,7 +143,7 @@ final class Calls {
             market.shard.settings.set(new Setting.Trading(market.instrument, request.after()));
         }
         enter(TradingPhase.CONTINUOUS);
-        if (kind() != CallKind.REOPENING) {
+        if (request != null) {
             finished = request;
         }
         request = null;
