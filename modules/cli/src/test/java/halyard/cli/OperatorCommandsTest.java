@@ -3,8 +3,8 @@ package halyard.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.admin.ReplicaLink;
-import halyard.admin.Wait;
 import halyard.admin.VenueOperator;
+import halyard.admin.Wait;
 import halyard.orders.KeyRole;
 import halyard.orders.Site;
 import halyard.testbed.ClusterFolder;
@@ -154,17 +154,27 @@ class OperatorCommandsTest {
         run("auction corridors PLAN --reference 500", file).succeeds();
         run("risk remove-limit firm-1 --symbol RISKY", file).succeeds();
 
-        assertThat(run("auction show PLAN RISKY", venueFile()).succeeds()).contains("500").doesNotContain("77");
+        assertThat(run("auction show PLAN RISKY", venueFile()).succeeds())
+                .contains("500")
+                .doesNotContain("77");
     }
 
     @Test
     void aKeyIsRevokedThoughTheFileCannotBeEdited() throws IOException {
-        String digest = VenueFile.read(venueFile()).firms().get(5).keys().get(KeyRole.TRADING).get(0);
+        String digest = VenueFile.read(venueFile())
+                .firms()
+                .get(5)
+                .keys()
+                .get(KeyRole.TRADING)
+                .get(0);
         Path noRoomForADraft = copyOfVenueFile("v".repeat(255), text -> text);
 
         assertThat(run("key revoke firm-6 " + digest, noRoomForADraft).status()).isNotZero();
 
-        assertThat(new VenueOperator(VenueFile.read(venueFile())).directory().glance().keys())
+        assertThat(new VenueOperator(VenueFile.read(venueFile()))
+                        .directory()
+                        .glance()
+                        .keys())
                 .noneMatch(key -> key.digest().equals(digest));
     }
 

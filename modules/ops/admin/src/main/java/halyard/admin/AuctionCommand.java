@@ -96,8 +96,8 @@ public final class AuctionCommand {
             });
             int given = changeShards(named, operator);
             if (!unknown.isEmpty()) {
-                throw new ClusterException(
-                        unknown.get(0).getMessage() + " (any other instruments obey; " + VenueOperator.SAFE_TO_RERUN + ")");
+                throw new ClusterException(unknown.get(0).getMessage() + " (any other instruments obey; "
+                        + VenueOperator.SAFE_TO_RERUN + ")");
             }
             if (!failed.isEmpty()) {
                 throw new ClusterException(remarks(failed));
@@ -118,8 +118,8 @@ public final class AuctionCommand {
                     named.stream().collect(Collectors.groupingBy(each -> operator.shardOf(each.id())));
             var given = new AtomicInteger();
             operator.changeShards(all ? operator.shards() : byShard.keySet(), VenueOperator.SAFE_TO_RERUN, shard -> {
-                List<Instrument> chosen = byShard.getOrDefault(
-                        shard, operator.instrumentsOf(shard).toList());
+                List<Instrument> chosen = byShard.getOrDefault(shard, operator.listedOn(shard, operator.rules(shard)));
+                operator.listFirst(chosen);
                 Map<Integer, MarketStatus> markets = operator.markets(chosen);
                 var listed = new ArrayList<Instrument>();
                 for (Instrument each : chosen) {
@@ -203,7 +203,8 @@ public final class AuctionCommand {
         @Option(
                 names = "--sequence",
                 paramLabel = "N",
-                description = "Tells a further uncross of one instrument from the last one run again. The refusal gives the number.")
+                description =
+                        "Tells a further uncross of one instrument from the last one run again. The refusal gives the number.")
         long sequence;
 
         @Override
@@ -251,7 +252,8 @@ public final class AuctionCommand {
                 } else if (repeats.containsKey(each.id())) {
                     failed.put(
                             each.symbol(),
-                            "has had this uncross already (to end its later interruption, give --sequence " + repeats.get(each.id()) + ")");
+                            "has had this uncross already (to end its later interruption, give --sequence "
+                                    + repeats.get(each.id()) + ")");
                 } else {
                     spared.put(each.symbol(), "is in an interruption");
                 }

@@ -121,7 +121,8 @@ public final class KeyCommand {
                     operator.effects().note();
                 } finally { // A file that can't be edited must not keep a key alive.
                     operator.directory().revoke(List.of(Revocation.of(digest)));
-                    out.println("Revoked at every gateway that is in touch. Any other takes no orders until it has heard.");
+                    out.println(
+                            "Revoked at every gateway that is in touch. Any other takes no orders until it has heard.");
                 }
             }
         }

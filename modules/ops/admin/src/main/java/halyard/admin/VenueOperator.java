@@ -272,7 +272,8 @@ public final class VenueOperator {
 
     /** Lists those that only the file has. A control for an ID that is still free would fall to whichever symbol takes it. */
     void listFirst(List<Instrument> instruments) {
-        List<Instrument> unlisted = instruments.stream().filter(this::isUnlisted).toList();
+        List<Instrument> unlisted =
+                instruments.stream().filter(this::isUnlisted).toList();
         if (!unlisted.isEmpty()) {
             changeEach(unlisted, (listed, rules) -> List.of(), (each, rules) -> List.of());
         }
