@@ -11,5 +11,6 @@ Also, the gateway sent a cancel again only to a *new* primary. If its link broke
 **Fix.** The shortcut is gone. Unanswered cancels go again over each new link to a primary.
 
 A replace of an order that the gateway does know, and a cancel whose primary stays silent with no successor, are still in doubt. They have left, so a reject could be false.
+No fix is possible: the gateway hears the same from a primary that froze just before the request as from one that froze just after making it final, and must answer within 2 s.
 
 **Test.** `SiteLossTest.aCancelWhoseLookupIsUnansweredIsHeldAndNothingIsBlamedOnLoad`, as it was released, and `DoubtfulCancelTest.oneThatWasLostWithItsLinkGoesToTheSamePrimaryAgain`.

@@ -8,7 +8,7 @@
 
 **Fix.** From level 7 the event has each open order as the bust left it. For an ended one the gateway asks with the bust's sequence number. It gets the ending event, less the busts up to that one, with the order's price and quantity.
 
-**Cost.** A new form of the event, and of the question. A bust of an ended order no longer repeats its terms, and calls an expired one cancelled. It has no OrderQty or Price if the order was decremented and cancelled in one step.
+**Cost.** A new form of the event, and of the question. A bust of an ended order no longer repeats its terms. That also made two bugs, of [expired](expired-order-called-cancelled.md) and of [decremented](bust-after-decrement-lacks-quantity.md) orders.
 
 **What remains.** A bust that was journaled before the raise is reported as before, since no index leads to an open order's earlier states.
 

@@ -32,5 +32,8 @@ A deep pipeline whose root has left the sequencer's ring asks the matcher about 
 Proof alone refused sound chains in 4 of 100 seeds, where a client had just moved to West. None of those had two orders, so the estimate stays for them, and a copy that met no order is passed over.
 That at first trusted the last name of a list which its gateway had ended early, and so reached a rival (seed 197).
 
+**What remains.** A first name that leads to its chain's root is taken without a look at the others. In one text seed of about 1,000, a middle ID had just gone to a new order, and a rival gave the first name to the root's order.
+The request reached the order that its own connection had chained it to, where the oracle wants Invalid. A few status queries have broken `NO_RIVAL_ORDER` too, and were not traced.
+
 **Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
 `OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` and `aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink` have a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -52,11 +52,12 @@ public final class NameResolver {
             // A copy from another gateway has met no order, and says only what the list does.
             boolean addsNothing = found == Resolution.UNUSED && names.hasAfter(i, firstId);
             if (!lateFirstId.isEmpty() && !lateFirstId.equals(firstId)) {
-                if (addsNothing) {
+                boolean takesEstimate = isGoodEnough(likely, names, found == Resolution.UNUSED);
+                if (addsNothing || (found == Resolution.UNUSED && !isLast && !takesEstimate)) {
                     continue;
                 }
                 firstId.set(lateFirstId);
-                return isGoodEnough(likely, names, found == Resolution.UNUSED) ? likely : ifAtOdds;
+                return takesEstimate ? likely : ifAtOdds;
             }
             // If the very ID that the client gave leads there too, the chain was sent again.
             boolean wasANewOrder = names.root.equals(name.id) && !names.beginsUnheard();

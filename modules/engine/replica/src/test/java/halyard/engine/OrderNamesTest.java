@@ -180,6 +180,14 @@ class OrderNamesTest {
     }
 
     @Test
+    void evenIfItsListHasSinceLostTheIdThatTheCopyNamed() {
+        link.submit(replace("c", "failed"), names("failed"));
+        link.submit(replace("d", "a"), names("a"));
+
+        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "d", "c", "a"))).containsExactly("z");
+    }
+
+    @Test
     void butNotToALateOrderAtWhichItsListEndsEarly() {
         link.submit(replace("c", "failed"), names("failed"));
         NameList names = namedAt(0, NameList.UNDATED, "c", "failed", "z");
