@@ -57,7 +57,7 @@ class MarketTrial:
     async def _play_round(self, number: int) -> None:
         halyard, book = self._cluster.halyard, self._book
         if number % 2:
-            await halyard("auction call", self._symbol, "--kind=reopening", f"--seconds={3600 + number}")
+            await halyard("auction call", self._symbol, "--kind=reopening", "--seconds=3600")
             book.in_call = True
         home, sent = wire.SITES[self._shard % 2], 0
         kill = asyncio.create_task(halyard("fault", "kill", home)) if number == _ROUNDS // 2 else None

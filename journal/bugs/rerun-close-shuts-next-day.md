@@ -4,14 +4,12 @@
 
 **How it showed.** The second run started another call on the shard that had already closed. It waited there until the instrument was opened.
 
-**Cause.** A call counted as a repeat only while the first lasted. Likewise, a second `uncross` ended the interruptions that the first had set off.
+**Cause.** A call counted as a repeat only while the first lasted. Likewise, a second `uncross --all` ended the interruptions that the first had set off.
 
-**Fix.** From level 7, an instrument remembers the operator's last finished call, of any kind, and declines an equal one. `uncross --all` spares interruptions of continuous trading.
-An instrument also remembers the sequence number of its last uncross by name. A further one ends an interruption only if it gives a later number, which no rerun can.
-It forgets both when it stops or reopens, at another call, and if it ends a day open.
+**Fix.** From level 7, an instrument remembers the call that opened or closed it, and declines an equal one. It forgets a close when it reopens, and an opening when it stops or the day ends. `uncross --all` spares interruptions of continuous trading.
 
-**Rejected.** Forgetting a close at `end-of-day`, which would bring the bug back for a rerun in the evening. Cancelling an opening or reopening call's auction orders there: the call goes on, and they are for that call.
+**Cost.** A second opening call in one day needs another length, or the kind `reopening`. A reopening call and an uncross by name can't be told from new ones, so their failures advise naming only what is left.
 
-**Cost.** A second call of one kind in a row needs another length. A second uncross by name needs `--sequence`. The first form of the fix made `halyard match` drop a flow's second `call` row, so each row now has a length of its own.
+**Still open** for those two. A second fix declined them too, until the instrument stopped or the day ended. It was taken back: it also refused the manual's own way to end any later interruption that day, and dropped a second reopening call. Left to try is to remember them only for a minute.
 
-**Test.** The worked cases of rules A9 and A10, and `ControlCommandsTest.anUncrossThatIsRunAgainSparesTheNextInterruption`. Random operators run their calls and uncrosses again.
+**Test.** `AuctionTimingTest.aFinishedReopeningCallIsNotRunAgain` is expected to fail. The worked cases `a-finished-call-is-not-run-again` and `an-uncross-of-the-venue-spares-an-interruption`.

@@ -131,8 +131,10 @@ class OperatorCommandsTest {
                 "draft.toml",
                 text -> text + NEWCO + NEWCO.replace("2401", "2402").replace("CO", "ER"));
 
+        int listed = new VenueOperator(VenueFile.read(venueFile())).instruments().size();
+
         assertThat(run("instrument cancel-only --all", file).succeeds())
-                .contains("Instruments changed: 2400.", "only the venue file has them: 2.");
+                .contains("Instruments changed: " + listed + ".", "only the venue file has them: 2.");
         assertThat(run("instrument show NEWCO", file).succeeds()).containsPattern("NEWCO .* unlisted");
         run("instrument halt NEWCO", file).succeeds();
         run("instrument list NEWER --tick 1 --lot 1", file).succeeds();
@@ -174,8 +176,7 @@ class OperatorCommandsTest {
         assertThat(new VenueOperator(VenueFile.read(venueFile()))
                         .directory()
                         .glance()
-                        .keys())
-                .noneMatch(key -> key.digest().equals(digest));
+                        .isRevoked(digest)).isTrue();
     }
 
     @Test

@@ -92,15 +92,27 @@ class ReleasedVenueTest {
         moveToFreePorts();
         run("up").succeeds();
 
+        List<String> busted = column("sequence", "I0007");
+        List<String> fills = column("fill", "I0007");
+        assertThat(busted).isNotEmpty();
+        for (int i = 0; i < busted.size(); i++) {
+            run("desk bust I0007 --sequence " + busted.get(i) + " --fill " + fills.get(i)).succeeds();
+        }
+
         run("upgrade --finish").succeeds();
 
-        List<List<String>> trades = JournalCommandTest.journal("trades", "--dir", folder, "--instrument", "I0001")
+        List<String> prices = column("price", "I0001");
+        assertThat(run("auction show I0001").succeeds()).containsPattern("continuous +none +" + prices.get(prices.size() - 1));
+        assertThat(run("auction show I0007").succeeds()).containsPattern("continuous +none +none");
+    }
+
+    private List<String> column(String name, String symbol) {
+        List<List<String>> trades = JournalCommandTest.journal("trades", "--dir", folder, "--instrument", symbol)
                 .succeeds()
                 .lines()
                 .map(line -> List.of(line.split(",", -1)))
                 .toList();
-        String last = trades.get(trades.size() - 1).get(trades.get(0).indexOf("price"));
-        assertThat(run("auction show I0001").succeeds()).containsPattern("continuous +none +" + last);
+        return trades.stream().skip(1).map(row -> row.get(trades.get(0).indexOf(name))).toList();
     }
 
     @Test

@@ -3,8 +3,10 @@ package halyard.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.Objects;
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.fakeruntime.FreePorts;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
@@ -110,6 +112,22 @@ class HalyardClientTest {
 
             assertThat(atReceipt.shards().get(0).seen()).isOne();
         }
+    }
+
+    @Test
+    @KnownBug("restart-before-first-fill")
+    void aProgramThatSavesOnlyAtFillsRestartsWhereItWas() {
+        loop.execute(() -> gateway.onAttempt = gateway::ack);
+        var saved = new AtomicReference<>(Cursors.NONE);
+        var created = new CompletableFuture<HalyardClient>();
+        builder.onFill(fill -> saved.set(created.join().reportCursors()));
+        try (HalyardClient client = builder.connect(created::complete)) {
+            client.submit(order("a-1")).join();
+        }
+
+        builder.resumeFrom(Objects.requireNonNull(saved.get())).connect().close();
+
+        assertThat(gateway.logons.get(gateway.logons.size() - 1)).isNotEmpty();
     }
 
     @Test

@@ -47,17 +47,14 @@ public sealed interface MarketControl extends Control {
      * Ends a call now, whatever the corridors say.
      *
      * @param forVenue spares an interruption of continuous trading; it needs {@link FeatureLevel#IDENTIFIED_CALLS}
-     * @param seenSequence the book's, as its sender knew it. From that level, it spares an interruption if it hasn't seen past the last
-     *     uncross by name, since it may be that one run again.
      */
-    record Uncross(int instrument, boolean forVenue, long seenSequence) implements OfInstrument {
+    record Uncross(int instrument, boolean forVenue) implements OfInstrument {
         public Uncross(int instrument) {
-            this(instrument, false, 0);
+            this(instrument, false);
         }
 
         public Uncross {
             requireInstrument(instrument);
-            require(seenSequence >= 0 && (seenSequence == 0 || !forVenue), "there is no such sequence number");
         }
     }
 

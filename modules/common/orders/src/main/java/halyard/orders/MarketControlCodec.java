@@ -27,7 +27,6 @@ final class MarketControlCodec {
     private static final int NUMBERED_PULL = 17;
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
-    private static final int FURTHER_UNCROSS = 26;
 
     private MarketControlCodec() {}
 
@@ -47,8 +46,6 @@ final class MarketControlCodec {
                     call.minimumMicros(),
                     call.after().ordinal(),
                     call.forVenue() ? 1 : 0);
-        } else if (control instanceof MarketControl.Uncross uncross && uncross.seenSequence() != 0) {
-            ControlCodec.write(out, FURTHER_UNCROSS, uncross.instrument(), uncross.seenSequence());
         } else if (control instanceof MarketControl.Uncross uncross) {
             ControlCodec.write(out, uncross.forVenue() ? UNCROSS_FOR_VENUE : UNCROSS, uncross.instrument());
         } else if (control instanceof MarketControl.SetCorridor width) {
@@ -127,8 +124,7 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         readConstant(TradingState.values(), in),
                         in.readVarInt() != 0);
-            case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE, 0);
-            case FURTHER_UNCROSS -> new MarketControl.Uncross(in.readVarInt(), false, in.readVarLong());
+            case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE);
             case SET_CORRIDOR ->
                 new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
             case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());

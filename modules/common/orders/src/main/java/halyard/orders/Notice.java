@@ -47,7 +47,7 @@ public sealed interface Notice extends Control {
         DELISTED,
         /** The shard has all the risk limits or protections that it takes. */
         TOO_MANY,
-        /** The instrument has had this call, or this uncross, already. */
+        /** The same call has already opened or closed the instrument. */
         REPEATED_CALL
     }
 }

@@ -7,7 +7,6 @@ import halyard.orders.BookChange;
 import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.FeatureLevel;
-import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
@@ -81,9 +80,9 @@ final class Auctions {
     }
 
     /** It passes the corridors, but not the band or a halt. */
-    void force(Market market, long book, MarketControl.Uncross command) {
+    void force(Market market, long book, boolean sparesInterruption) {
         phases.closeIfLapsed(market, book);
-        if (!market.isInCall() || (command.forVenue() && market.isInterrupted())) {
+        if (!market.isInCall() || (sparesInterruption && market.isInterrupted())) {
             return;
         }
         auction.find(book);
@@ -91,12 +90,7 @@ final class Auctions {
             steps.decline(market.instrument, Notice.Reason.NOT_OPEN);
         } else if (auction.price != 0 && !rules.allowsTradeAt(market.instrument, auction.price)) {
             steps.decline(market.instrument, Notice.Reason.PRICE_OUTSIDE_BAND);
-        } else if (market.isInterrupted() && command.seenSequence() < market.forcedSequence) {
-            steps.decline(market.instrument, Notice.Reason.REPEATED_CALL);
         } else {
-            if (phases.identifiesCalls() && !command.forVenue()) {
-                market.forcedSequence = Book.sequence(book) + 1;
-            }
             uncross(market, book, auction.price);
         }
     }

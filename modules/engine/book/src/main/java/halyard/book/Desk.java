@@ -89,7 +89,7 @@ final class Desk {
         } else if (control instanceof MarketControl.StartCall call) {
             phases.start(market, book, call);
         } else if (control instanceof MarketControl.Uncross uncross) {
-            auctions.force(market, book, uncross);
+            auctions.force(market, book, uncross.forVenue());
         } else if (control instanceof MarketControl.Cancel cancel) {
             cancel(book, cancel);
         } else if (control instanceof MarketControl.Bust bust) {

@@ -35,7 +35,6 @@ final class Market {
     private static final int HAS_REQUEST = 1;
     private static final int HAS_FINISHED = 2;
     private static final int HAS_LAPSED = 4;
-    private static final int WAS_FORCED = 8;
 
     /** 0 in the one that stands for every plain instrument, and never changes. */
     final int instrument;
@@ -46,10 +45,8 @@ final class Market {
     /** Null unless the call under way is an operator's. */
     MarketControl.@Nullable StartCall request;
 
-    /** The operator's call that has left the instrument as it is. An equal one is a command that was run again. */
+    /** The opening or closing call that has left the instrument as it is. An equal one is a command that was run again. */
     MarketControl.@Nullable StartCall finished;
-    /** The first sequence number after the last uncross by name was given, or 0. */
-    long forcedSequence;
 
     /** The call under way was to close a day that has ended. */
     boolean hasLapsed;
@@ -95,12 +92,6 @@ final class Market {
     /** Whether a corridor, and no operator, began the call under way. */
     boolean isInterrupted() {
         return request == null && isInCall() && phase != TradingPhase.CALL;
-    }
-
-    /** From now on, no command is taken for an earlier one run again. */
-    void forgetCommands() {
-        finished = null;
-        forcedSequence = 0;
     }
 
     TradingPhase shownPhase() {
@@ -153,7 +144,6 @@ final class Market {
                 + Arrays.hashCode(widths)
                 + (finished == null ? 0 : Hashing.hash(finished))
                 + (hasLapsed ? HAS_LAPSED : 0)
-                + forcedSequence * WAS_FORCED
                 + (request == null
                         ? 0
                         : Hashing.hash(
@@ -176,11 +166,7 @@ final class Market {
         }
         out.writeVarLong((request == null ? 0 : HAS_REQUEST)
                 | (finished == null ? 0 : HAS_FINISHED)
-                | (hasLapsed ? HAS_LAPSED : 0)
-                | (forcedSequence == 0 ? 0 : WAS_FORCED));
-        if (forcedSequence != 0) {
-            out.writeVarLong(forcedSequence);
-        }
+                | (hasLapsed ? HAS_LAPSED : 0));
         Stream.of(request, finished).filter(Objects::nonNull).forEach(call -> call.write(out));
         EncodedLists.writeCounted(officialPrices.values(), Control::write, out);
     }
@@ -201,7 +187,6 @@ final class Market {
         lastPriority = in.readVarLong();
         Arrays.setAll(widths, corridor -> in.readVarLong());
         int calls = in.readVarInt();
-        forcedSequence = (calls & WAS_FORCED) == 0 ? 0 : in.readVarLong();
         request = (calls & HAS_REQUEST) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         finished = (calls & HAS_FINISHED) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         hasLapsed = (calls & HAS_LAPSED) != 0;

@@ -39,7 +39,7 @@ final class Phases {
             if (identifiesCalls() && call.kind() != market.callKind()) {
                 cancelAuctionOrders(market, book);
             }
-            market.forgetCommands();
+            market.finished = null;
             market.request = call;
             startTime(market, call.minimumMicros());
             enter(market, book, TradingPhase.CALL);
@@ -50,7 +50,7 @@ final class Phases {
     void finish(Market market, long book) {
         restrictAsRequested(market);
         enter(market, book, TradingPhase.CONTINUOUS);
-        if (identifiesCalls() && market.request != null) {
+        if (identifiesCalls() && market.callKind() != CallKind.REOPENING) {
             market.finished = market.request;
         }
         market.request = null;
@@ -61,7 +61,7 @@ final class Phases {
         for (Market market : markets.all()) {
             market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
             if (isOpen(market)) {
-                market.forgetCommands();
+                market.finished = null;
             }
         }
     }
@@ -75,7 +75,7 @@ final class Phases {
 
     void onStateSet(Market market, long book, boolean wasOpen) {
         if (wasOpen != isOpen(market)) {
-            market.forgetCommands();
+            market.finished = null;
         }
         if (market.hasLapsed) {
             abandon(market, book);
@@ -170,7 +170,7 @@ final class Phases {
         return rules.stateOf(market.instrument) == TradingState.OPEN;
     }
 
-    boolean identifiesCalls() {
+    private boolean identifiesCalls() {
         return rules.featureLevel() >= FeatureLevel.IDENTIFIED_CALLS;
     }
 

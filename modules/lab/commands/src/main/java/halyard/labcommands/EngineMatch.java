@@ -51,7 +51,7 @@ final class EngineMatch implements StepListener {
                 FlowRow row = rows[i];
                 books.setClock(row.timeMicros);
                 if (row.operatorAction != null) {
-                    controlsOf(row.operatorAction, row.line).forEach(control -> books.apply(control, row.line, this));
+                    controlsOf(row.operatorAction).forEach(control -> books.apply(control, row.line, this));
                 } else if (ids.admit(row.action)) {
                     books.apply(row.action, result, this);
                 }
@@ -81,13 +81,12 @@ final class EngineMatch implements StepListener {
         heldOut.wrap(held, 0);
     }
 
-    /** A call's line serves as its length, so that none is taken for an earlier one run again. */
-    private static List<MarketControl> controlsOf(OperatorAction action, long line) {
+    private static List<MarketControl> controlsOf(OperatorAction action) {
         int instrument = action.instrument();
         return switch (action.kind()) {
             case CALL ->
-                List.of(new MarketControl.StartCall(instrument, CallKind.OPENING, line, TradingState.OPEN, false));
-            case UNCROSS -> List.of(new MarketControl.Uncross(instrument, false, Long.MAX_VALUE));
+                List.of(new MarketControl.StartCall(instrument, CallKind.OPENING, 0, TradingState.OPEN, false));
+            case UNCROSS -> List.of(new MarketControl.Uncross(instrument));
             case REFERENCE ->
                 List.of(
                         new MarketControl.SetLastPrice(instrument, action.value()),

@@ -26,7 +26,7 @@ final class ReferenceMatch {
         var row = new FlowRow();
         while (flow.next(row)) {
             if (row.operatorAction != null) {
-                inputsOf(row.operatorAction, row.line).forEach(input -> apply(row.timeMicros, input));
+                inputsOf(row.operatorAction).forEach(input -> apply(row.timeMicros, input));
             } else if (ids.admit(row.action)) {
                 apply(row.timeMicros, new Input.Order(row.action, row.action.terms()));
             }
@@ -44,10 +44,10 @@ final class ReferenceMatch {
         }
     }
 
-    private static List<Input> inputsOf(OperatorAction action, long line) {
+    private static List<Input> inputsOf(OperatorAction action) {
         int instrument = action.instrument();
         return switch (action.kind()) {
-            case CALL -> List.of(new Input.StartCall(instrument, CallKind.OPENING, line, TradingState.OPEN));
+            case CALL -> List.of(new Input.StartCall(instrument, CallKind.OPENING, 0, TradingState.OPEN));
             case UNCROSS -> List.of(new Input.ForceUncross(instrument));
             case REFERENCE ->
                 List.of(

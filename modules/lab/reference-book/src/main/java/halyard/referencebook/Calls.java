@@ -22,10 +22,8 @@ final class Calls {
     private boolean heldByBand;
     /** Null unless the call under way is an operator's. */
     private Input.@Nullable StartCall request;
-    /** The operator's call that has left the instrument as it is (A9). */
+    /** The opening or closing call that has left the instrument as it is (A9). */
     private Input.@Nullable StartCall finished;
-    /** The first sequence number after the last uncross by name was given, or 0 (A10). */
-    private long forcedSequence;
     /** The call under way was to close a day that has ended (A8). */
     private boolean hasLapsed;
 
@@ -46,7 +44,7 @@ final class Calls {
             if (call.kind() != kind()) {
                 Uncross.cancelLeftovers(market);
             }
-            forgetCommands();
+            finished = null;
             request = call;
             timer.start(market.nowMicros(), call.minimumMicros());
             enter(TradingPhase.CALL);
@@ -60,7 +58,7 @@ final class Calls {
 
     void onStateSet(boolean wasOpen) {
         if (wasOpen != isOpen()) {
-            forgetCommands();
+            finished = null;
         }
         if (hasLapsed) {
             abandon();
@@ -72,13 +70,8 @@ final class Calls {
     void endDay() {
         hasLapsed = kind() == CallKind.CLOSING;
         if (isOpen()) {
-            forgetCommands();
+            finished = null;
         }
-    }
-
-    private void forgetCommands() {
-        finished = null;
-        forcedSequence = 0;
     }
 
     void onBandWidened() {
@@ -110,10 +103,9 @@ final class Calls {
         }
     }
 
-    void force(Input.ForceUncross command) {
+    void force(boolean forVenue) {
         closeIfLapsed();
-        boolean isInterruption = request == null && phase != TradingPhase.CALL;
-        if (!market.isInCall() || (command.forVenue() && isInterruption)) {
+        if (!market.isInCall() || (forVenue && request == null && phase != TradingPhase.CALL)) {
             return;
         }
         AuctionPrice auction = market.auctionPrice();
@@ -121,12 +113,7 @@ final class Calls {
             market.decline(Step.Reason.NOT_OPEN);
         } else if (isOutside(market.band(), auction)) {
             market.decline(Step.Reason.PRICE_OUTSIDE_BAND);
-        } else if (isInterruption && command.seenSequence() < forcedSequence) {
-            market.decline(Step.Reason.REPEATED_CALL);
         } else {
-            if (!command.forVenue()) {
-                forcedSequence = market.nextSequence();
-            }
             uncross(auction);
         }
     }
@@ -143,7 +130,7 @@ final class Calls {
             market.shard.settings.set(new Setting.Trading(market.instrument, request.after()));
         }
         enter(TradingPhase.CONTINUOUS);
-        if (request != null) {
+        if (kind() != CallKind.REOPENING) {
             finished = request;
         }
         request = null;

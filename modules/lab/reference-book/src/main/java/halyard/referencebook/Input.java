@@ -113,11 +113,10 @@ public sealed interface Input {
         }
     }
 
-    /** Ends a call now, whatever the corridors say. It may spare an interruption of continuous trading (A9, A10). */
-    record ForceUncross(int instrument, boolean forVenue, long seenSequence) implements OfInstrument {
-        /** One that spares nothing. */
+    /** Ends a call now, whatever the corridors say. One for the whole venue spares an interruption of continuous trading. */
+    record ForceUncross(int instrument, boolean forVenue) implements OfInstrument {
         public ForceUncross(int instrument) {
-            this(instrument, false, Long.MAX_VALUE);
+            this(instrument, false);
         }
     }
 

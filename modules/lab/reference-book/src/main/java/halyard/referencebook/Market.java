@@ -101,7 +101,7 @@ public final class Market {
         } else if (input instanceof Input.DrawEnd draw) {
             calls.timer.onDraw(draw);
         } else if (input instanceof Input.ForceUncross uncross) {
-            calls.force(uncross);
+            calls.force(uncross.forVenue());
         } else if (input instanceof Input.Cancel cancel) {
             desk.cancel(cancel);
         } else if (input instanceof Input.Bust bust) {

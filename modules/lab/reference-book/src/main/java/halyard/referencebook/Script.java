@@ -151,7 +151,7 @@ public final class Script {
                         option("minimum", 0) * MS,
                         constant(TradingState.class, option("after", "open")));
             case "draw" -> new Input.DrawEnd(instrument, number(1), number(2) * MS);
-            case "force" -> new Input.ForceUncross(instrument, words.contains("all"), option("seen", 0));
+            case "force" -> new Input.ForceUncross(instrument, words.contains("all"));
             case "state" ->
                 new Input.Configure(new Setting.Trading(instrument, constant(TradingState.class, words.get(1))));
             case "band" ->

@@ -59,7 +59,7 @@ final class RandomMarket {
     private void act(int instrument, int account) {
         switch (random.nextInt(16)) {
             case 0, 1 -> call(instrument);
-            case 2 -> giveAndRerun(instrument, new MarketControl.Uncross(instrument));
+            case 2 -> give(instrument, new MarketControl.Uncross(instrument));
             case 3, 4 ->
                 give(
                         instrument,
@@ -111,7 +111,7 @@ final class RandomMarket {
     private void call(int instrument) {
         CallKind kind = CallKind.values()[random.nextInt(CallKind.values().length)];
         boolean closes = kind == CallKind.CLOSING && random.nextBoolean();
-        giveAndRerun(
+        give(
                 instrument,
                 new MarketControl.StartCall(
                         instrument,
@@ -147,14 +147,6 @@ final class RandomMarket {
                 give(instrument, choices.get(choices.size() - 1 - random.nextInt(Math.min(6, choices.size()))));
             }
         });
-    }
-
-    /** A close is given once, since only one reopening follows it. */
-    private void giveAndRerun(int instrument, Control control) {
-        give(instrument, control);
-        if (!(control instanceof MarketControl.StartCall call) || call.after() == TradingState.OPEN) {
-            giveLater(instrument, control);
-        }
     }
 
     private void giveLater(int instrument, Control control) {

@@ -77,6 +77,20 @@ final class TripsTest extends MarketScenario {
     }
 
     @Test
+    @KnownBug("quote-enters-after-trip")
+    void itTakesAQuoteThatWasOnItsWay() {
+        ReportLog taker = session();
+        var maker = new ReportLog(venue, Site.WEST, 9, Cursors.NONE);
+        run(500);
+        maker.core.resubmit(quote("late", 2, 91), 1);
+        run(30);
+
+        trip(taker);
+
+        assertThat(hasQuoteThere()).isFalse();
+    }
+
+    @Test
     void itIsNotCountedAmongTheFirmsChanges() {
         requireALateCopyToBeARepeatAfter(FirmRequest.REMEMBERED - 1);
     }

@@ -15,7 +15,7 @@ import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -67,20 +67,8 @@ public final class AuctionCommand {
                     .toList());
         }
 
-        /** Returns the sequence number of each book that took what the change journaled for a command run again. */
-        static Map<Integer, Long> repeatsOf(Runnable change, ShardRules shard) {
-            var history = new ShardHistory(shard);
-            long before = history.end();
-            change.run();
-            var sequences = new HashMap<Integer, Long>();
-            history.forEach(before + 1, history.end(), event -> {
-                if (event.kind == EventKind.CONTROL
-                        && event.control instanceof Notice.Declined declined
-                        && declined.reason() == Notice.Reason.REPEATED_CALL) {
-                    sequences.put(declined.instrument(), declined.sequence());
-                }
-            });
-            return sequences;
+        String adviceOnRerun() {
+            return VenueOperator.SAFE_TO_RERUN;
         }
 
         @Override
@@ -96,8 +84,8 @@ public final class AuctionCommand {
             });
             int given = changeShards(named, operator);
             if (!unknown.isEmpty()) {
-                throw new ClusterException(unknown.get(0).getMessage() + " (any other instruments obey; "
-                        + VenueOperator.SAFE_TO_RERUN + ")");
+                throw new ClusterException(
+                        unknown.get(0).getMessage() + " (any other instruments obey; " + adviceOnRerun() + ")");
             }
             if (!failed.isEmpty()) {
                 throw new ClusterException(remarks(failed));
@@ -117,7 +105,7 @@ public final class AuctionCommand {
             Map<Integer, List<Instrument>> byShard =
                     named.stream().collect(Collectors.groupingBy(each -> operator.shardOf(each.id())));
             var given = new AtomicInteger();
-            operator.changeShards(all ? operator.shards() : byShard.keySet(), VenueOperator.SAFE_TO_RERUN, shard -> {
+            operator.changeShards(all ? operator.shards() : byShard.keySet(), adviceOnRerun(), shard -> {
                 List<Instrument> chosen = byShard.getOrDefault(shard, operator.listedOn(shard, operator.rules(shard)));
                 operator.listFirst(chosen);
                 Map<Integer, MarketStatus> markets = operator.markets(chosen);
@@ -183,14 +171,31 @@ public final class AuctionCommand {
         }
 
         @Override
+        String adviceOnRerun() {
+            return kind == CallKind.REOPENING
+                    ? "don't give it again to those that obey, or they may get a second call"
+                    : super.adviceOnRerun();
+        }
+
+        @Override
         void change(List<Instrument> instruments, ShardRules shard, VenueOperator operator) {
             if (all && kind == CallKind.CLOSING) {
                 // The close will record the venue's state, which would hide what an earlier release halted by name.
                 shard.change(rules -> VenueState.beforeNaming(operator.listedOn(shard.shard(), rules), rules));
             }
-            Map<Integer, Long> repeats = repeatsOf(() -> super.change(instruments, shard, operator), shard);
+            var history = new ShardHistory(shard);
+            long before = history.end();
+            super.change(instruments, shard, operator);
+            var repeated = new HashSet<Integer>();
+            history.forEach(before + 1, history.end(), event -> {
+                if (event.kind == EventKind.CONTROL
+                        && event.control instanceof Notice.Declined declined
+                        && declined.reason() == Notice.Reason.REPEATED_CALL) {
+                    repeated.add(declined.instrument());
+                }
+            });
             instruments.stream()
-                    .filter(each -> repeats.containsKey(each.id()))
+                    .filter(each -> repeated.contains(each.id()))
                     .forEach(each -> spared.put(each.symbol(), "has had this call already"));
         }
     }
@@ -200,31 +205,16 @@ public final class AuctionCommand {
             description =
                     "Ends a call now at its price, whatever the corridors say. An interruption of trading ends only by name.")
     static final class Uncross extends Change {
-        @Option(
-                names = "--sequence",
-                paramLabel = "N",
-                description =
-                        "Tells a further uncross of one instrument from the last one run again. The refusal gives the number.")
-        long sequence;
-
         @Override
         List<OfInstrument> controlsFor(Instrument instrument) {
-            return List.of(new MarketControl.Uncross(instrument.id(), all, sequence));
+            return List.of(new MarketControl.Uncross(instrument.id(), all));
         }
 
         @Override
-        void requireSuited(@Nullable List<Instrument> instruments, VenueOperator operator) {
-            if (sequence == 0) {
-                return;
-            }
-            if (instruments == null || symbols.size() != 1) {
-                throw new ParameterException(spec.commandLine(), "--sequence goes with one symbol");
-            }
-            for (MarketStatus market : operator.markets(instruments).values()) {
-                if (sequence < 0 || sequence > market.indicative().sequence()) {
-                    throw new ParameterException(spec.commandLine(), "the instrument has had no such --sequence");
-                }
-            }
+        String adviceOnRerun() {
+            return all
+                    ? super.adviceOnRerun()
+                    : "don't name again those that have uncrossed, or it ends their interruptions";
         }
 
         @Override
@@ -233,7 +223,7 @@ public final class AuctionCommand {
                 throw new ClusterException(
                         "nothing trades on shard " + shard.shard() + " before 'halyard recover --open'");
             }
-            Map<Integer, Long> repeats = repeatsOf(() -> super.change(instruments, shard, operator), shard);
+            super.change(instruments, shard, operator);
             Map<Integer, MarketStatus> markets = operator.markets(instruments);
             Rules rules = shard.read();
             for (Instrument each : instruments) {
@@ -249,11 +239,6 @@ public final class AuctionCommand {
                     failed.put(
                             each.symbol(),
                             "stays in its call, since its price " + each.tick().format(price) + " is outside its band");
-                } else if (repeats.containsKey(each.id())) {
-                    failed.put(
-                            each.symbol(),
-                            "has had this uncross already (to end its later interruption, give --sequence "
-                                    + repeats.get(each.id()) + ")");
                 } else {
                     spared.put(each.symbol(), "is in an interruption");
                 }

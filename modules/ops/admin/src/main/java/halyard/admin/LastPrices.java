@@ -1,5 +1,6 @@
 package halyard.admin;
 
+import halyard.orders.MarketStatus;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.DirectoryChange;
@@ -43,51 +44,78 @@ record LastPrices(ShardHistory history) {
                 .journal(lacking.entrySet().stream()
                         .map(last -> new CorrectPrice(last.getKey(), KeptPrice.LAST, 0, last.getValue()))
                         .toList());
+
+        var withBusts = new HashSet<Integer>();
+        history.forEach(1, lacking.isEmpty() ? 0 : history.end(), event -> {
+            if (event.kind == EventKind.BUST && lacking.containsKey(event.bust().instrument())) {
+                withBusts.add(event.bust().instrument());
+            }
+        });
+        withBusts.forEach(instrument -> correctSince(instrument, Long.MAX_VALUE));
     }
 
-    /** Replaces the prices that only busted trades gave. It looks again afterwards, since a trade at the busted price may come between. */
-    void correctForBusts(int instrument) {
-        for (var due = dueIn(instrument); !due.isEmpty(); due = dueIn(instrument)) {
+    /** Replaces the prices that only busted trades gave. Later trades leave a static reference or an official price in place. */
+    void correctFor(MarketControl.Bust trade) {
+        MarketStatus market = history.shard().markets(List.of(trade.instrument())).get(0);
+        boolean mayOutlast = market.staticReference() == trade.price()
+                || market.officialPrices().stream().anyMatch(official -> official.price() == trade.price());
+        correctSince(trade.instrument(), mayOutlast ? trade.sequence() : Long.MAX_VALUE);
+    }
+
+    /** It looks again afterwards, since a trade at the busted price may come between. */
+    private void correctSince(int instrument, long sequence) {
+        for (var due = dueIn(instrument, sequence); !due.isEmpty(); due = dueIn(instrument, sequence)) {
             history.shard().journal(due);
         }
     }
 
     /** Old events may be in the archive, so it goes back only as far as it must. */
-    private List<CorrectPrice> dueIn(int instrument) {
+    private List<CorrectPrice> dueIn(int instrument, long sequence) {
         long end = history.end();
         var busted = new HashSet<TradeId>();
         for (long reach = FIRST_REACH; ; ) {
             int knownBusts = busted.size();
-            var reading = new Reading(instrument, busted);
+            var reading = new Reading(instrument, busted, reach >= end);
             history.forEach(Math.max(1, end - reach), end, reading::onEvent);
             if (busted.size() > knownBusts) {
                 continue; // A bust follows its trade, which this reading took to stand.
             }
-            if (reading.hasStandingPrice || reach >= end) {
+            if (reading.firstStandingSequence < sequence) {
                 return reading.corrections();
             }
             reach *= 4;
         }
     }
 
-    /** Follows an instrument's last price that stands, and what its book has kept since. */
+    /** A price in the book, and what it would be without the busted trades. */
+    private record Kept(long price, long right) {}
+
+    /** Follows the prices that an instrument's book keeps, from the first that stands. */
     private static final class Reading {
         private final int instrument;
         private final Set<TradeId> busted;
-        private final Map<KeptPrice, Long> keptSince = new EnumMap<>(KeptPrice.class);
-        private boolean hasStandingPrice;
+        private final Map<KeptPrice, Kept> keptSince = new EnumMap<>(KeptPrice.class);
+        private long firstStandingSequence = Long.MAX_VALUE;
+        /** Of the last trade. Until there is one, it counts as later than any. */
+        private long sequence = Long.MAX_VALUE - 1;
+        /** Of the last correction, whose notice tells of no new auction. */
+        private long correctedPosition;
+
         private long standingPrice;
         private int fillIndex;
 
-        Reading(int instrument, Set<TradeId> busted) {
+        Reading(int instrument, Set<TradeId> busted, boolean isFromTheStart) {
             this.instrument = instrument;
             this.busted = busted;
+            if (isFromTheStart) {
+                firstStandingSequence = 0;
+            }
         }
 
         List<CorrectPrice> corrections() {
             return keptSince.entrySet().stream()
-                    .filter(kept -> kept.getValue() != standingPrice)
-                    .map(kept -> new CorrectPrice(instrument, kept.getKey(), kept.getValue(), standingPrice))
+                    .filter(kept -> kept.getValue().price != kept.getValue().right)
+                    .map(kept -> new CorrectPrice(instrument, kept.getKey(), kept.getValue().price, kept.getValue().right))
                     .toList();
         }
 
@@ -95,8 +123,9 @@ record LastPrices(ShardHistory history) {
             if (event.kind == EventKind.ACTION) {
                 fillIndex = 0;
             } else if (event.kind == EventKind.FILL && event.action.instrument == instrument) {
-                if (busted.contains(new TradeId(instrument, event.result.sequence, fillIndex++))) {
-                    keptSince.put(KeptPrice.LAST, event.fill.price);
+                sequence = event.result.sequence;
+                if (busted.contains(new TradeId(instrument, sequence, fillIndex++))) {
+                    keep(KeptPrice.LAST, event.fill.price);
                 } else {
                     stand(event.fill.price);
                 }
@@ -117,20 +146,30 @@ record LastPrices(ShardHistory history) {
                     && set.instrument() == instrument) {
                 keptSince.remove(KeptPrice.STATIC);
             } else if (event.control instanceof CorrectPrice done && done.instrument() == instrument) {
-                keptSince.replace(done.kept(), done.wrong(), done.right());
-            } else if (event.control instanceof Notice.OfficialPrice official && official.instrument() == instrument) {
-                keptSince.put(KeptPrice.officialOf(official.kind()), official.price());
+                correctedPosition = event.position;
+                keptSince.computeIfPresent(
+                        done.kept(), (kind, kept) -> kept.price == done.wrong() ? new Kept(done.right(), kept.right) : kept);
+            } else if (event.control instanceof Notice.OfficialPrice official
+                    && official.instrument() == instrument
+                    && event.position != correctedPosition) {
+                keep(KeptPrice.officialOf(official.kind()), official.price());
                 if (official.volume() != 0) {
-                    keptSince.put(KeptPrice.STATIC, official.price());
+                    keep(KeptPrice.STATIC, official.price());
                 }
             }
         }
 
         private void stand(long price) {
-            hasStandingPrice = true;
+            if (firstStandingSequence == Long.MAX_VALUE) {
+                firstStandingSequence = sequence;
+                keptSince.clear();
+            }
             standingPrice = price;
-            keptSince.clear();
-            keptSince.put(KeptPrice.LAST, price);
+            keep(KeptPrice.LAST, price);
+        }
+
+        private void keep(KeptPrice kind, long price) {
+            keptSince.put(kind, new Kept(price, standingPrice));
         }
     }
 }

@@ -57,7 +57,7 @@ public record MarketDesk(VenueOperator operator) {
         Busted busted = history.journalAndRead(trade.forLevel(level), event -> outcomeOf(trade, event))
                 .orElseThrow(() -> new ClusterException("the shard declined the bust"));
         if (level >= FeatureLevel.CORRECTED_PRICES) {
-            new LastPrices(history).correctForBusts(instrument);
+            new LastPrices(history).correctFor(trade);
         }
         return busted;
     }

@@ -77,7 +77,7 @@ public final class RandomInputs {
         Feature feature = draw.oneOf(Feature.values());
         Input input = draw.oneIn(6, feature) ? operator.next(feature, instrument, market) : null;
         boolean isRepeated = input instanceof Input.Bust || input instanceof Input.StartCall;
-        Input followUp = input == null || isRepeated ? input : RandomOperator.followUp(input);
+        Input followUp = input == null || isRepeated ? input : RandomOperator.lifting(input);
         if (followUp != null) {
             followUps.add(followUp);
         }

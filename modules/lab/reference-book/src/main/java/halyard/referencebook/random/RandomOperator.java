@@ -29,7 +29,7 @@ final class RandomOperator {
     Input next(Feature feature, int instrument, Market market) {
         return switch (feature) {
             case CONTROLS -> control(instrument);
-            case AUCTIONS -> auction(instrument, market.sequence());
+            case AUCTIONS -> auction(instrument);
             case CORRIDORS -> corridor(instrument, market.lastPrice());
             case RISK_LIMITS -> riskLimit(instrument);
             case DESK -> desk(instrument, market.sequence());
@@ -38,11 +38,8 @@ final class RandomOperator {
         };
     }
 
-    /** What lifts a block or a band, or runs a call or an uncross again. It is null for any other input. */
-    static @Nullable Input followUp(Input input) {
-        if (input instanceof Input.StartCall || input instanceof Input.ForceUncross) {
-            return input;
-        }
+    /** What lifts a block or a band, or null for any other input. */
+    static @Nullable Input lifting(Input input) {
         if (input instanceof Input.BlockAccount block) {
             return new Input.BlockAccount(block.by(), block.account(), false);
         }
@@ -69,9 +66,9 @@ final class RandomOperator {
         };
     }
 
-    private Input auction(int instrument, long sequence) {
+    private Input auction(int instrument) {
         if (draw.oneIn(2)) {
-            return new Input.ForceUncross(instrument, instrument == 1, instrument == 1 ? 0 : sequence - sequence % 64);
+            return new Input.ForceUncross(instrument, instrument == 1);
         }
         CallKind kind = draw.oneOf(CallKind.values());
         TradingState after = kind == CallKind.CLOSING ? draw.oneOf(NOT_OPEN) : TradingState.OPEN;
