@@ -53,6 +53,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The manual let a refused cancel end the doubt about a replace](halted-cancel-ends-no-doubt.md)
 - [A cancel took a new order that had used the ID of a waiting replace](new-orders-ack-taken-for-replaces.md)
 - [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
+- [`desk cancel` said that a quote was cancelled, and its kept side then traded](desk-cancel-leaves-kept-side.md)
 
 ## Firms, keys and listings from copied files
 
@@ -115,6 +116,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Orders sent after `key revoke` had succeeded entered the book](revoked-key-trades-after-pause.md)
 - [A gateway that woke from a pause called a new key bad](woken-gateway-refuses-new-key.md)
 - [After a revocation, a good key's cancel-on-disconnect was never armed](revocation-disarms-good-key.md) †
+- [A revoked key's logon still wrote to its session's record](revoked-key-writes-session-records.md)
+- [A venue file that couldn't be edited kept a key from being revoked](uneditable-file-keeps-key.md)
 
 ## The order of a session's actions, and who holds it
 
@@ -173,6 +176,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A gateway that woke from a pause started a dead session's grace period again](woken-gateway-restarts-grace.md)
 - [Open: in a cut, an earlier logon's grace period outlasts a later one's](older-guard-drops-newer.md) †
 - [Open: a connection that was left can still cut its successor's grace short](owed-guard-still-shortens-grace.md) †
+- [A logon at a gateway that had just paused kept the old grace period](paused-logon-keeps-old-grace.md) †
 
 ## Answers that name no request
 
@@ -214,6 +218,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Requests with Parties were called invalid after a failover](parties-rejected-after-failover.md)
 - [A FIX session with the dictionary of 0.2.0 missed a halt](released-dictionary-misses-halt.md)
 - [A drop copy with the dictionary of 0.2.0 lost fills](released-drop-copy-loses-fills.md)
+- [A limit of the load generator: a FIX overload leaves rows unresolved](fix-load-leaves-rows-unresolved.md)
 
 ## Where a session's reports start
 
@@ -377,6 +382,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`--verify-only` passed a chain whose base had lost its files](verify-only-passes-lost-files.md)
 - [West's dead device for the journal looked well until West was needed](west-dead-log-device-looks-well.md)
 - [Open: an override that ends during its election still uses up an era](withdrawn-override-uses-era.md)
+- [A restored folder often lacked the index's ranges](restore-lacks-ranges.md)
+- [Partly open: a slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -451,6 +458,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Running a failed closing call again closed the market the next morning](rerun-close-shuts-next-day.md)
 - [A takeover during `auction uncross` traded through the circuit breaker](takeover-uncrosses-twice.md)
 - [The upgrade from 0.2.0 forgot every last price](upgrade-forgets-last-price.md)
+- [Auction commands changed an instrument that only the operator's file had](auction-changes-unlisted.md)
 
 ## Clocks
 
@@ -463,6 +471,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After a stall, a primary sequenced orders past their deadline](paused-primary-passes-deadline.md)
 - [A quiet shard kept a corrected clock's error](quiet-shard-keeps-wrong-time.md)
 - [After a restart, one slow clock became the shard's time](slow-clock-wins-after-restart.md) †
+- [Open: setting two slow clocks right ends calls and timed freezes early](corrected-setback-ends-calls.md)
 
 ## Feeds and streams
 
@@ -479,6 +488,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A short link fault cost a steady viewer most of its trades](trades-stream-gap-after-link-fault.md)
 - [After an order with over 100 fills, the trades stream started empty](trades-stream-starts-empty.md)
 - [A quiet stream came seconds late through ordinary HTTP clients](unchunked-stream-comes-late.md)
+- [Every primary dropped every feed node's link, many times a second](primaries-drop-every-feed-node.md) †
 
 ## Busts and cuts
 
@@ -498,6 +508,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX session that replaced another's order got the fill, but not its bust](replacer-never-hears-bust.md)
 - [ReplayAll sent a bust's restatement under a new ExecID](replay-all-revives-busted-order.md)
 - [`journal trace` left out a bust that came over 10 s after the order had ended](trace-omits-bust.md)
+- [A FIX bust had no OrderQty for an order that decrements had ended](bust-after-decrement-lacks-quantity.md)
+- [`upgrade --finish` made a busted trade's price the last price](finish-revives-busted-price.md) †
+- [Open: the ticker keeps an official price that a bust has withdrawn](ticker-keeps-busted-official-price.md)
 
 ## Quotes and terms
 
@@ -513,6 +526,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A quote with a reserved ID called the standing sides cancelled, and they stayed](reserved-quote-acked-as-cancelled.md)
 - [A session wasn't told when another's quote shrank its side](shrunk-quote-untold-to-owner.md)
 - [QuickFIX for C++ with the stock dictionary rejects a mass quote's acknowledgement](stock-dictionary-rejects-quote-ack.md)
+- [A FIX session wasn't told when another's quote replaced its own](fix-untold-of-anothers-requote.md)
 
 ## Risk limits and protections
 
@@ -526,6 +540,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A trip that no gateway saw left the quotes on other shards](unseen-trip-leaves-quotes.md)
 - [Open: a very late copy of a risk change undoes a later one](very-late-risk-change.md)
 - [A protection with a window of 0 was accepted, and never tripped](zero-window-never-protects.md)
+- [Open: a quote that is on its way when protection trips enters the account's other books](quote-enters-after-trip.md)
 
 ## The libraries' restarts and order
 
@@ -609,3 +624,24 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One matcher's exception would stop every shard](matcher-exception-stops-venue.md)
 - [An engine would take its own fault for a malformed request](own-fault-blamed-on-caller.md)
 - [Open: after reboots, reports "from now" can start before the logon](reports-start-early-after-reboots.md)
+- [Open: acks once stopped for 7.5 s in a rolling upgrade](acks-stop-in-rolling-upgrade.md)
+- [A starved replica's link to West kept closing](busy-replica-closes-links.md)
+- [`check` trusted a quote that lost its place, and raised two false alarms](check-misjudges-among-others.md)
+- [`halt --all` couldn't stop a closing auction that had begun to end](close-starves-halt-all.md)
+- [A wrong replica and its copy outvoted the right one](copy-sides-with-wrong-source.md)
+- [A depth showed half of an acked action](depth-shows-half-an-action.md)
+- [A limit: after 333,000 elections, a shard enters the next era by itself](epochs-run-into-next-era.md)
+- [Over FIX, an expired order was later called cancelled](expired-order-called-cancelled.md)
+- [A hard link to the venue file kept the old text](hard-link-keeps-old-file.md)
+- [In a clearing trade, an iceberg had no `reserve` as the taker](iceberg-taker-has-no-reserve.md)
+- [The manual overstated which confirmed FIX reports come again](lacked-reports-stay-lost.md)
+- [One lost Logon after a reset of numbers replayed the whole last connection](lost-logon-replays-yesterday.md) †
+- [One worker's malformed query closed the link that all workers share](one-query-closes-shared-link.md)
+- [A FIX replace's terms went unchecked if its order came just before it](replace-passes-its-terms-check.md)
+- [Resubmissions kept an overload going after the load had ended](resubmissions-bury-the-venue.md)
+- [Open: a cancel is called ambiguous if an ID of its chain was reused before its lookup](reuse-wins-the-lookup.md)
+- [The scrub skipped the index's ranges and seed](scrub-skips-ranges-and-seed.md)
+- [Open: a shard takes no orders while no running replica can look its old IDs up](shard-waits-for-its-past.md)
+- [A cancel missed its order by the ID of a replace that a new gateway had rejected](unchecked-replace-names-nothing.md)
+- [With one engine down, `upgrade` said that a level in force must wait](upgrade-denies-level-in-force.md)
+- [A wrong block in an archive that was away was never found](wrong-archived-block-not-found.md)

@@ -31,4 +31,4 @@ Format 5: a stored mass cancel may have a flag in its scope, and then a range of
 ## Test
 
 `KeysTest.aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack`, and FIX's `ChangedAccountsTest` for the drop copy.
-`KeysTest.norByAskingForCancelOnDisconnectAfterwards` is expected to fail.
+`LostAccountTest` is expected to fail.

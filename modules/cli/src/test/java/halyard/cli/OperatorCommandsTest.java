@@ -131,7 +131,8 @@ class OperatorCommandsTest {
                 "draft.toml",
                 text -> text + NEWCO + NEWCO.replace("2401", "2402").replace("CO", "ER"));
 
-        int listed = new VenueOperator(VenueFile.read(venueFile())).instruments().size();
+        int listed =
+                new VenueOperator(VenueFile.read(venueFile())).instruments().size();
 
         assertThat(run("instrument cancel-only --all", file).succeeds())
                 .contains("Instruments changed: " + listed + ".", "only the venue file has them: 2.");
@@ -176,7 +177,8 @@ class OperatorCommandsTest {
         assertThat(new VenueOperator(VenueFile.read(venueFile()))
                         .directory()
                         .glance()
-                        .isRevoked(digest)).isTrue();
+                        .isRevoked(digest))
+                .isTrue();
     }
 
     @Test

@@ -96,13 +96,15 @@ class ReleasedVenueTest {
         List<String> fills = column("fill", "I0007");
         assertThat(busted).isNotEmpty();
         for (int i = 0; i < busted.size(); i++) {
-            run("desk bust I0007 --sequence " + busted.get(i) + " --fill " + fills.get(i)).succeeds();
+            run("desk bust I0007 --sequence " + busted.get(i) + " --fill " + fills.get(i))
+                    .succeeds();
         }
 
         run("upgrade --finish").succeeds();
 
         List<String> prices = column("price", "I0001");
-        assertThat(run("auction show I0001").succeeds()).containsPattern("continuous +none +" + prices.get(prices.size() - 1));
+        assertThat(run("auction show I0001").succeeds())
+                .containsPattern("continuous +none +" + prices.get(prices.size() - 1));
         assertThat(run("auction show I0007").succeeds()).containsPattern("continuous +none +none");
     }
 
@@ -112,7 +114,10 @@ class ReleasedVenueTest {
                 .lines()
                 .map(line -> List.of(line.split(",", -1)))
                 .toList();
-        return trades.stream().skip(1).map(row -> row.get(trades.get(0).indexOf(name))).toList();
+        return trades.stream()
+                .skip(1)
+                .map(row -> row.get(trades.get(0).indexOf(name)))
+                .toList();
     }
 
     @Test

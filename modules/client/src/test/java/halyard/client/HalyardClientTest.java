@@ -3,7 +3,6 @@ package halyard.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Objects;
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.fakeruntime.FreePorts;
 import halyard.fakeruntime.KnownBug;
@@ -15,6 +14,7 @@ import halyard.runtime.Address;
 import halyard.runtime.NettyLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;

@@ -33,8 +33,8 @@ class BustedAuctionTest extends VenueTest {
 
     private void open(int instrument) {
         var operator = new VenueOperator(venue.venue());
-        operator.journal(
-                List.of(new MarketControl.StartCall(instrument, CallKind.OPENING, 600_000_000, TradingState.OPEN, false)));
+        operator.journal(List.of(
+                new MarketControl.StartCall(instrument, CallKind.OPENING, 600_000_000, TradingState.OPEN, false)));
         cross(instrument, "opening", "100");
         operator.journal(List.of(new MarketControl.Uncross(instrument)));
     }

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.admin.VenueOperator;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.Firm;
@@ -76,20 +75,6 @@ class KeysTest extends VenueTest {
                         .ok(),
                 "{'cancelled':'1'}");
         assertHas(rival.get("/v1/depth?instrument=I3").ok().at("/bids/0"), "{'price':'2','quantity':'4'}");
-    }
-
-    @Test
-    @KnownBug("removed-accounts-still-reachable")
-    void norByAskingForCancelOnDisconnectAfterwards() throws IOException {
-        rival.place(290, "I3", "lost", "buy", "5", "2");
-        rival.place(201, "I3", "kept", "buy", "5", "1");
-        venue.edit("last_account = 299", "last_account = 250");
-        TestVenue.await(() -> rival.get("/v1/orders?account=290").status() == 400);
-
-        rival.stream("'session':65535,'cancel_on_disconnect_ms':500").close();
-        TestVenue.await(() -> rival.get("/v1/orders").ok().get("orders").isEmpty());
-
-        assertThat(rival.get("/v1/depth?instrument=I3").ok().get("bids")).hasSize(1);
     }
 
     @Test

@@ -1,12 +1,12 @@
 package halyard.admin;
 
-import halyard.orders.MarketStatus;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.DirectoryChange;
 import halyard.orders.KeptPrice;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.CorrectPrice;
+import halyard.orders.MarketStatus;
 import halyard.orders.Notice;
 import halyard.orders.Setting;
 import halyard.orders.TradeId;
@@ -56,7 +56,8 @@ record LastPrices(ShardHistory history) {
 
     /** Replaces the prices that only busted trades gave. Later trades leave a static reference or an official price in place. */
     void correctFor(MarketControl.Bust trade) {
-        MarketStatus market = history.shard().markets(List.of(trade.instrument())).get(0);
+        MarketStatus market =
+                history.shard().markets(List.of(trade.instrument())).get(0);
         boolean mayOutlast = market.staticReference() == trade.price()
                 || market.officialPrices().stream().anyMatch(official -> official.price() == trade.price());
         correctSince(trade.instrument(), mayOutlast ? trade.sequence() : Long.MAX_VALUE);
@@ -115,7 +116,8 @@ record LastPrices(ShardHistory history) {
         List<CorrectPrice> corrections() {
             return keptSince.entrySet().stream()
                     .filter(kept -> kept.getValue().price != kept.getValue().right)
-                    .map(kept -> new CorrectPrice(instrument, kept.getKey(), kept.getValue().price, kept.getValue().right))
+                    .map(kept ->
+                            new CorrectPrice(instrument, kept.getKey(), kept.getValue().price, kept.getValue().right))
                     .toList();
         }
 
@@ -148,7 +150,8 @@ record LastPrices(ShardHistory history) {
             } else if (event.control instanceof CorrectPrice done && done.instrument() == instrument) {
                 correctedPosition = event.position;
                 keptSince.computeIfPresent(
-                        done.kept(), (kind, kept) -> kept.price == done.wrong() ? new Kept(done.right(), kept.right) : kept);
+                        done.kept(),
+                        (kind, kept) -> kept.price == done.wrong() ? new Kept(done.right(), kept.right) : kept);
             } else if (event.control instanceof Notice.OfficialPrice official
                     && official.instrument() == instrument
                     && event.position != correctedPosition) {
