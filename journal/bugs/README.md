@@ -49,7 +49,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Unchanged resends of a shed order and its replace held a cancel up](shed-order-resend-holds-cancel.md) †
 - [A deposed primary's miss gave a cancel a final refusal](stale-primary-loses-chain.md)
 - [`desk cancel` denied an open order that was named by its latest ID](desk-cancel-denies-open-order.md)
-- [Open: after a failover, a FIX cancel that names one of many rejected replaces can miss](fix-cancel-misses-after-failover.md)
+- [After a failover, a FIX cancel that named a rejected replace missed its order](fix-cancel-misses-after-failover.md)
 - [The manual let a refused cancel end the doubt about a replace](halted-cancel-ends-no-doubt.md)
 - [A cancel took a new order that had used the ID of a waiting replace](new-orders-ack-taken-for-replaces.md)
 - [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
@@ -174,8 +174,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A replaced program went on trading on other shards](replaced-program-trades-on.md)
 - [Losing a site stopped a sharing client in the surviving site](shared-session-stops-at-failover.md)
 - [A gateway that woke from a pause started a dead session's grace period again](woken-gateway-restarts-grace.md)
-- [Open: in a cut, an earlier logon's grace period outlasts a later one's](older-guard-drops-newer.md) †
-- [Open: a connection that was left can still cut its successor's grace short](owed-guard-still-shortens-grace.md) †
+- [In a cut, an earlier logon's grace period outlasted a later one's](older-guard-drops-newer.md) †
+- [A connection that was left still cut its successor's grace short](owed-guard-still-shortens-grace.md) †
 - [A logon at a gateway that had just paused kept the old grace period](paused-logon-keeps-old-grace.md) †
 
 ## Answers that name no request
@@ -187,7 +187,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Of two FIX requests with one ClOrdID, one got no answer](fix-twin-never-answered.md)
 - [A brand-new order was called a repeat](fresh-id-called-repeat.md)
 - [Of overlapping HTTP requests with one ID, the first got 504 or was called a repeat](http-twin-never-answered.md) †
-- [Partly open: an ID that another connection has just used can get a receipt that is no repeat](just-acked-id-is-no-repeat.md) †
+- [An ID that another connection has just used can get a receipt that is no repeat](just-acked-id-is-no-repeat.md) †
 - [A mass cancel that had been answered before was not called a repeat](old-mass-cancel-called-new.md) †
 - [Two calls with one new ID were both called a repeat](python-twin-calls-both-repeat.md)
 - [Of two calls with one ID, the later took the earlier's answer](python-twin-takes-others-answer.md) †
@@ -315,7 +315,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Failing fill-or-kill orders with `cancel_resting` stopped a shard](failing-fok-stalls-shard.md)
 - [Far stops made an idle venue reject small market orders](far-stops-reject-small-market-orders.md) †
 - [One mass quote against icebergs stopped a shard](iceberg-sweeps-stall-shard.md)
-- [Open: a thread that moves hundreds of TLS sessions answers its callers late](many-tls-sessions-answer-late.md)
+- [A thread that moved hundreds of TLS sessions answered its callers late](many-tls-sessions-answer-late.md)
 - [One firm's lists of open orders got another's refused](one-firms-lists-refuse-anothers.md)
 - [After many sessions had ended, a takeover stalled its shard](past-sessions-stall-takeover.md)
 - [Repeats used up the rate limit](repeats-use-up-rate-limit.md)
@@ -339,10 +339,10 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An old copy of a folder passed for the current one](known-01-old-copy.md)
 - [Damage in a journal's last second passed for a torn write](known-02-last-second.md)
 - [When every disk was slow, a change of primary waited for sync after sync](known-13-slow-syncs-stop-acks.md)
-- [Open: on two slow cores, the demo misses its time limits](demo-on-two-slow-cores.md)
-- [Open: a shard that is far past its capacity changes primary with no fault](known-15-cold-venue-takeovers.md)
+- [On two slow cores, the demo missed its time limits](demo-on-two-slow-cores.md)
+- [A shard that was far past its capacity changed primary with no fault](known-15-cold-venue-takeovers.md)
 - [With a lowered memory budget, an engine could not start on its own folder](known-16-lowered-budget.md)
-- [A limit: with the standby far behind, a takeover needs over 2 s](known-27-standby-far-behind.md)
+- [Open: with the standby far behind, a takeover needs over 2 s](known-27-standby-far-behind.md)
 - [A shard moved to a replica that was rebuilding its ID index](leads-while-index-is-rebuilt.md)
 - [A lost archive that nobody read had no note](lost-archive-has-no-note.md)
 - [A history that had lost its end took one peer's word for it](lost-history-end-trusts-one-peer.md)
@@ -381,7 +381,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A restored venue made second orders, because its index was a lost history's](restored-index-of-lost-history.md)
 - [`--verify-only` passed a chain whose base had lost its files](verify-only-passes-lost-files.md)
 - [West's dead device for the journal looked well until West was needed](west-dead-log-device-looks-well.md)
-- [Open: an override that ends during its election still uses up an era](withdrawn-override-uses-era.md)
+- [`resume` said "no effect" of an override that had used up an era](withdrawn-override-uses-era.md)
 - [A restored folder often lacked the index's ranges](restore-lacks-ranges.md)
 - [Partly open: a slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
 
@@ -476,14 +476,14 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 ## Feeds and streams
 
 - [A large burst cost a steady viewer the trades that followed it](burst-costs-steady-viewer-trades.md) †
-- [Open: a feed "from now" has actions that were acked before it](feed-from-now-starts-early.md)
+- [A feed "from now" had actions that were acked before it](feed-from-now-starts-early.md)
 - [A new stream held the book back for a whole interval](first-depth-waits-a-whole-interval.md)
 - [A chained feed node waited for ever on a node that reached no engine](follower-waits-for-cut-off-feed-node.md)
 - [One large sweep stopped pages of fills for good](large-sweep-stops-fill-pages.md)
 - [The clearing loader couldn't resume in a database of the C locale](loader-cannot-resume-in-c-locale.md)
 - [A dead machine's clearing loader kept its lock for two hours](lost-loader-keeps-its-lock.md)
 - [A quiet market ran a feed node out of heap](quiet-market-fills-feed-heap.md)
-- [Open: a slow but steady clearing reader is closed as too slow](steady-clearing-reader-closed.md)
+- [A slow but steady clearing reader was closed as too slow](steady-clearing-reader-closed.md)
 - [The trades stream dropped every trade of a large uncross](trades-stream-drops-large-uncross.md)
 - [A short link fault cost a steady viewer most of its trades](trades-stream-gap-after-link-fault.md)
 - [After an order with over 100 fills, the trades stream started empty](trades-stream-starts-empty.md)
@@ -547,7 +547,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [In a `ClientGroup`, a risk block waited up to a second](group-holds-back-block.md)
 - [After a kept quote and a restart, the Java client swallowed fills](kept-quote-swallows-fills.md)
 - [The steps after a cut left a lost bust applied](lost-bust-stays-applied.md)
-- [Open: on the old recipe, a restart after a cut voids live orders of the new era](new-era-order-called-void.md)
+- [A restart after a cut voided live orders of the new era](new-era-order-called-void.md)
 - [A Python call returned its ack although its save had failed](python-ack-without-save.md) †
 - [A lost listing stopped a Python client's whole feed](python-feed-stops-after-lost-listing.md)
 - [Later calls passed a Python order for a new symbol](python-new-symbol-reorders.md)
