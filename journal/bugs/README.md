@@ -471,7 +471,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After a stall, a primary sequenced orders past their deadline](paused-primary-passes-deadline.md)
 - [A quiet shard kept a corrected clock's error](quiet-shard-keeps-wrong-time.md)
 - [After a restart, one slow clock became the shard's time](slow-clock-wins-after-restart.md) †
-- [Open: setting two slow clocks right ends calls and timed freezes early](corrected-setback-ends-calls.md)
+- [Setting two slow clocks right ended calls and timed freezes early](corrected-setback-ends-calls.md)
 
 ## Feeds and streams
 

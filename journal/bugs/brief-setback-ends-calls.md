@@ -6,8 +6,8 @@
 
 **Cause.** [An earlier fix](clock-error-outlasts-its-fix.md) took every step back for a correction, and moved the timers back for good.
 
-**Fix.** If a step back has moved a timer, the books keep a `Setback` until their clock is back where it was. A step forward of about that size moves the timers forward again. A freeze, like a call, now moves back only if it would otherwise outlast its length.
+**Fix.** At first the books remembered a step back, and took a step forward of about that size for its correction. That [missed cases](corrected-setback-ends-calls.md), so the primary now journals each step forward.
 
-**Cost.** A quiet spell as long as the step looks like a step forward, so a timer can end late by that much. None ends early through a step back.
+**Cost.** A quiet spell before a step back is not counted, so a timer can end late by that much.
 
 **Test.** `CorrectedClockTest.aStepBackThatWasItselfTheErrorEndsNothing` and `aFreezeFromBeforeTheErrorKeepsItsEnd`.

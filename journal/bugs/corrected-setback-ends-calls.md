@@ -1,11 +1,13 @@
-# Open: setting two slow clocks right ends calls and timed freezes early
+# Setting two slow clocks right ended calls and timed freezes early
 
 **Found by** the model tester of the core.
 
-**How it showed.** North's and South's clocks went an hour behind, and a call of 600 s began. It uncrossed as soon as they were set right. Timers from before the error do so too, if it lasts longer than its size.
+**How it showed.** North's and South's clocks went an hour behind, and a call of 600 s began. It uncrossed as soon as they were set right. Timers from before the error did so too, if it lasted longer than its size.
 
-**Cause.** The books guess steps of the clock from stamps, and [the guess](brief-setback-ends-calls.md) misses these. A step forward looks like time that has passed.
+**Cause.** The books guessed steps of the clock from stamps, and [the guess](brief-setback-ends-calls.md) missed these. A step forward looks like time that has passed.
 
-**Left to try.** The primary knows when its agreed clock steps. It could journal the step's size, in place of `Setback`.
+**Fix.** The primary knows when its agreed clock steps forward by over a second. From level 7 it journals a `ClockStep` before any stamp follows that step, and every timer keeps what it had left. The guess is gone.
 
-**Test.** `AuctionTimingTest.settingSlowClocksRightEndsNoCall` is expected to fail.
+**Cost.** One entry for each such step. A step that no primary sees, as while every engine is down, still counts as time that has passed.
+
+**Test.** `AuctionTimingTest.settingSlowClocksRightEndsNoCall`, and `CorrectedClockTest`.

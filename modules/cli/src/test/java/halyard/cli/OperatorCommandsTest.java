@@ -168,7 +168,7 @@ class OperatorCommandsTest {
                 .firms()
                 .get(5)
                 .keys()
-                .get(KeyRole.TRADING)
+                .getOrDefault(KeyRole.TRADING, List.of())
                 .get(0);
         Path noRoomForADraft = copyOfVenueFile("v".repeat(255), text -> text);
 

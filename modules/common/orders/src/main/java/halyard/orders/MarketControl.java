@@ -20,7 +20,7 @@ public sealed interface MarketControl extends Control {
         int instrument();
     }
 
-    /** One that only the primary journals, when it falls due. A second one does no harm. */
+    /** One that only the primary journals, when it falls due. */
     sealed interface ByPrimary extends MarketControl {}
 
     /** Neither can lift what the other has set. The order of the constants is stored. */
@@ -250,6 +250,13 @@ public sealed interface MarketControl extends Control {
         public BlockAccount {
             requireFirm(firm);
             requireAccount(account);
+        }
+    }
+
+    /** The shard's clock was set forward, so timers keep what they had left. It needs {@link FeatureLevel#SHIFTED_TIMERS}. */
+    record ClockStep(long micros) implements ByPrimary {
+        public ClockStep {
+            require(micros > 0, "stamps show a step back");
         }
     }
 

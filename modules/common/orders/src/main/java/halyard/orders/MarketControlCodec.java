@@ -27,12 +27,15 @@ final class MarketControlCodec {
     private static final int NUMBERED_PULL = 17;
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
+    private static final int CLOCK_STEP = 26;
 
     private MarketControlCodec() {}
 
     static void write(MarketControl control, ByteWriter out) {
         if (control instanceof MarketControl.Tick tick) {
             ControlCodec.write(out, TICK, tick.instrument());
+        } else if (control instanceof MarketControl.ClockStep step) {
+            ControlCodec.write(out, CLOCK_STEP, step.micros());
         } else if (control instanceof MarketControl.DrawEnd draw) {
             ControlCodec.write(out, DRAW_END, draw.instrument(), draw.draw(), draw.extraMicros());
         } else if (control instanceof MarketControl.AnnounceState announce) {
@@ -114,6 +117,7 @@ final class MarketControlCodec {
     static MarketControl read(ByteReader in) {
         int kind = in.readByte();
         return switch (kind) {
+            case CLOCK_STEP -> new MarketControl.ClockStep(in.readVarLong());
             case TICK -> new MarketControl.Tick(in.readVarInt());
             case DRAW_END -> new MarketControl.DrawEnd(in.readVarInt(), in.readVarLong(), in.readVarLong());
             case ANNOUNCE_STATE -> new MarketControl.AnnounceState(in.readVarInt());

@@ -177,7 +177,7 @@ public final class Books {
     public void setClock(long stampMicros) {
         long shiftMicros = shiftAt(stampMicros);
         if (shiftMicros != 0) {
-            markets.shift(shiftMicros, parts.protections().beforeShift(shiftMicros));
+            desk.shiftClock(shiftMicros);
         }
         long earlierMicros = markets.nowMicros();
         markets.setClock(stampMicros);
@@ -186,10 +186,6 @@ public final class Books {
 
     private long shiftAt(long stampMicros) {
         return rules().featureLevel() >= FeatureLevel.SHIFTED_TIMERS ? markets.shiftAt(stampMicros) : 0;
-    }
-
-    public Setback setback() {
-        return markets.setback;
     }
 
     /** Each last price becomes the static reference, closing calls lapse, and bought and sold count from this position. */

@@ -42,10 +42,6 @@ public final class BooksLoader {
         books.readMarkets(in);
     }
 
-    public void setback(Setback setback) {
-        resting.markets().setback = setback;
-    }
-
     public void position(AccountPosition position) {
         if (position.account() < 1 || position.firm() < 0 || position.firm() > SessionKey.MAX_FIRM) {
             throw new MalformedDataException("a position has no firm or account");

@@ -42,6 +42,8 @@ final class Desk {
             consequences.endEntry();
         } else if (control instanceof MarketControl.AnnounceState announce) {
             announceState(resting.markets().of(announce.instrument()));
+        } else if (control instanceof MarketControl.ClockStep step) {
+            shiftClock(step.micros());
         } else if (control instanceof MarketControl.PullQuotes pull) {
             if (consequences.trips.obey(pull)) {
                 consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
@@ -54,6 +56,12 @@ final class Desk {
                 resting.exposures().onLimit(row.firm(), position);
             }
         }
+    }
+
+    /** Moves the books' clock with no time passing. */
+    void shiftClock(long micros) {
+        parts.protections().beforeShift(micros);
+        resting.markets().shift(micros);
     }
 
     /** Returns whether it changed anything. */

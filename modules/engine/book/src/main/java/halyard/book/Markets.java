@@ -23,7 +23,6 @@ final class Markets {
 
     private Market[] byInstrument = {};
     private long nowMicros;
-    Setback setback = Setback.NONE;
 
     Market of(int instrument) {
         return instrument < byInstrument.length ? byInstrument[instrument] : plain;
@@ -67,41 +66,29 @@ final class Markets {
 
     void setClock(long stampMicros) {
         nowMicros = timeAt(stampMicros);
-        if (setback.micros() != 0 && nowMicros >= setback.fromMicros()) {
-            setback = Setback.NONE;
-        }
     }
 
-    /** How much of the way to a stamp is a clock that was set, and no time that passed. */
+    /** How far a stamp shows the clock to have been set back. A step forward looks like time passing, so it is journaled. */
     long shiftAt(long stampMicros) {
         long stepMicros = Math.max(0, stampMicros) - nowMicros;
-        return stepMicros < -MAX_SETBACK_MICROS ? stepMicros : setback.undoneBy(stepMicros);
+        return stepMicros < -MAX_SETBACK_MICROS ? stepMicros : 0;
     }
 
     /** Moves the clock together with the markets' timers. */
-    void shift(long micros, boolean hasMovedAFreeze) {
-        boolean hasMovedATimer = hasMovedAFreeze;
+    void shift(long micros) {
         for (Market market : all()) {
-            market.nextIndicativeMicros = shiftedEnd(market.nextIndicativeMicros, 0, micros);
-            long endMicros =
-                    shiftedEnd(market.endMicros, market.minimumMicros + DueEntries.maxExtraMicros(market), micros);
-            hasMovedATimer |= market.isInCall() && endMicros == market.endMicros + micros;
-            market.endMicros = endMicros;
-        }
-        if (hasMovedATimer || micros > 0) {
-            setback = setback.after(micros, nowMicros);
+            market.nextIndicativeMicros = shiftedEnd(market.nextIndicativeMicros, micros);
+            market.endMicros = shiftedEnd(market.endMicros, micros);
         }
         nowMicros += micros;
     }
 
-    /** Call it before the shift. A timer that a step back leaves within its length may be from before the error. */
-    long shiftedEnd(long endMicros, long lengthMicros, long shiftMicros) {
+    /** Call it before the shift. */
+    long shiftedEnd(long endMicros, long shiftMicros) {
         if (endMicros <= nowMicros) {
             return 0;
         }
-        boolean stays =
-                endMicros == Long.MAX_VALUE || (shiftMicros < 0 && endMicros <= nowMicros + shiftMicros + lengthMicros);
-        return stays ? endMicros : endMicros + shiftMicros;
+        return endMicros == Long.MAX_VALUE ? endMicros : endMicros + shiftMicros;
     }
 
     static void write(Market market, ByteWriter out) {
@@ -111,7 +98,7 @@ final class Markets {
 
     /** 0 when there are none. */
     long hash() {
-        long hash = setback.hash();
+        long hash = 0;
         for (Market market : all()) {
             hash += market.hash();
         }

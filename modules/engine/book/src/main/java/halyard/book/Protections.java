@@ -93,15 +93,11 @@ final class Protections {
         }
     }
 
-    /** Keeps each fill's age, and what is left of each freeze. Returns whether it moved a freeze. */
-    boolean beforeShift(long micros) {
-        boolean hasMoved = false;
+    /** Keeps each fill's age, and what is left of each freeze. */
+    void beforeShift(long micros) {
         for (Window old : List.copyOf(windows.values())) {
-            long untilMicros = markets.shiftedEnd(old.frozenUntilMicros, old.setting.freezeMicros(), micros);
-            hasMoved |= untilMicros == old.frozenUntilMicros + micros;
-            retime(old, untilMicros, -micros);
+            retime(old, markets.shiftedEnd(old.frozenUntilMicros, micros), -micros);
         }
-        return hasMoved;
     }
 
     @Nullable

@@ -49,7 +49,7 @@ class CorrectedClockTest {
     void aCallFromBeforeTheErrorKeepsItsEnd() {
         books.setClock(NOW);
         startCall(2 * HOUR);
-        books.setClock(NOW + HOUR);
+        setForward(HOUR - SECOND, NOW + SECOND);
         books.setClock(NOW + SECOND);
 
         assertThat(phaseAt(NOW + 2 * HOUR - 1)).isEqualTo(TradingPhase.CALL);
@@ -75,7 +75,8 @@ class CorrectedClockTest {
         fillAQuote(6);
         startCall(600 * SECOND);
 
-        books.setClock(NOW - HOUR + SECOND);
+        books.setClock(NOW - HOUR);
+        setForward(HOUR, NOW - HOUR + 6 * SECOND);
 
         assertThat(isFrozenAt(NOW + 7 * SECOND)).isTrue();
         assertThat(phaseAt(NOW + 7 * SECOND)).isEqualTo(TradingPhase.CALL);
@@ -90,7 +91,7 @@ class CorrectedClockTest {
         protect(600 * SECOND);
         fillAQuote(6);
 
-        books.setClock(NOW + 300 * SECOND);
+        setForward(300 * SECOND, NOW + SECOND);
         books.setClock(NOW + SECOND);
 
         assertThat(isFrozenAt(NOW + 600 * SECOND - 1)).isTrue();
@@ -117,6 +118,11 @@ class CorrectedClockTest {
         }
 
         assertThat(isFrozenAt(NOW)).isFalse();
+    }
+
+    private void setForward(long micros, long fromMicros) {
+        books.setClock(fromMicros);
+        books.apply(new MarketControl.ClockStep(micros), 3, IGNORE);
     }
 
     private void startCall(long micros) {

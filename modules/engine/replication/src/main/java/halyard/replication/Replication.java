@@ -192,6 +192,15 @@ public final class Replication {
         return self.stamps.next(self.epoch, atNs);
     }
 
+    /** How far the clock has been set forward, which the stamps follow only after {@link #takeClockStep}. */
+    public long clockStepMicros(long atNs) {
+        return self.stamps.withheldMicros(self.epoch, atNs);
+    }
+
+    public void takeClockStep(long micros) {
+        self.stamps.take(micros);
+    }
+
     public AgreedClock clock() {
         return self.clock;
     }

@@ -25,7 +25,7 @@ final class StampClock {
     }
 
     long next(int batchEpoch, long atNs) {
-        long micros = clock.microsAt(atNs);
+        long micros = clock.microsAt(atNs) - withheldMicros(batchEpoch, atNs);
         long aheadMicros = batchEpoch == epoch ? aheadMicros(atNs) : 0;
         if (aheadMicros == 0) {
             epoch = batchEpoch;
@@ -34,6 +34,16 @@ final class StampClock {
             farAheadSinceNs = Long.MAX_VALUE;
         }
         return micros + aheadMicros;
+    }
+
+    /** A step forward that the stamps don't follow until it is {@linkplain #take taken}, or 0. */
+    long withheldMicros(int batchEpoch, long atNs) {
+        long stepMicros = clock.microsAt(atNs) - baseMicros - (atNs - baseNs) / 1000;
+        return batchEpoch == epoch && stepMicros > FAR_AHEAD_MICROS ? stepMicros : 0;
+    }
+
+    void take(long stepMicros) {
+        baseMicros += stepMicros;
     }
 
     /** For every turn, since a quiet shard stamps nothing. */

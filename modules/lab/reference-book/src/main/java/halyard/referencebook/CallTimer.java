@@ -32,11 +32,8 @@ final class CallTimer {
         }
     }
 
-    /** Returns whether the end moved with the clock. */
-    boolean onClockSet(ClockShift shift) {
-        long before = endMicros;
-        endMicros = shift.endOf(endMicros, minimumMicros + Math.min(minimumMicros / 4, 30_000_000));
-        return endMicros == before + shift.micros();
+    void onClockSet(ClockShift shift) {
+        endMicros = shift.endOf(endMicros);
     }
 
     boolean isUp(long nowMicros) {

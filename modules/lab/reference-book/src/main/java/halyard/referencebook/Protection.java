@@ -64,19 +64,15 @@ final class Protection {
         frozenUntilMicros.remove(account);
     }
 
-    /** Returns whether a freeze moved with the clock. */
-    boolean onClockSet(ClockShift shift) {
-        Map<Integer, Long> before = Map.copyOf(frozenUntilMicros);
+    void onClockSet(ClockShift shift) {
         windows.forEach((account, window) -> frozenUntilMicros.computeIfPresent(
-                account, (same, until) -> shift.endOf(until, window.setting.freezeMicros())));
+                account, (same, until) -> shift.endOf(until)));
         for (Window window : windows.values()) {
             for (int left = window.fills.size(); left > 0; left--) {
                 QuoteFill fill = window.fills.remove();
                 window.fills.add(new QuoteFill(fill.timeMicros + shift.micros(), fill.quantity));
             }
         }
-        return before.entrySet().stream()
-                .anyMatch(old -> frozenUntilMicros.getOrDefault(old.getKey(), 0L) == old.getValue() + shift.micros());
     }
 
     boolean isFrozen(int account, long nowMicros) {

@@ -47,36 +47,24 @@ public final class ReferenceBooks {
         return shard.steps;
     }
 
-    /** A stamp over a second behind shows that the clock was set. So does a step that soon takes that back. */
+    /** A stamp over a second behind shows that the clock was set. */
     public void setClock(long stampMicros) {
         long stepMicros = stampMicros - shard.nowMicros;
         if (stepMicros < -TimeUnit.SECONDS.toMicros(1)) {
-            if (shift(stepMicros)) {
-                shard.setBackMicros -= stepMicros;
-                shard.setBackFromMicros = Math.max(shard.setBackFromMicros, stampMicros - stepMicros);
-            }
-        } else if (shard.setBackMicros > 0 && stepMicros >= shard.setBackMicros - shard.setBackMicros / 16) {
-            shift(Math.min(stepMicros, shard.setBackMicros));
-            shard.setBackFromMicros = 0;
+            shift(stepMicros);
         }
         shard.nowMicros = Math.max(shard.nowMicros, stampMicros);
-        if (shard.nowMicros >= shard.setBackFromMicros) {
-            shard.setBackMicros = 0;
-            shard.setBackFromMicros = 0;
-        }
     }
 
-    /** Returns whether a call or a freeze moved too. */
-    private boolean shift(long micros) {
-        boolean hasMoved = false;
+    /** The clock was set, and no time passed. */
+    public void shift(long micros) {
         var shift = new ClockShift(shard.nowMicros, micros);
         shard.nowMicros += micros;
         for (Market market : markets.values()) {
-            hasMoved |= market.calls.timer.onClockSet(shift) && market.isInCall();
+            market.calls.timer.onClockSet(shift);
             market.indicatives.onClockSet(shift);
-            hasMoved |= market.protection.onClockSet(shift);
+            market.protection.onClockSet(shift);
         }
-        return hasMoved;
     }
 
     public void set(Setting setting) {

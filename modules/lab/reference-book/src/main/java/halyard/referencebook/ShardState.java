@@ -26,9 +26,6 @@ final class ShardState {
     /** The highest stamp so far (G1). */
     long nowMicros;
 
-    long setBackMicros;
-    long setBackFromMicros;
-
     private final Map<Integer, Set<Authority>> accountBlocks = new HashMap<>();
 
     void set(Input.BlockAccount block) {

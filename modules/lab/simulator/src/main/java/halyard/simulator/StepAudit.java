@@ -54,6 +54,9 @@ final class StepAudit {
     /** Returns whether it is a sweep's cancel. */
     boolean onEvent(EventReader event) {
         books.setClock(event.timeMicros); // An entry that no rule takes may still be the one that corrects the clock.
+        if (event.kind == EventKind.CONTROL && event.control instanceof MarketControl.ClockStep step) {
+            books.shift(step.micros());
+        }
         boolean isSwept = event.kind == EventKind.ACTION && isSwept(event);
         Input entry = isSwept
                 ? new Input.Cancel(event.action.instrument, event.result.orderId, Cause.OPERATOR)

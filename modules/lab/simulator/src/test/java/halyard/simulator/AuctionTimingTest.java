@@ -27,7 +27,6 @@ final class AuctionTimingTest extends MarketScenario {
     }
 
     @Test
-    @KnownBug("corrected-setback-ends-calls")
     void settingSlowClocksRightEndsNoCall() {
         stepClocks(-60 * MINUTE_MICROS);
         venue.await("North's return", 60 * SimulatedVenue.SECOND, venue::isEachShardAtHome);

@@ -3,7 +3,6 @@ package halyard.engine.checkpoint;
 import halyard.book.AccountPosition;
 import halyard.book.BookMemory;
 import halyard.book.BooksLoader;
-import halyard.book.Setback;
 import halyard.engine.matcher.MatchedState;
 import halyard.engine.matcher.SessionRecords;
 import halyard.engine.matcher.Sweep;
@@ -54,7 +53,6 @@ public final class CheckpointFile {
     private static final int TIME = 40;
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
-    private static final int SETBACK = 41;
 
     private final BooksLoader books;
     private final Long2LongHashMap reportNumbers = new Long2LongHashMap(0);
@@ -104,10 +102,6 @@ public final class CheckpointFile {
         if (state.featureLevel() >= FeatureLevel.MARKETS) {
             out.writeByte(MARKETS);
             state.books.writeMarkets(out);
-        }
-        if (!state.books.setback().equals(Setback.NONE)) {
-            out.writeByte(SETBACK);
-            state.books.setback().write(out);
         }
         Rules rules = state.books.rules();
         Stream.concat(rules.forOperators().stream(), rules.guards().stream()).forEach(setting -> {
@@ -215,7 +209,6 @@ public final class CheckpointFile {
                     load(order);
                 }
                 case MARKETS -> books.markets(in);
-                case SETBACK -> books.setback(Setback.read(in));
                 case POSITION -> load(AccountPosition.read(in));
                 case SETTING -> settings.add(Setting.read(in));
                 case SWEEP -> sweeps.add(Sweep.read(in));

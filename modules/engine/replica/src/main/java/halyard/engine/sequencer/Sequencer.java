@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.MarketControl;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -203,6 +204,7 @@ public final class Sequencer {
         }
         if (state == State.READY) {
             followMatcher();
+            followClock();
         }
     }
 
@@ -379,6 +381,19 @@ public final class Sequencer {
 
     private boolean leadsStill() {
         return replication.isPrimary() && replication.epoch() == epoch;
+    }
+
+    /** The books must hear of a step before any stamp has it, or they would take it for time that has passed. */
+    private void followClock() {
+        long stepMicros = replication.clockStepMicros(loop.nanoTime());
+        if (stepMicros == 0 || !hasRoom(true)) {
+            return;
+        }
+        if (replication.levels().inForce() >= FeatureLevel.SHIFTED_TIMERS) {
+            append(new MarketControl.ClockStep(stepMicros));
+            seal();
+        }
+        replication.takeClockStep(stepMicros);
     }
 
     private void followMatcher() {
