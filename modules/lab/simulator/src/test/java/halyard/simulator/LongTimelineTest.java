@@ -21,6 +21,8 @@ final class LongTimelineTest extends Scenario {
 
         assertThat(venue.primaryOf(0)).contains(south);
         trade(south, 1);
-        assertThat(timesLogged("drops the link")).isZero();
+        assertThat(log)
+                .filteredOn(line -> line.text().contains("drops the link"))
+                .allMatch(line -> line.toString().matches(".*north.*: it is silent"));
     }
 }

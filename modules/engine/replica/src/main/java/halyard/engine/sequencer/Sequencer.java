@@ -1,6 +1,5 @@
 package halyard.engine.sequencer;
 
-import halyard.orders.MarketControl;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -11,6 +10,7 @@ import halyard.orders.ByteWriter;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
+import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
