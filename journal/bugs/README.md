@@ -539,6 +539,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Trips made a shard forget a firm's changes](trips-revive-old-unblock.md)
 - [A trip that no gateway saw left the quotes on other shards](unseen-trip-leaves-quotes.md)
 - [Open: a very late copy of a risk change undoes a later one](very-late-risk-change.md)
+- [Open: a risk change that is called invalid holds on some shards](invalid-risk-change-partly-holds.md)
 - [A protection with a window of 0 was accepted, and never tripped](zero-window-never-protects.md)
 - [Open: a quote that is on its way when protection trips enters the account's other books](quote-enters-after-trip.md)
 

@@ -2,7 +2,10 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.events.EventKind;
+import halyard.orders.CancelCause;
 import halyard.orders.Site;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.IntStream;
@@ -146,19 +149,41 @@ final class GracePeriodTest extends PlainScenario {
 
     @Test
     void aDeadGatewaysSessionsShareSweeps() {
+        // The starts and ends of two sweeps.
+        assertThat(entriesBesidesCancelsAfter(venue.gateway(Site.SOUTH).loop()::kill))
+                .isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 5, 10, 15, 20, 25})
+    void soDoASilentOnes(long laterMs) {
+        run(laterMs);
+
+        // Each of its three threads has a lease, which may lapse by itself.
+        assertThat(entriesBesidesCancelsAfter(venue.gateway(Site.SOUTH).loop()::pause))
+                .isIn(4L, 6L);
+    }
+
+    private long entriesBesidesCancelsAfter(Runnable fault) {
         int count = 40;
         IntStream.rangeClosed(1, count).forEach(session -> guarded(Site.SOUTH, session));
         List<PlainClient> watchers = List.of(logOn(Site.NORTH, 1), logOn(Site.NORTH, count));
         run(100);
         long before = venue.replica(Site.NORTH, 0).replica().position();
 
-        // A silent gateway's three workers would each lapse in their own time.
-        venue.gateway(Site.SOUTH).loop().kill();
+        fault.run();
         run(GRACE_MS + 250);
 
         assertThat(watchers).allMatch(watcher -> watcher.heard.stream().anyMatch(line -> line.endsWith("DISCONNECT")));
-        // Each order's cancel, and the starts and ends of two sweeps.
-        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(before + count + 4);
+        long after = venue.replica(Site.NORTH, 0).replica().position();
+        var cancels = new ArrayList<Long>();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.ACTION && event.cancelCause == CancelCause.DISCONNECT) {
+                cancels.add(event.position);
+            }
+        });
+        assertThat(cancels).hasSize(count).allMatch(position -> position <= after);
+        return after - before - count;
     }
 
     private void assertCancelledAfter(PlainClient watcher, long ms) {
