@@ -77,18 +77,21 @@ final class Markets {
     /** Moves the clock together with the markets' timers. */
     void shift(long micros) {
         for (Market market : all()) {
-            market.nextIndicativeMicros = shiftedEnd(market.nextIndicativeMicros, micros);
-            market.endMicros = shiftedEnd(market.endMicros, micros);
+            market.nextIndicativeMicros = shiftedEnd(market.nextIndicativeMicros, 0, micros);
+            market.endMicros =
+                    shiftedEnd(market.endMicros, market.minimumMicros + DueEntries.maxExtraMicros(market), micros);
         }
         nowMicros += micros;
     }
 
-    /** Call it before the shift. */
-    long shiftedEnd(long endMicros, long shiftMicros) {
+    /** Call it before the shift. A timer that a step back leaves within its length may be from before a step that nobody saw. */
+    long shiftedEnd(long endMicros, long lengthMicros, long shiftMicros) {
         if (endMicros <= nowMicros) {
             return 0;
         }
-        return endMicros == Long.MAX_VALUE ? endMicros : endMicros + shiftMicros;
+        boolean stays =
+                endMicros == Long.MAX_VALUE || (shiftMicros < 0 && endMicros <= nowMicros + shiftMicros + lengthMicros);
+        return stays ? endMicros : endMicros + shiftMicros;
     }
 
     static void write(Market market, ByteWriter out) {

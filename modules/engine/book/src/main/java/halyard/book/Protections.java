@@ -96,7 +96,7 @@ final class Protections {
     /** Keeps each fill's age, and what is left of each freeze. */
     void beforeShift(long micros) {
         for (Window old : List.copyOf(windows.values())) {
-            retime(old, markets.shiftedEnd(old.frozenUntilMicros, micros), -micros);
+            retime(old, markets.shiftedEnd(old.frozenUntilMicros, old.setting.freezeMicros(), micros), -micros);
         }
     }
 

@@ -49,7 +49,7 @@ class CorrectedClockTest {
     void aCallFromBeforeTheErrorKeepsItsEnd() {
         books.setClock(NOW);
         startCall(2 * HOUR);
-        setForward(HOUR - SECOND, NOW + SECOND);
+        books.setClock(NOW + HOUR);
         books.setClock(NOW + SECOND);
 
         assertThat(phaseAt(NOW + 2 * HOUR - 1)).isEqualTo(TradingPhase.CALL);
@@ -91,7 +91,7 @@ class CorrectedClockTest {
         protect(600 * SECOND);
         fillAQuote(6);
 
-        setForward(300 * SECOND, NOW + SECOND);
+        books.setClock(NOW + 300 * SECOND);
         books.setClock(NOW + SECOND);
 
         assertThat(isFrozenAt(NOW + 600 * SECOND - 1)).isTrue();

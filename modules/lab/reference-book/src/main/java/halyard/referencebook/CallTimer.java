@@ -33,7 +33,7 @@ final class CallTimer {
     }
 
     void onClockSet(ClockShift shift) {
-        endMicros = shift.endOf(endMicros);
+        endMicros = shift.endOf(endMicros, minimumMicros + Math.min(minimumMicros / 4, 30_000_000));
     }
 
     boolean isUp(long nowMicros) {

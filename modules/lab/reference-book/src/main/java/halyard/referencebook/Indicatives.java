@@ -22,7 +22,7 @@ final class Indicatives {
     }
 
     void onClockSet(ClockShift shift) {
-        notBeforeMicros = shift.endOf(notBeforeMicros);
+        notBeforeMicros = shift.endOf(notBeforeMicros, 0);
     }
 
     boolean isDue() {

@@ -65,8 +65,8 @@ final class Protection {
     }
 
     void onClockSet(ClockShift shift) {
-        windows.forEach(
-                (account, window) -> frozenUntilMicros.computeIfPresent(account, (same, until) -> shift.endOf(until)));
+        windows.forEach((account, window) -> frozenUntilMicros.computeIfPresent(
+                account, (same, until) -> shift.endOf(until, window.setting.freezeMicros())));
         for (Window window : windows.values()) {
             for (int left = window.fills.size(); left > 0; left--) {
                 QuoteFill fill = window.fills.remove();
