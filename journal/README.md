@@ -31,6 +31,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [storms](storms.md) | Where the rejects after a site's loss come from, and shedding that fed itself. |
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
