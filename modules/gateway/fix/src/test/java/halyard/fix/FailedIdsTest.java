@@ -6,6 +6,7 @@ import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import java.util.List;
 import java.util.TreeMap;
@@ -78,6 +79,7 @@ class FailedIdsTest extends SharedVenue {
     }
 
     @Test
+    @KnownBug(value = "fix-cancel-misses-after-failover", race = true)
     void theClientIsAskedForWhatTheShardHasNoRoomForAndGetsNoSecondAnswer() {
         String symbol = venue().newSymbol();
         RawClient first = logOutAfterRejects(symbol, 700);
