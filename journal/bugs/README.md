@@ -384,6 +384,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`resume` said "no effect" of an override that had used up an era](withdrawn-override-uses-era.md)
 - [A restored folder often lacked the index's ranges](restore-lacks-ranges.md)
 - [Partly open: a slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
+- [Open: a shard begins again though its commit logs survive](log-on-device-unseen.md)
 
 ## Offline tools that judge whether a folder is current
 
