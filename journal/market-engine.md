@@ -25,7 +25,7 @@ The engine now has every rule, and [clients reach them](order-terms.md).
 - **Every firm's trades are counted,** within a fixed room for firms without limits. Counting only from a firm's first limit [gave wrong answers](bugs/first-limit-ignores-position.md).
 - **The clock** is the highest stamp, but goes back to one that is over a minute behind. A cap on each batch's advance lost: batches are so frequent that it caps nothing,
   and a venue that was down must jump. A primary whose clock is far ahead can still expire orders early.
-- **A command's controls** have an [identity](bugs/takeover-uncrosses-twice.md), so a command in doubt is simply sent again.
+- **A command's controls** have an [identity](bugs/takeover-uncrosses-twice.md), so a command in doubt is simply sent again. A [fingerprint](bugs/rerun-close-shuts-next-day.md) tells the rerun of a failed auction command.
 - **Ticks** are worked out from the matched state, so a takeover hands nothing over.
 
 | bound | capacity, of which one firm gets three quarters | past it |

@@ -478,6 +478,45 @@ class ControlCommandsTest {
         }
     }
 
+    @Test
+    @Order(6)
+    void aFailedUncrossGoesOnWhereItStoppedAndTheNextIsANewOne() {
+        run("auction corridors I0401 --dynamic 5 --reference 1").succeeds();
+        run("auction call I0401 I0402 --kind reopening --seconds 600").succeeds();
+        run("instrument halt I0402").succeeds();
+        run("auction uncross I0401 I0402").failsWith("I0402 stays in its call");
+        try (HalyardClient client = builder(8, 1).connect()) {
+            buy(client, "I0401", "b", 1, 200);
+            client.submit(Request.limit(client.listing().firstAccount() + 1, "I0401", "s", Side.SELL, 1, 200))
+                    .join();
+        }
+        run("instrument open I0402").succeeds();
+
+        assertThat(run("auction uncross i0402 I0401").succeeds())
+                .containsPattern("I0401 +open +volatility")
+                .containsPattern("I0402 +open +continuous")
+                .contains("I0401 has had this uncross already");
+        assertThat(run("auction uncross I0401 I0402").succeeds()).containsPattern("I0401 +open +continuous");
+    }
+
+    @Test
+    @Order(6)
+    void aFailedReopeningCallIsNotRunTwiceAndTheNextIsANewOne() {
+        run("instrument halt I0404").succeeds();
+        run("instrument delist I0404").succeeds();
+        String call = "auction call --kind reopening --seconds 600 I0403";
+        run(call + " I0404").failsWith("I0404 is delisted");
+        run("auction uncross I0403").succeeds();
+
+        run(call + " I0404").failsWith("I0403 has had this call already");
+
+        assertThat(run("auction show I0403").succeeds()).containsPattern("open +continuous");
+        for (int round = 0; round < 2; round++) {
+            assertThat(run(call).succeeds()).containsPattern("open +reopening");
+            assertThat(run("auction uncross I0403").succeeds()).containsPattern("open +continuous");
+        }
+    }
+
     private static String controlsIn(Site site) {
         return JournalCommandTest.journal("controls", "--dir", folder, "--site", site)
                 .succeeds();

@@ -42,6 +42,7 @@ final class ControlCodec {
     private static final int FIRM_REQUEST = 0x72;
     private static final int COMMAND_STEP = 0x76;
     private static final int DELISTED = 0x77;
+    private static final int STEP_WITH_FINGERPRINT = 0x7A;
 
     private static final TradingState[] STATES = TradingState.values();
 
@@ -86,9 +87,13 @@ final class ControlCodec {
             request.id().write(out);
             MarketControlCodec.write(request.control(), out);
         } else if (control instanceof CommandStep step) {
-            out.writeByte(COMMAND_STEP);
+            boolean hasFingerprint = step.fingerprint() != CommandStep.NO_FINGERPRINT;
+            out.writeByte(hasFingerprint ? STEP_WITH_FINGERPRINT : COMMAND_STEP);
             out.writeWord(step.command(), Long.BYTES);
             out.writeVarLong(step.index());
+            if (hasFingerprint) {
+                out.writeWord(step.fingerprint(), Long.BYTES);
+            }
             MarketControlCodec.write(step.control(), out);
         } else if (control instanceof Notice notice) {
             out.writeByte(NOTICE);
@@ -105,8 +110,12 @@ final class ControlCodec {
                 case MARKET -> MarketControlCodec.read(in);
                 case NOTICE -> NoticeCodec.read(in);
                 case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
-                case COMMAND_STEP ->
-                    new CommandStep(in.readWord(Long.BYTES), in.readVarInt(), MarketControlCodec.read(in));
+                case COMMAND_STEP, STEP_WITH_FINGERPRINT ->
+                    new CommandStep(
+                            in.readWord(Long.BYTES),
+                            in.readVarInt(),
+                            tag == COMMAND_STEP ? CommandStep.NO_FINGERPRINT : in.readWord(Long.BYTES),
+                            MarketControlCodec.read(in));
                 case LISTING -> readListing(in);
                 case ACCOUNTS -> readAccounts(in);
                 case DIRECTORY_CHANGE -> DirectoryChange.readFields(in);

@@ -58,6 +58,9 @@ public sealed interface MarketControl extends Control {
         }
     }
 
+    /** The command with this {@link CommandStep#fingerprint} has succeeded on every shard, so its next run is a new one. */
+    record FinishCommand(long fingerprint) implements MarketControl {}
+
     /** A width of 0 turns the corridor off. */
     record SetCorridor(int instrument, Corridor corridor, long basisPoints) implements OfInstrument {
         public SetCorridor {

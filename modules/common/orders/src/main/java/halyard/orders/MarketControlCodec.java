@@ -28,6 +28,7 @@ final class MarketControlCodec {
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
     private static final int CLOCK_STEP = 26;
+    private static final int FINISH_COMMAND = 27;
 
     private MarketControlCodec() {}
 
@@ -51,6 +52,9 @@ final class MarketControlCodec {
                     call.forVenue() ? 1 : 0);
         } else if (control instanceof MarketControl.Uncross uncross) {
             ControlCodec.write(out, uncross.forVenue() ? UNCROSS_FOR_VENUE : UNCROSS, uncross.instrument());
+        } else if (control instanceof MarketControl.FinishCommand finish) {
+            out.writeByte(FINISH_COMMAND);
+            out.writeWord(finish.fingerprint(), Long.BYTES);
         } else if (control instanceof MarketControl.SetCorridor width) {
             ControlCodec.write(
                     out, SET_CORRIDOR, width.instrument(), width.corridor().ordinal(), width.basisPoints());
@@ -129,6 +133,7 @@ final class MarketControlCodec {
                         readConstant(TradingState.values(), in),
                         in.readVarInt() != 0);
             case UNCROSS, UNCROSS_FOR_VENUE -> new MarketControl.Uncross(in.readVarInt(), kind == UNCROSS_FOR_VENUE);
+            case FINISH_COMMAND -> new MarketControl.FinishCommand(in.readWord(Long.BYTES));
             case SET_CORRIDOR ->
                 new MarketControl.SetCorridor(in.readVarInt(), readConstant(Corridor.values(), in), in.readVarLong());
             case SET_LAST_PRICE -> new MarketControl.SetLastPrice(in.readVarInt(), in.readVarLong());

@@ -120,6 +120,13 @@ public final class Books {
         Reference.reachabilityFence(resting);
     }
 
+    /** Carries out a step with a fingerprint, unless its instrument has obeyed an unfinished run of the same command. */
+    public void applyOnce(CommandStep step, long position, StepListener listener) {
+        steps.listener = listener;
+        desk.applyOnce(step, position);
+        Reference.reachabilityFence(resting);
+    }
+
     /** Like {@link Rules#apply}, but a call hears of a reopening or a wider band. It must not be one that {@link #declines}. */
     public boolean apply(Setting setting, StepListener listener) {
         steps.listener = listener;

@@ -3,6 +3,7 @@ package halyard.book;
 import static halyard.book.Slab.NONE;
 
 import halyard.orders.CancelCause;
+import halyard.orders.CommandStep;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Rules;
@@ -42,6 +43,8 @@ final class Desk {
             consequences.endEntry();
         } else if (control instanceof MarketControl.AnnounceState announce) {
             announceState(resting.markets().of(announce.instrument()));
+        } else if (control instanceof MarketControl.FinishCommand finish) {
+            resting.markets().all().forEach(market -> market.unfinished.finish(finish.fingerprint()));
         } else if (control instanceof MarketControl.ClockStep step) {
             shiftClock(step.micros());
         } else if (control instanceof MarketControl.PullQuotes pull) {
@@ -55,6 +58,21 @@ final class Desk {
             if (control instanceof MarketControl.LimitRisk row && row.limit() != null) {
                 resting.exposures().onLimit(row.firm(), position);
             }
+        }
+    }
+
+    void applyOnce(CommandStep step, long position) {
+        Market market = resting.market(((MarketControl.OfInstrument) step.control()).instrument());
+        if (market.unfinished.contains(step.fingerprint())) {
+            steps.decline(market.instrument, Notice.Reason.REPEATED_CALL);
+            return;
+        }
+        long draw = market.draw;
+        apply(step.control(), position);
+        boolean failedToUncross =
+                step.control() instanceof MarketControl.Uncross && market.isInCall() && market.draw == draw;
+        if (!failedToUncross) {
+            market.unfinished.add(step);
         }
     }
 

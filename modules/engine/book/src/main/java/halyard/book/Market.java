@@ -35,6 +35,7 @@ final class Market {
     private static final int HAS_REQUEST = 1;
     private static final int HAS_FINISHED = 2;
     private static final int HAS_LAPSED = 4;
+    private static final int HAS_UNFINISHED = 8;
 
     /** 0 in the one that stands for every plain instrument, and never changes. */
     final int instrument;
@@ -47,6 +48,8 @@ final class Market {
 
     /** The opening or closing call that has left the instrument as it is. An equal one is a command that was run again. */
     MarketControl.@Nullable StartCall finished;
+
+    final UnfinishedCommands unfinished = new UnfinishedCommands();
 
     /** The call under way was to close a day that has ended. */
     boolean hasLapsed;
@@ -144,6 +147,7 @@ final class Market {
                 + Arrays.hashCode(widths)
                 + (finished == null ? 0 : Hashing.hash(finished))
                 + (hasLapsed ? HAS_LAPSED : 0)
+                + unfinished.hash()
                 + (request == null
                         ? 0
                         : Hashing.hash(
@@ -166,7 +170,11 @@ final class Market {
         }
         out.writeVarLong((request == null ? 0 : HAS_REQUEST)
                 | (finished == null ? 0 : HAS_FINISHED)
-                | (hasLapsed ? HAS_LAPSED : 0));
+                | (hasLapsed ? HAS_LAPSED : 0)
+                | (unfinished.isEmpty() ? 0 : HAS_UNFINISHED));
+        if (!unfinished.isEmpty()) {
+            unfinished.write(out);
+        }
         Stream.of(request, finished).filter(Objects::nonNull).forEach(call -> call.write(out));
         EncodedLists.writeCounted(officialPrices.values(), Control::write, out);
     }
@@ -187,6 +195,9 @@ final class Market {
         lastPriority = in.readVarLong();
         Arrays.setAll(widths, corridor -> in.readVarLong());
         int calls = in.readVarInt();
+        if ((calls & HAS_UNFINISHED) != 0) {
+            unfinished.read(in);
+        }
         request = (calls & HAS_REQUEST) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         finished = (calls & HAS_FINISHED) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         hasLapsed = (calls & HAS_LAPSED) != 0;

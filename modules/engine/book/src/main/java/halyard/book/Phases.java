@@ -40,6 +40,7 @@ final class Phases {
                 cancelAuctionOrders(market, book);
             }
             market.finished = null;
+            market.unfinished.clear();
             market.request = call;
             startTime(market, call.minimumMicros());
             enter(market, book, TradingPhase.CALL);
@@ -60,6 +61,7 @@ final class Phases {
     void endDay() {
         for (Market market : markets.all()) {
             market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
+            market.unfinished.clear();
             if (isOpen(market)) {
                 market.finished = null;
             }
@@ -76,6 +78,9 @@ final class Phases {
     void onStateSet(Market market, long book, boolean wasOpen) {
         if (wasOpen != isOpen(market)) {
             market.finished = null;
+        }
+        if (wasOpen && !isOpen(market)) {
+            market.unfinished.forgetCalls(); // Each stop may need a reopening call of its own.
         }
         if (market.hasLapsed) {
             abandon(market, book);

@@ -159,6 +159,8 @@ class ReplicatedMarketTest {
                 stop);
         var uncross = new CommandStep(-7, 0, new MarketControl.Uncross(1));
         link.change(List.of(uncross));
+        var call = new MarketControl.StartCall(4, CallKind.REOPENING, 600 * SECOND_MICROS, TradingState.OPEN, false);
+        link.change(List.of(new CommandStep(5, 0, -9, call), new MarketControl.Uncross(4)));
         link.idle(2);
         List<Action> untilACheckpoint = IntStream.range(0, 6000)
                 .mapToObj(i -> order(9, "filler-" + i, Side.BUY, 1, 1))
@@ -173,6 +175,14 @@ class ReplicatedMarketTest {
         assertThat(link.rules()).contains(new Setting.Trading(2, TradingState.HALTED));
         link.change(List.of(new CommandStep(8, 0, uncross.control())));
         assertThat(statusOf(stop)).isEqualTo("FILLED 10");
+
+        link.change(List.of(new CommandStep(6, 0, -9, call)));
+        Action buy = order(1, "after-rerun", Side.BUY, 1, 100);
+        Action sell = order(2, "after-rerun", Side.SELL, 1, 100);
+        buy.instrument = call.instrument();
+        sell.instrument = call.instrument();
+        send(buy, sell);
+        assertThat(statusOf(buy)).isEqualTo("FILLED 1");
         link.idle(1);
         shard.assertSameState();
     }

@@ -2,6 +2,7 @@ package halyard.admin;
 
 import halyard.events.EventKind;
 import halyard.orders.CallKind;
+import halyard.orders.CommandStep;
 import halyard.orders.Corridor;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.OfInstrument;
@@ -14,11 +15,15 @@ import halyard.venue.Instrument;
 import halyard.venue.Step;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -62,13 +67,27 @@ public final class AuctionCommand {
 
         /** Changes one shard's instruments. */
         void change(List<Instrument> instruments, ShardRules shard, VenueOperator operator) {
-            shard.journal(instruments.stream()
-                    .flatMap(each -> controlsFor(each).stream())
-                    .toList());
+            shard.journal(
+                    instruments.stream()
+                            .flatMap(each -> controlsFor(each).stream())
+                            .toList(),
+                    fingerprint());
         }
 
-        String adviceOnRerun() {
-            return VenueOperator.SAFE_TO_RERUN;
+        /** A command needs one if it may rightly be given twice, so that only its failure marks the next as a rerun. */
+        long fingerprint() {
+            return CommandStep.NO_FINGERPRINT;
+        }
+
+        final long fingerprintOf(String verb) {
+            String words = symbols.stream()
+                    .map(symbol -> symbol.toUpperCase(Locale.ROOT))
+                    .distinct()
+                    .sorted()
+                    .collect(Collectors.joining(" ", verb + ": ", ""));
+            // Never 0, since it has the bits of the UUID's version.
+            return UUID.nameUUIDFromBytes(words.getBytes(StandardCharsets.UTF_8))
+                    .getMostSignificantBits();
         }
 
         @Override
@@ -82,13 +101,16 @@ public final class AuctionCommand {
                 requireSuited(all ? null : found, operator);
                 return found.stream().distinct().toList();
             });
-            int given = changeShards(named, operator);
+            Map<Integer, List<Instrument>> byShard =
+                    named.stream().collect(Collectors.groupingBy(each -> operator.shardOf(each.id())));
+            Collection<Integer> shards = all ? operator.shards() : byShard.keySet();
+            int given = changeShards(shards, byShard, operator);
             if (!unknown.isEmpty()) {
-                throw new ClusterException(
-                        unknown.get(0).getMessage() + " (any other instruments obey; " + adviceOnRerun() + ")");
+                throw new ClusterException(unknown.get(0).getMessage() + " (any other instruments obey; "
+                        + VenueOperator.SAFE_TO_RERUN + ")");
             }
             if (!failed.isEmpty()) {
-                throw new ClusterException(remarks(failed));
+                throw new ClusterException(remarks(failed) + (spared.isEmpty() ? "" : "; " + remarks(spared)));
             }
             if (all) {
                 out.println("Instruments changed: " + (given - spared.size()) + ".");
@@ -98,14 +120,16 @@ public final class AuctionCommand {
             if (!spared.isEmpty()) {
                 out.println(remarks(spared) + ".");
             }
+            ShardJobs.run(shards, shard -> operator.shard(shard).finish(fingerprint()))
+                    .forEach((shard, failure) -> out.println("The change is final, but shard " + shard
+                            + " may take the next such command for this one run again: " + failure));
         }
 
         /** Returns how many instruments were given their controls. */
-        private int changeShards(List<Instrument> named, VenueOperator operator) {
-            Map<Integer, List<Instrument>> byShard =
-                    named.stream().collect(Collectors.groupingBy(each -> operator.shardOf(each.id())));
+        private int changeShards(
+                Collection<Integer> shards, Map<Integer, List<Instrument>> byShard, VenueOperator operator) {
             var given = new AtomicInteger();
-            operator.changeShards(all ? operator.shards() : byShard.keySet(), adviceOnRerun(), shard -> {
+            operator.changeShards(shards, shard -> {
                 List<Instrument> chosen = byShard.getOrDefault(shard, operator.listedOn(shard, operator.rules(shard)));
                 operator.listFirst(chosen);
                 Map<Integer, MarketStatus> markets = operator.markets(chosen);
@@ -121,6 +145,23 @@ public final class AuctionCommand {
                 given.addAndGet(listed.size());
             });
             return given.get();
+        }
+
+        final void noteRepeats(String verb, List<Instrument> instruments, ShardRules shard, Runnable change) {
+            var history = new ShardHistory(shard);
+            long before = history.end();
+            change.run();
+            var repeated = new HashSet<Integer>();
+            history.forEach(before + 1, history.end(), event -> {
+                if (event.kind == EventKind.CONTROL
+                        && event.control instanceof Notice.Declined declined
+                        && declined.reason() == Notice.Reason.REPEATED_CALL) {
+                    repeated.add(declined.instrument());
+                }
+            });
+            instruments.stream()
+                    .filter(each -> repeated.contains(each.id()))
+                    .forEach(each -> spared.put(each.symbol(), "has had this " + verb + " already"));
         }
 
         private static String remarks(Map<String, String> bySymbol) {
@@ -171,10 +212,8 @@ public final class AuctionCommand {
         }
 
         @Override
-        String adviceOnRerun() {
-            return kind == CallKind.REOPENING
-                    ? "don't give it again to those that obey, or they may get a second call"
-                    : super.adviceOnRerun();
+        long fingerprint() {
+            return kind == CallKind.REOPENING ? fingerprintOf("call " + seconds) : super.fingerprint();
         }
 
         @Override
@@ -183,20 +222,7 @@ public final class AuctionCommand {
                 // The close will record the venue's state, which would hide what an earlier release halted by name.
                 shard.change(rules -> VenueState.beforeNaming(operator.listedOn(shard.shard(), rules), rules));
             }
-            var history = new ShardHistory(shard);
-            long before = history.end();
-            super.change(instruments, shard, operator);
-            var repeated = new HashSet<Integer>();
-            history.forEach(before + 1, history.end(), event -> {
-                if (event.kind == EventKind.CONTROL
-                        && event.control instanceof Notice.Declined declined
-                        && declined.reason() == Notice.Reason.REPEATED_CALL) {
-                    repeated.add(declined.instrument());
-                }
-            });
-            instruments.stream()
-                    .filter(each -> repeated.contains(each.id()))
-                    .forEach(each -> spared.put(each.symbol(), "has had this call already"));
+            noteRepeats("call", instruments, shard, () -> super.change(instruments, shard, operator));
         }
     }
 
@@ -211,10 +237,8 @@ public final class AuctionCommand {
         }
 
         @Override
-        String adviceOnRerun() {
-            return all
-                    ? super.adviceOnRerun()
-                    : "don't name again those that have uncrossed, or it ends their interruptions";
+        long fingerprint() {
+            return all ? super.fingerprint() : fingerprintOf("uncross");
         }
 
         @Override
@@ -223,14 +247,14 @@ public final class AuctionCommand {
                 throw new ClusterException(
                         "nothing trades on shard " + shard.shard() + " before 'halyard recover --open'");
             }
-            super.change(instruments, shard, operator);
+            noteRepeats("uncross", instruments, shard, () -> super.change(instruments, shard, operator));
             Map<Integer, MarketStatus> markets = operator.markets(instruments);
             Rules rules = shard.read();
             for (Instrument each : instruments) {
                 MarketStatus market = Objects.requireNonNull(markets.get(each.id()));
                 TradingState state = rules.stateOf(each.id());
                 long price = market.indicative().price();
-                if (market.phase() == TradingPhase.CONTINUOUS) {
+                if (market.phase() == TradingPhase.CONTINUOUS || spared.containsKey(each.symbol())) {
                     continue;
                 }
                 if (state != TradingState.OPEN) {

@@ -100,16 +100,27 @@ record ShardRules(Venue venue, int shard, Effects effects) {
 
     /** Returns once they are final. After a takeover it gives them again, and the shard skips those that it has had. */
     void journal(List<? extends MarketControl> controls) {
+        journal(controls, CommandStep.NO_FINGERPRINT);
+    }
+
+    /** The same, and the shard also declines those that it has had with this fingerprint, until {@link #finish}. */
+    void journal(List<? extends MarketControl> controls, long fingerprint) {
         long command = new SecureRandom().nextLong();
         for (int from = 0; from < controls.size(); from += SETTINGS_A_COMMAND) {
             List<CommandStep> some = IntStream.range(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND))
-                    .mapToObj(index -> new CommandStep(command, index, controls.get(index)))
+                    .mapToObj(index -> new CommandStep(command, index, fingerprint, controls.get(index)))
                     .toList();
             ReplicaLink.Answer answer =
                     Wait.poll(PRIMARY_LIMIT, () -> tryToJournal(some), ReplicaLink.Answer::accepted);
             if (!answer.accepted()) {
                 throw new ClusterException("shard " + shard + " did not confirm the change: " + answer.message());
             }
+        }
+    }
+
+    void finish(long fingerprint) {
+        if (fingerprint != CommandStep.NO_FINGERPRINT && featureLevel() >= FeatureLevel.IDENTIFIED_CALLS) {
+            journal(List.of(new MarketControl.FinishCommand(fingerprint)));
         }
     }
 

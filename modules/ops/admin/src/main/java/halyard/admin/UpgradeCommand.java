@@ -78,9 +78,7 @@ public final class UpgradeCommand extends RulesCommand {
                     .change(rules -> List.of(new LevelRaise(FeatureLevel.CURRENT)));
         }
         operator.changeShards(
-                operator.shards(),
-                VenueOperator.SAFE_TO_RERUN,
-                shard -> new LastPrices(new ShardHistory(operator.shard(shard))).restore());
+                operator.shards(), shard -> new LastPrices(new ShardHistory(operator.shard(shard))).restore());
         out.println("Every shard has " + level + ".");
     }
 

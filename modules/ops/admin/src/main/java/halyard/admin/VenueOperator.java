@@ -347,19 +347,16 @@ public final class VenueOperator {
         return List.copyOf(journaled);
     }
 
-    private void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
-        changeShards(shards, SAFE_TO_RERUN, change);
-    }
-
-    /** Those in reach obey at once. If any fails, it throws with the advice. */
-    void changeShards(Collection<Integer> shards, String advice, Consumer<Integer> change) {
+    /** Those in reach obey at once. It throws if any fails. */
+    void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
             change.accept(shard);
             rulesByShard.remove(shard);
         });
         if (!failures.isEmpty()) {
             String others = failures.size() < shards.size() ? ", and the others obey" : "";
-            String extent = " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, advice);
+            String extent =
+                    " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, SAFE_TO_RERUN);
             throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
     }

@@ -91,6 +91,8 @@ public final class ControlExport {
             operator = signature.operator();
             signedSettings = signature.settings();
             lastOfCommand = null;
+        } else if (control instanceof CommandStep || control instanceof MarketControl.FinishCommand) {
+            takeSignature(); // Neither a step that was sent again nor a command's end changes a market.
         } else if (control instanceof MarketControl market && !(market instanceof MarketControl.ByPrimary)) {
             String who = takeSignature() ? operator : "";
             // One command cancels twice, for the two sides of a quote.
@@ -99,8 +101,6 @@ public final class ControlExport {
             if (wanted && !isOtherSide) {
                 waitingRow = row(who, new MarketChanges(names).describe(market), shard);
             }
-        } else if (control instanceof CommandStep) {
-            takeSignature(); // It was sent again, and changed nothing.
         } else if (control instanceof Notice.Declined && event.position != lastControlPosition) {
             takeSignature(); // It stands in place of a setting.
         } else if (control instanceof Notice.Declined || control instanceof Notice.RepeatedBust) {

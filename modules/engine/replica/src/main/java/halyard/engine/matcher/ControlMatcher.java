@@ -61,7 +61,12 @@ final class ControlMatcher {
             apply(request.control(), state, epoch, timeMicros);
         } else if (control instanceof CommandStep step
                 && state.books.obeyedCommands().advanceTo(step)) {
-            apply(step.control(), state, epoch, timeMicros);
+            if (step.fingerprint() == CommandStep.NO_FINGERPRINT) {
+                apply(step.control(), state, epoch, timeMicros);
+            } else {
+                events.control(step.control());
+                state.books.applyOnce(step, state.position, events);
+            }
         } else if (control instanceof Setting setting && state.books.declines(setting)) {
             events.control(new Notice.Declined(
                     setting.subject(), state.books.sequence(setting.subject()), Notice.Reason.DELISTED));

@@ -303,6 +303,7 @@ public final class InboundLink implements LinkHandler {
             return desk.replication.levels().objectionTo(raise.level());
         }
         boolean isNew = control instanceof CommandStep
+                || control instanceof MarketControl.FinishCommand
                 || control instanceof MarketControl.CorrectPrice
                 || (control instanceof MarketControl.Uncross uncross && uncross.forVenue());
         return isNew && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
