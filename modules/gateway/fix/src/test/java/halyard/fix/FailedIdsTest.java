@@ -5,8 +5,8 @@ import static halyard.fix.TestVenue.ACME_KEY;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import java.util.List;
 import java.util.TreeMap;
@@ -79,17 +79,19 @@ class FailedIdsTest extends SharedVenue {
     }
 
     @Test
-    @KnownBug(value = "fix-cancel-misses-after-failover", race = true)
     void theClientIsAskedForWhatTheShardHasNoRoomForAndGetsNoSecondAnswer() {
         String symbol = venue().newSymbol();
         RawClient first = logOutAfterRejects(symbol, 700);
 
         try (var again = new RawClient(venue().address(SOUTH), first.session)) {
             again.number = first.number;
-            again.logOn(ACME_KEY, "789=999|20037=Y").has("35=A|789=" + rejected.firstKey());
+            // Those are the oldest, unless the log fell so far behind that it left later ones out.
+            long wanted = Long.parseLong(
+                    again.logOn(ACME_KEY, "789=999|20037=Y").has("35=A").get(789));
+            assertThat(rejected).containsKey(wanted);
             long next = again.number;
-            again.number = rejected.firstKey();
-            again.send(rejected.firstEntry().getValue() + "|43=Y");
+            again.number = wanted;
+            again.send(rejected.get(wanted) + "|43=Y");
             again.send("35=4|43=Y|123=Y|36=" + next);
             again.number = next;
 

@@ -16,7 +16,6 @@ import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.LongStream;
@@ -34,8 +33,11 @@ final class FailedIdLog {
             long number,
             @Nullable RequestNote note) {}
 
-    /** With the MsgSeqNums of its requests. */
-    private record Page(String text, LongSummaryStatistics numbers) {}
+    /**
+     * @param text begins with the numbers of the page that it pushes out, since no mark may follow to ask for those
+     * @param numbers of its own requests
+     */
+    private record Page(String text, MessageRange numbers) {}
 
     private final SessionContext context;
     private final FailedIds all;
@@ -62,7 +64,7 @@ final class FailedIdLog {
     }
 
     /** Notes at this port what earlier connections have stored. Returns whether that is done. */
-    boolean read(SessionRecord atLogon) {
+    boolean read(SessionRecord atLogon, long markPosition) {
         isRead |= context.logon().dropCopy() || atLogon.in(FAILED_IDS) == null;
         if (!isRead && mayAsk()) {
             isAsking = true;
@@ -71,7 +73,7 @@ final class FailedIdLog {
                 if (record == null || record.position() < atLogon.position()) {
                     pause(RETRY_NS);
                 } else {
-                    inherit(record);
+                    inherit(record, markPosition);
                 }
                 context.stir().run();
             });
@@ -102,7 +104,7 @@ final class FailedIdLog {
         if (waiting.size() > MAX_WAITING) {
             Use oldest = waiting.values().iterator().next();
             waiting.remove(oldest.own);
-            all.onUnstored(oldest.number, oldest.number);
+            all.onUnstored(new MessageRange(oldest.number, oldest.number));
         }
         lookNs = Long.MIN_VALUE;
         context.stir().run();
@@ -160,8 +162,9 @@ final class FailedIdLog {
 
     private void fillPage() {
         long nowNs = context.server().loop.recentNanoTime();
-        var text = new StringBuilder();
-        var numbers = new LongSummaryStatistics();
+        MessageRange pushedOut = pages.size() < SessionValue.MAX_KEPT ? MessageRange.NONE : pages.getLast().numbers;
+        var text = new StringBuilder(pushedOut.text());
+        MessageRange numbers = MessageRange.NONE;
         for (var each = waiting.values().iterator(); each.hasNext(); ) {
             Use use = each.next();
             if (use.note != null && use.note.isAcked(nowNs)) {
@@ -176,12 +179,12 @@ final class FailedIdLog {
                     break;
                 }
                 text.append(entry.text());
-                numbers.accept(use.number);
+                numbers = numbers.with(new MessageRange(use.number, use.number));
             } else if (firstId != null) {
                 each.remove();
             }
         }
-        owesLatestPage = !text.isEmpty();
+        owesLatestPage = !numbers.equals(MessageRange.NONE);
         if (owesLatestPage) {
             addPage(new Page(text.toString(), numbers));
         } else {
@@ -192,8 +195,7 @@ final class FailedIdLog {
     private void addPage(Page page) {
         pages.addFirst(page);
         if (pages.size() > SessionValue.MAX_KEPT) {
-            LongSummaryStatistics lost = pages.removeLast().numbers;
-            all.onUnstored(lost.getMin(), lost.getMax());
+            all.onUnstored(pages.removeLast().numbers);
         }
     }
 
@@ -213,7 +215,7 @@ final class FailedIdLog {
         return "";
     }
 
-    private void inherit(SessionRecord record) {
+    private void inherit(SessionRecord record, long markPosition) {
         isRead = true;
         version = record.versionOf(FAILED_IDS);
         Notebook notebook = context.server()
@@ -222,9 +224,13 @@ final class FailedIdLog {
                 .notebookOf(context.login().firm().id());
         List<SessionRecord.Stored> stored = record.allIn(FAILED_IDS);
         var seen = new HashSet<String>();
+        var beforeLogon = new MessageRange(1, context.logon().number() - 1);
         for (int i = stored.size() - 1; i >= 0; i--) {
             SessionRecord.Stored page = stored.get(i);
-            pages.addLast(new Page(page.value().text(), new LongSummaryStatistics()));
+            pages.addLast(new Page(page.value().text(), beforeLogon));
+            if (page.position() > markPosition && !context.logon().resets()) {
+                all.onUnstored(MessageRange.parse(page.value().text()));
+            }
             for (FailedId entry : FailedId.parseAll(page.value().text())) {
                 Instrument instrument = context.core().instruments().byId(entry.instrument());
                 if (instrument != null && seen.add(entry.key())) {

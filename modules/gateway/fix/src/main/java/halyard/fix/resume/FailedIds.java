@@ -21,9 +21,8 @@ public final class FailedIds {
     private final SessionContext context;
     private final List<FailedIdLog> logs;
 
-    // The MsgSeqNums of the failures that no log has room for lie between these.
-    private long firstUnstored = Long.MAX_VALUE;
-    private long lastUnstored = Long.MIN_VALUE;
+    /** Covers the failures that no log has room for. */
+    private MessageRange unstored = MessageRange.NONE;
 
     FailedIds(SessionContext context) {
         this.context = context;
@@ -77,20 +76,19 @@ public final class FailedIds {
     }
 
     /** There was no room for failures among these messages. */
-    void onUnstored(long first, long last) {
-        firstUnstored = Math.min(firstUnstored, first);
-        lastUnstored = Math.max(lastUnstored, last);
+    void onUnstored(MessageRange numbers) {
+        unstored = unstored.with(numbers);
     }
 
-    /** The first message that the next gateway is to ask for. */
+    /** The first message that a logon is to ask for. */
     long firstWanted(long firstUnanswered) {
         long earliest = Math.max(1, firstUnanswered - MAX_REREAD);
-        if (lastUnstored < earliest) {
-            firstUnstored = Long.MAX_VALUE;
+        if (unstored.last() < earliest) {
+            unstored = MessageRange.NONE;
         }
         return logs.stream()
                 .flatMapToLong(FailedIdLog::waitingNumbers)
                 .filter(number -> number >= earliest)
-                .reduce(Math.min(firstUnanswered, Math.max(earliest, firstUnstored)), Math::min);
+                .reduce(Math.min(firstUnanswered, Math.max(earliest, unstored.first())), Math::min);
     }
 }

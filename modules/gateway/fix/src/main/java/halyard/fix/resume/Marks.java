@@ -135,9 +135,12 @@ public final class Marks {
         return !awaitsReceipt && failedIds.areSettled() && shards.stream().allMatch(ShardCursor::isSettled);
     }
 
-    /** The first of the client's messages whose answer an earlier connection may have lost. */
+    /** The first of the client's messages whose answer, or whose failed ID, an earlier connection may have lost. */
     public long firstUnanswered() {
-        return origin().firstUnanswered();
+        long marked = origin().firstUnanswered();
+        return Math.min(
+                marked,
+                failedIds.firstWanted(Math.max(marked, origin().answered().beforeNumber())));
     }
 
     /** Whether the client has confirmed the answer to this request from before the Logon. */

@@ -160,7 +160,9 @@ public final class ShardCursor {
         if (found == null) {
             last = store.latest();
             searched = true;
-            boolean knowsFailedIds = failedIds.logOf(shard).read(store.record());
+            boolean knowsFailedIds = failedIds
+                    .logOf(shard)
+                    .read(store.record(), last == null ? 0 : last.mark().position());
             if (knowsFailedIds
                     && origin != null
                     && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
@@ -384,7 +386,8 @@ public final class ShardCursor {
         storesAnswered = store.record().namesHolders();
         if (mark.answered().equals(from.answered())
                 && mark.firstUnanswered() < mark.answered().beforeNumber()) {
-            failedIds.onUnstored(mark.firstUnanswered(), mark.answered().beforeNumber() - 1);
+            failedIds.onUnstored(
+                    new MessageRange(mark.firstUnanswered(), mark.answered().beforeNumber() - 1));
         }
         store.write(atLogon);
     }
