@@ -18,7 +18,7 @@ public sealed interface Notice extends Control {
     record Indicative(int instrument, long sequence, long price, long demand, long supply, long bid, long offer)
             implements Notice {}
 
-    /** What a call ended at. With no volume, it is the last price. */
+    /** What a call ended at. With no volume, it is the last price. A price of 0 withdraws it, after a bust. */
     record OfficialPrice(int instrument, long sequence, CallKind kind, long price, long volume, long timeMicros)
             implements Notice {}
 

@@ -95,14 +95,12 @@ final class Auctions {
         }
     }
 
-    /** With a price of 0 there is none to publish. */
+    /** A price of 0 withdraws the last of its kind. */
     void publishOfficial(Market market, long book, CallKind kind, long price, long volume) {
-        if (price != 0) {
-            var official = new Notice.OfficialPrice(
-                    market.instrument, Book.sequence(book), kind, price, volume, markets.nowMicros());
-            market.officialPrices.put(kind, official);
-            steps.listener.onNotice(official);
-        }
+        var official = new Notice.OfficialPrice(
+                market.instrument, Book.sequence(book), kind, price, volume, markets.nowMicros());
+        market.officialPrices.compute(kind, (unused, last) -> price == 0 ? null : official);
+        steps.listener.onNotice(official);
     }
 
     private void end(Market market, long book) {
@@ -131,7 +129,9 @@ final class Auctions {
             resting.setStaticReference(market.instrument, book, price);
         }
         phases.cancelAuctionOrders(market, book);
-        publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume());
+        if (Book.lastPrice(book) != 0) {
+            publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume());
+        }
         phases.finish(market, book);
         if (price != 0) {
             consequences.noteTrades(market, price, price);

@@ -5,7 +5,6 @@ import static halyard.web.Caller.assertHas;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.CallKind;
 import halyard.orders.MarketControl;
 import halyard.orders.TradingState;
@@ -14,7 +13,6 @@ import org.junit.jupiter.api.Test;
 
 class BustedAuctionTest extends VenueTest {
     @Test
-    @KnownBug("ticker-keeps-busted-official-price")
     void itsOnlyTradeLeavesNoOpeningPrice() {
         open(3);
 

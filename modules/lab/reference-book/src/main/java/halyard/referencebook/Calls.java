@@ -166,16 +166,18 @@ final class Calls {
 
     private void fixOfficialPrice(@Nullable AuctionPrice auction) {
         long price = auction == null ? market.prices.last : auction.price();
-        publishOfficial(kind(), price, auction == null ? BigInteger.ZERO : auction.volume());
+        if (price != ReferencePrices.NONE) {
+            publishOfficial(kind(), price, auction == null ? BigInteger.ZERO : auction.volume());
+        }
     }
 
     void publishOfficial(CallKind kind, long price, BigInteger volume) {
+        var official =
+                new Step.OfficialPrice(market.instrument, market.sequence(), kind, price, volume, market.nowMicros());
         if (price != ReferencePrices.NONE) {
-            var official = new Step.OfficialPrice(
-                    market.instrument, market.sequence(), kind, price, volume, market.nowMicros());
             officialPrices.put(kind, official);
-            market.publish(official);
         }
+        market.publish(official);
     }
 
     private void enter(TradingPhase next) {

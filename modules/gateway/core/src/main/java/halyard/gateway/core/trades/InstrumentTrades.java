@@ -97,7 +97,7 @@ public final class InstrumentTrades {
 
     void setOfficialPrice(CallKind kind, long price) {
         var prices = new HashMap<>(officialPrices);
-        prices.put(kind, price);
+        prices.compute(kind, (unused, last) -> price == 0 ? null : price);
         officialPrices = Map.copyOf(prices);
     }
 
