@@ -16,7 +16,7 @@ Three empty folders were a first start, whatever else their nodes held.
 
 An engine gives every journal a state before it opens any. One that had none is marked if the node's commit log has been written, or another of its shards has promised an epoch. A marked replica says that the shard has been used, so two incomplete folders halt it. An interrupted first start has neither sign. `resume` says how far the two remaining replicas have matched, or that they have nothing.
 
-If all three engines of a shard lose their whole data folders, nothing is left to tell that from a first start.
+A [log on another device, or an archive](log-on-device-unseen.md), counts too. If all three engines lose those as well, nothing is left to tell that from a first start.
 
 ## Cost
 

@@ -43,11 +43,21 @@ public final class Archive {
      * @throws IllegalArgumentException if that would leave archived files behind
      */
     public static void place(Path history, Path folder) throws IOException {
-        place(history, folder, task -> {
-            var thread = new Thread(task, "archive-folder");
-            thread.setDaemon(true);
-            thread.start();
-        });
+        place(history, folder, Archive::runAside);
+    }
+
+    /** Blocks briefly. Storage that is away or slow to answer shows nothing. */
+    public static boolean showsFiles(Path folder) {
+        return CompletableFuture.supplyAsync(() -> folder.toFile().list(), Archive::runAside)
+                .thenApply(names -> names != null && names.length > 0)
+                .completeOnTimeout(false, PATIENCE.toNanos(), TimeUnit.NANOSECONDS)
+                .join();
+    }
+
+    private static void runAside(Runnable task) {
+        var thread = new Thread(task, "archive-folder");
+        thread.setDaemon(true);
+        thread.start();
     }
 
     /** {@code aside} runs what may hang. */

@@ -67,7 +67,7 @@ public final class CommitLog {
         if (!disk.list().contains(NAME)) {
             return 0;
         }
-        try (DiskFile existing = disk.open(NAME)) {
+        try (DiskFile existing = disk.openToRead(NAME)) {
             return existing.size();
         }
     }
@@ -77,7 +77,7 @@ public final class CommitLog {
         if (sizeOn(disk) == 0) {
             return false;
         }
-        try (DiskFile existing = disk.openWriteThrough(NAME)) {
+        try (DiskFile existing = disk.openToRead(NAME)) {
             ByteBuffer first = disk.allocateAligned(Disk.BLOCK_SIZE);
             existing.read(0, first);
             return first.getLong(0) != 0;
@@ -91,7 +91,7 @@ public final class CommitLog {
 
     /** What an earlier run left here under a tag. Only for a journal that is opening. */
     synchronized LoggedBatches.Tagged left(long tag) {
-        return Objects.requireNonNull(found).under(tag);
+        return KeptLogs.fullest(disk, Objects.requireNonNull(found), tag);
     }
 
     /**

@@ -5,10 +5,14 @@ import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
 import halyard.runtime.FileIdentity;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -18,11 +22,14 @@ import org.jspecify.annotations.Nullable;
  * Puts a node's {@link CommitLog}, the one file that acks wait for, on a device of its own. The data folder links to it.
  *
  * <p>The log lies in a folder with a random name, which no other device has. So a device that is away can be told from a
- * log that is lost. The name also tells the data folder from its copies, so that none overwrites another's log.
+ * log that is lost. The name also tells the data folder from its copies, so that none overwrites another's log. Empty
+ * files beside the log name its replicas, since the link is lost with the data folder and others may share the device.
  */
 public final class JournalDevice {
     private static final Set<String> VOLATILE_FILE_SYSTEMS = Set.of("tmpfs", "ramfs");
     private static final String DRAFT = CommitLog.NAME + ".moving";
+    private static final String FOLDER_PREFIX = "halyard-";
+    private static final String OWNER_PREFIX = "owner-";
 
     private JournalDevice() {}
 
@@ -32,7 +39,8 @@ public final class JournalDevice {
      * @param device a folder on the device, or null to keep the log in the data folder
      * @throws IllegalArgumentException if the device, or the one that has the log, is not there. Nothing has then changed.
      */
-    public static Disk place(Path dataFolder, @Nullable Path device) throws IOException {
+    public static Disk place(Path dataFolder, @Nullable Path device, Collection<ReplicaIdentity> owners)
+            throws IOException {
         Path present = presentFolder(dataFolder, device);
         String prefix = prefixOf(dataFolder);
         boolean isOwn = !present.equals(dataFolder) && nameOf(present).startsWith(prefix);
@@ -45,8 +53,15 @@ public final class JournalDevice {
         }
         var disk = new FileDisk(wanted);
         boolean moves = !Files.isSameFile(wanted, present);
+        if (device != null) {
+            owners.forEach(owner -> disk.open(fileNameOf(owner)).close());
+            disk.syncFolder();
+        }
         if (moves) {
-            copyLog(present, wanted);
+            for (String kept : KeptLogs.namesOn(new FileDisk(present))) {
+                copyLog(kept, present, wanted);
+            }
+            copyLog(CommitLog.NAME, present, wanted);
         }
         if (device != null) {
             link(dataFolder, wanted);
@@ -55,6 +70,38 @@ public final class JournalDevice {
             deleteFormerLog(present);
         }
         return disk;
+    }
+
+    /** Blocks. The folder of a written log of any of the replicas, or of one that names nobody, as 0.3.0's don't. */
+    public static @Nullable Path findWrittenLog(Path device, Collection<ReplicaIdentity> replicas) {
+        try (DirectoryStream<Path> folders = Files.newDirectoryStream(device, FOLDER_PREFIX + "*")) {
+            for (Path folder : folders) {
+                if (Files.isReadable(folder.resolve(CommitLog.NAME))
+                        && mayHaveWritten(replicas, new FileDisk(folder))) {
+                    return folder;
+                }
+            }
+            return null;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static boolean mayHaveWritten(Collection<ReplicaIdentity> replicas, Disk folder) {
+        List<String> owners = ownersIn(folder);
+        return (owners.isEmpty() || replicas.stream().anyMatch(replica -> owners.contains(fileNameOf(replica))))
+                && CommitLog.wasWrittenOn(folder);
+    }
+
+    private static List<String> ownersIn(Disk folder) {
+        return folder.list().stream()
+                .filter(name -> name.startsWith(OWNER_PREFIX))
+                .toList();
+    }
+
+    private static String fileNameOf(ReplicaIdentity owner) {
+        return OWNER_PREFIX + HexFormat.of().toHexDigits(owner.venueId()) + "-site-" + owner.site() + "-shard-"
+                + owner.shard();
     }
 
     private static Path presentFolder(Path dataFolder, @Nullable Path device) throws IOException {
@@ -93,25 +140,26 @@ public final class JournalDevice {
     }
 
     /** A log that is missing stays so, which is how the journals learn of the loss. */
-    private static void copyLog(Path from, Path to) throws IOException {
+    private static void copyLog(String name, Path from, Path to) throws IOException {
         var disk = new FileDisk(to);
-        if (Files.notExists(from.resolve(CommitLog.NAME))) {
-            disk.delete(CommitLog.NAME);
+        if (Files.notExists(from.resolve(name))) {
+            disk.delete(name);
         } else {
-            Files.copy(from.resolve(CommitLog.NAME), to.resolve(DRAFT), StandardCopyOption.REPLACE_EXISTING);
+            Files.copy(from.resolve(name), to.resolve(DRAFT), StandardCopyOption.REPLACE_EXISTING);
             try (DiskFile copy = disk.open(DRAFT)) {
                 copy.sync();
             }
-            disk.rename(DRAFT, CommitLog.NAME);
+            disk.rename(DRAFT, name);
         }
         disk.syncFolder();
     }
 
     /** Nothing else goes, since a setting may have put this node's new log in the same folder, or another node's. */
     private static void deleteFormerLog(Path folder) throws IOException {
-        for (String name : List.of(CommitLog.NAME, CommitLog.UNFINISHED, DRAFT)) {
-            Files.deleteIfExists(folder.resolve(name));
-        }
+        var disk = new FileDisk(folder);
+        List.of(CommitLog.NAME, CommitLog.UNFINISHED, DRAFT).forEach(disk::delete);
+        KeptLogs.namesOn(disk).forEach(disk::delete);
+        ownersIn(disk).forEach(disk::delete);
         try {
             Files.delete(folder);
         } catch (DirectoryNotEmptyException inUse) {
@@ -134,7 +182,7 @@ public final class JournalDevice {
 
     private static String prefixOf(Path dataFolder) throws IOException {
         FileIdentity identity = FileIdentity.of(dataFolder);
-        return "halyard-" + Long.toHexString(identity.birthNs() ^ identity.inode()) + "-";
+        return FOLDER_PREFIX + Long.toHexString(identity.birthNs() ^ identity.inode()) + "-";
     }
 
     private static String nameOf(Path path) {

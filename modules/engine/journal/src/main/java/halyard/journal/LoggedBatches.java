@@ -93,6 +93,12 @@ final class LoggedBatches {
             return state.isTagLogged() && !found;
         }
 
+        /** Either way only this log can vouch for the journal, since a kept one says nothing of a folder's age. */
+        Tagged orFuller(Tagged kept) {
+            kept.found = found;
+            return kept.byOffset.size() > byOffset.size() ? kept : this;
+        }
+
         /** The furthest that a note names. */
         long syncedAtLeast() {
             return syncedAtLeast;

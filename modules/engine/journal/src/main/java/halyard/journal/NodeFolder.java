@@ -4,6 +4,7 @@ import halyard.runtime.Disk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** What a node's folder as a whole says about the journals in it. */
 public final class NodeFolder {
@@ -12,19 +13,32 @@ public final class NodeFolder {
     /**
      * Blocks. Gives every journal a state before any is opened. One that had none on a node that has been in use is marked,
      * so that a shard whose folders are all gone can't pass for a new one.
+     *
+     * @param wasUsedElsewhere whether the node's other storage shows use; it is asked only if nothing here does
      */
-    public static void prepare(Disk node, Map<ReplicaIdentity, Disk> journals, JournalSettings settings) {
-        boolean used = CommitLog.wasWrittenOn(node);
+    public static void prepare(
+            Disk node,
+            Map<ReplicaIdentity, Disk> journals,
+            JournalSettings settings,
+            BooleanSupplier wasUsedElsewhere) {
+        boolean isLogWritten = CommitLog.wasWrittenOn(node);
         List<StateFile> states = new ArrayList<>();
         try {
             journals.forEach((identity, disk) -> states.add(new StateFile(disk, identity, settings.segment())));
-            used |= states.stream().anyMatch(state -> state.promised() > 0);
-            for (StateFile state : states) {
-                if (used && state.durableWrites() == 0) {
-                    state.markAsReplacingLostFolder();
-                }
-                state.writeNow();
+            List<StateFile> fresh =
+                    states.stream().filter(state -> state.durableWrites() == 0).toList();
+            if (fresh.isEmpty()) {
+                return;
             }
+            if (isLogWritten) {
+                KeptLogs.add(node);
+            }
+            if (isLogWritten
+                    || states.stream().anyMatch(state -> state.promised() > 0)
+                    || wasUsedElsewhere.getAsBoolean()) {
+                fresh.forEach(StateFile::markAsReplacingLostFolder);
+            }
+            fresh.forEach(StateFile::writeNow);
         } finally {
             states.forEach(StateFile::close);
         }

@@ -44,7 +44,7 @@ public final class StoredJournal implements SegmentFiles {
             return LoggedBatches.none().under(0);
         }
         try (DiskFile file = nodeFolder.openWriteThrough(CommitLog.NAME)) {
-            return LoggedBatches.read(nodeFolder, file).under(state.logTag());
+            return KeptLogs.fullest(nodeFolder, LoggedBatches.read(nodeFolder, file), state.logTag());
         }
     }
 

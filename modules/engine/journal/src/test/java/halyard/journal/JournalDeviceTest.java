@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,7 +165,8 @@ class JournalDeviceTest {
     private TestJournal startWithABatch(Path folder) {
         var own = new TestJournal(new FakeWorld(1), new FileDisk(folder).folder("journal"), () -> {
             try {
-                return new CommitLog(JournalDevice.place(folder, setting), TestJournal.SETTINGS, 1);
+                return new CommitLog(
+                        JournalDevice.place(folder, setting, List.of(TestJournal.IDENTITY)), TestJournal.SETTINGS, 1);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

@@ -11,6 +11,7 @@ import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -185,10 +186,42 @@ final class LossTest {
                 .isFalse();
     }
 
+    @Test
+    void aFolderThatStartsWereMadeWithoutFindsItsLastBatchWhenItIsBack() {
+        for (int write = 0; write < 4; write++) {
+            appendAndSync();
+        }
+        // The ring has wrapped once its first block changes, so the newest batch is the first to be overwritten.
+        own.settle();
+        for (ByteBuffer first = firstBlockOfLog(); first.equals(firstBlockOfLog()); ) {
+            appendAndSync();
+            own.journal.learnFinal(own.journal.end());
+        }
+        Anchor end = own.anchorAtEnd();
+        assertThat(own.journal.filed()).isLessThan(end.offset());
+        own.loop.kill();
+
+        for (String name : List.of("empty", "emptied again")) {
+            NodeFolder.prepare(disk, Map.of(IDENTITY, disk.folder(name)), SETTINGS, () -> false);
+            var standIn = new TestJournal(world, disk.folder(name), () -> new CommitLog(disk, SETTINGS, 1));
+            standIn.settle();
+            standIn.append(1, 100);
+            standIn.sync();
+            standIn.loop.kill();
+        }
+
+        assertThat(isIncompleteAtAStart()).isFalse();
+        assertThat(own.anchorAtEnd()).isEqualTo(end);
+    }
+
+    private ByteBuffer firstBlockOfLog() {
+        return ByteBuffer.wrap(TestJournal.read(disk, CommitLog.NAME), 0, Disk.BLOCK_SIZE);
+    }
+
     private static StateFile prepare(Disk node, Map<ReplicaIdentity, Disk> others) {
         var journals = new HashMap<>(others);
         journals.put(NEIGHBOUR, node.folder("neighbour"));
-        NodeFolder.prepare(node, journals, SETTINGS);
+        NodeFolder.prepare(node, journals, SETTINGS, () -> false);
         return new StateFile(node.folder("neighbour"), NEIGHBOUR, SETTINGS.segment());
     }
 

@@ -16,9 +16,20 @@ final class ArchiveFolders {
         if (archive == null) {
             return;
         }
-        Path ofSite = archive.resolve(HexFormat.of().toHexDigits(venue.id()) + "-" + node.site());
         for (int shard : node.shards()) {
-            Archive.place(dataDir.resolve("shard-" + shard).resolve("history"), ofSite.resolve("shard-" + shard));
+            Archive.place(dataDir.resolve("shard-" + shard).resolve("history"), folderOf(archive, venue, node, shard));
         }
+    }
+
+    /** Whether any of the node's replicas has archived events, whatever became of its data folder. */
+    static boolean showUse(Venue venue, EngineNode node) {
+        Path archive = node.archive();
+        return archive != null
+                && node.shards().stream().anyMatch(shard -> Archive.showsFiles(folderOf(archive, venue, node, shard)));
+    }
+
+    private static Path folderOf(Path archive, Venue venue, EngineNode node, int shard) {
+        return archive.resolve(HexFormat.of().toHexDigits(venue.id()) + "-" + node.site())
+                .resolve("shard-" + shard);
     }
 }

@@ -14,6 +14,7 @@ import halyard.shardprotocol.sbe.Phase;
 import halyard.venue.EngineNode;
 import halyard.venue.Venue;
 import halyard.venue.VenueWatch;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -46,12 +47,9 @@ public final class EngineProcess {
         System.out.println(NettyLoop.logLine(node.name(), budget.toString()));
         var settings = ReplicaSettings.of(venue.tuning(), budget.idBytes(), budget.orders());
         var ordersOnDisk = new AtomicLong();
-        var disk = new FileDisk(dataDir);
+        IntFunction<Disk> shardFolders = shardFoldersIn(dataDir);
         try (AutoCloseable unused = FileDisk.lock(dataDir)) {
-            Disk logFolder = JournalDevice.place(dataDir, node.journal());
-            ArchiveFolders.place(venue, node, dataDir);
-            IntFunction<Disk> shardFolders = shard -> disk.folder("shard-" + shard);
-            prepareJournals(venue, node, logFolder, shardFolders, settings);
+            Disk logFolder = prepareFolders(venue, node, dataDir, settings);
             var log = new CommitLog(logFolder, settings.journal(), node.shards().size());
             Opener opener = (shard, loop) -> new ShardReplica(
                     venue, node.site(), shard, loop, shardFolders.apply(shard), log, ordersOnDisk, settings);
@@ -74,17 +72,50 @@ public final class EngineProcess {
         }
     }
 
+    /** Blocks. Readies a locked data folder and the node's other storage, and returns the commit log's folder. */
+    static Disk prepareFolders(Venue venue, EngineNode node, Path dataDir, ReplicaSettings settings)
+            throws IOException {
+        Disk logFolder = JournalDevice.place(dataDir, node.journal(), replicasOf(venue, node));
+        ArchiveFolders.place(venue, node, dataDir);
+        prepareJournals(venue, node, logFolder, shardFoldersIn(dataDir), settings);
+        return logFolder;
+    }
+
+    private static IntFunction<Disk> shardFoldersIn(Path dataDir) {
+        var disk = new FileDisk(dataDir);
+        return shard -> disk.folder("shard-" + shard);
+    }
+
     /** See {@link NodeFolder#prepare}. */
     public static void prepareJournals(
             Venue venue, EngineNode node, Disk disk, IntFunction<Disk> shardFolders, ReplicaSettings settings) {
         Map<ReplicaIdentity, Disk> journals = new LinkedHashMap<>();
-        for (int shard : node.shards()) {
-            journals.put(
-                    new ReplicaIdentity(
-                            venue.id(), venue.shardCount(), shard, node.site().ordinal()),
-                    shardFolders.apply(shard).folder("journal"));
+        for (ReplicaIdentity replica : replicasOf(venue, node)) {
+            journals.put(replica, shardFolders.apply(replica.shard()).folder("journal"));
         }
-        NodeFolder.prepare(disk, journals, settings.journal());
+        NodeFolder.prepare(
+                disk,
+                journals,
+                settings.journal(),
+                () -> hasFormerLog(venue, node) || ArchiveFolders.showUse(venue, node));
+    }
+
+    private static boolean hasFormerLog(Venue venue, EngineNode node) {
+        Path device = node.journal();
+        Path former = device == null ? null : JournalDevice.findWrittenLog(device, replicasOf(venue, node));
+        if (former != null) {
+            System.out.println(NettyLoop.logLine(
+                    node.name(),
+                    "its data folder is empty, but the commit log in " + former + " shows that it has run"));
+        }
+        return former != null;
+    }
+
+    private static List<ReplicaIdentity> replicasOf(Venue venue, EngineNode node) {
+        return node.shards().stream()
+                .map(shard -> new ReplicaIdentity(
+                        venue.id(), venue.shardCount(), shard, node.site().ordinal()))
+                .toList();
     }
 
     private static Stream<Running> start(Venue venue, EngineNode node, List<Integer> shards, Opener opener) {
