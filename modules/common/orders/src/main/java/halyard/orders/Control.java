@@ -13,6 +13,7 @@ public sealed interface Control
                 MarketControl,
                 Notice,
                 FirmRequest,
+                QuoteFence,
                 CommandStep,
                 Control.StartMassCancel,
                 Control.Disconnect,

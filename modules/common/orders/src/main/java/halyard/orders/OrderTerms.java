@@ -31,6 +31,8 @@ public final class OrderTerms {
     private static final int AUCTION_ONLY = 32;
     private static final int QUOTE = 64;
     private static final int HAS_AUCTION_KIND = 128;
+    /** No quote has an auction kind. */
+    private static final int HAS_UNHEARD_FROM = HAS_AUCTION_KIND | QUOTE;
 
     /** The only term that a replace may have. Without it, a parked stop keeps its own. */
     public long stopPrice = NO_STOP;
@@ -57,6 +59,9 @@ public final class OrderTerms {
 
     public long offerPrice;
     public long offerQuantity;
+
+    /** The first position of its shard that a quote's gateway had yet to hear of, or 0 if that is unknown. See {@link QuoteFence}. */
+    public long unheardFrom;
 
     /** Whether an order with this peak may have this total. */
     public static boolean peakAllows(long peak, long quantity) {
@@ -87,6 +92,7 @@ public final class OrderTerms {
         quote = false;
         offerPrice = 0;
         offerQuantity = 0;
+        unheardFrom = 0;
     }
 
     public void set(OrderTerms other) {
@@ -99,6 +105,7 @@ public final class OrderTerms {
         quote = other.quote;
         offerPrice = other.offerPrice;
         offerQuantity = other.offerQuantity;
+        unheardFrom = other.unheardFrom;
     }
 
     void write(ByteWriter out) {
@@ -108,6 +115,7 @@ public final class OrderTerms {
                 | (expiresMicros != NEVER ? EXPIRES : 0)
                 | (auctionOnly ? AUCTION_ONLY : 0)
                 | (quote ? QUOTE : 0)
+                | (unheardFrom != 0 ? HAS_UNHEARD_FROM : 0)
                 | (auctionKind != null ? HAS_AUCTION_KIND : 0));
         if (auctionKind != null) {
             out.writeByte(auctionKind.ordinal());
@@ -125,14 +133,19 @@ public final class OrderTerms {
             out.writeVarLong(offerPrice);
             out.writeVarLong(offerQuantity);
         }
+        if (unheardFrom != 0) {
+            out.writeVarLong(unheardFrom);
+        }
     }
 
     void read(ByteReader in) {
         int bits = in.readByte();
-        if ((bits & (HAS_AUCTION_KIND | AUCTION_ONLY)) == HAS_AUCTION_KIND) {
+        boolean hasUnheardFrom = (bits & HAS_UNHEARD_FROM) == HAS_UNHEARD_FROM;
+        boolean hasAuctionKind = (bits & HAS_AUCTION_KIND) != 0 && !hasUnheardFrom;
+        if (hasAuctionKind && (bits & AUCTION_ONLY) == 0) {
             throw new MalformedDataException("an order has an unknown term");
         }
-        auctionKind = (bits & HAS_AUCTION_KIND) != 0 ? ByteReader.constant(CallKind.values(), in.readByte()) : null;
+        auctionKind = hasAuctionKind ? ByteReader.constant(CallKind.values(), in.readByte()) : null;
         selfTrade = MODES[bits & MODE_MASK];
         stopPrice = (bits & HAS_STOP) != 0 ? in.readVarLong() : NO_STOP;
         peak = (bits & HAS_PEAK) != 0 ? in.readVarLong() : NO_PEAK;
@@ -141,6 +154,7 @@ public final class OrderTerms {
         quote = (bits & QUOTE) != 0;
         offerPrice = quote ? in.readVarLong() : 0;
         offerQuantity = quote ? in.readVarLong() : 0;
+        unheardFrom = hasUnheardFrom ? in.readVarLong() : 0;
     }
 
     /**

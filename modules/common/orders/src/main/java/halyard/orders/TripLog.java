@@ -36,6 +36,12 @@ public final class TripLog {
         }
     }
 
+    /** 0 if the account has none. */
+    public long latestOf(int account) {
+        Notice.Freeze freeze = byAccount.isEmpty() ? null : byAccount.get(account);
+        return freeze == null ? 0 : freeze.trip();
+    }
+
     /** 0 if it is empty. */
     public long last() {
         return byNumber.isEmpty() ? 0 : byNumber.lastKey();

@@ -17,6 +17,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.Notice;
 import halyard.orders.OpenOrder;
+import halyard.orders.QuoteFence;
 import halyard.orders.Result;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
@@ -116,6 +117,7 @@ public final class Books {
     /** Carries out the entry at a position of the journal. The caller starts the sweep of a block or a delisting. */
     public void apply(MarketControl control, long position, StepListener listener) {
         steps.listener = listener;
+        setPosition(position);
         desk.apply(control, position);
         Reference.reachabilityFence(resting);
     }
@@ -178,6 +180,11 @@ public final class Books {
         boolean found = resting.index().findOrderOrQuote(account, instrument, id, 0) != Slab.NONE;
         Reference.reachabilityFence(resting);
         return found;
+    }
+
+    /** Gives the position of the action that follows. */
+    public void setPosition(long position) {
+        consequences.fences.position = position;
     }
 
     /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
@@ -429,6 +436,7 @@ public final class Books {
                 + parts.protections().hash()
                 + obeyed.hash()
                 + trips().hash()
+                + consequences.fences.hash()
                 + commands.hash()
                 + busts.hash();
     }
@@ -451,6 +459,7 @@ public final class Books {
                                 parts.refusals().limitsAndBlocks().stream(),
                                 obeyed.all(),
                                 commands.all(),
+                                consequences.fences.all(),
                                 trips().after(0, Integer.MAX_VALUE))
                         .<Control>flatMap(kept -> kept)
                         .toList(),
@@ -477,6 +486,8 @@ public final class Books {
                 obeyed.add(request);
             } else if (kept instanceof CommandStep step) {
                 commands.advanceTo(step);
+            } else if (kept instanceof QuoteFence fence) {
+                consequences.fences.add(fence);
             } else if (kept instanceof Notice.Freeze freeze) {
                 trips().add(freeze);
             } else if (kept instanceof MarketControl.PullQuotes pull) {

@@ -17,6 +17,7 @@ final class Consequences {
     private static final Side[] SIDES = Side.values();
 
     final Trips trips;
+    final QuoteFences fences;
 
     private final RestingOrders resting;
     private final OrderTable orders;
@@ -38,6 +39,7 @@ final class Consequences {
         orders = resting.table();
         rules = parts.rules();
         trips = new Trips(rules);
+        fences = new QuoteFences(rules);
         refusals = parts.refusals();
         protections = parts.protections();
         steps = parts.steps();
@@ -135,6 +137,7 @@ final class Consequences {
             steps.listener.onNotice(trips.next(market.instrument, Book.sequence(book), account));
             pullSides(market, book, account, CancelCause.PROTECTION);
             accountsToPull.addInt(account);
+            fences.raise(account, market.instrument);
         }
     }
 

@@ -6,6 +6,7 @@ import halyard.orders.CancelCause;
 import halyard.orders.CommandStep;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
+import halyard.orders.QuoteFence;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingState;
@@ -49,6 +50,7 @@ final class Desk {
             shiftClock(step.micros());
         } else if (control instanceof MarketControl.PullQuotes pull) {
             if (consequences.trips.obey(pull)) {
+                consequences.fences.raise(pull.account(), QuoteFence.ON_ANOTHER_SHARD);
                 consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
             }
         } else if (!parts.refusals().hasRoomFor(control)) {

@@ -50,6 +50,9 @@ final class Quotes {
         Outcome refusal = quote.reservation && !hasWholeQuotes()
                 ? Outcome.CANCELLED_ON_ARRIVAL
                 : Refusals.firstOf(refusal(market, book, asked[0]), refusal(market, book, asked[1]));
+        if (quote.entersAnOrder() && !quote.reservation && consequences.fences.stop(quote)) {
+            refusal = Refusals.firstOf(refusal, Outcome.REFUSED_FROZEN);
+        }
         for (Action side : asked) {
             parts.steps().begin(quote.instrument, book, result);
             result.side = side.side;

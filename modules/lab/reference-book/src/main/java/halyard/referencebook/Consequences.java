@@ -52,6 +52,7 @@ final class Consequences {
             market.publish(new Step.Freeze(market.instrument, market.sequence(), account, ++market.shard.trips));
             market.quotes.pull(account);
             market.shard.accountsToPull.add(account);
+            market.shard.latestTrips.put(account, new ShardState.Trip(market.instrument, market.shard.position));
         }
     }
 

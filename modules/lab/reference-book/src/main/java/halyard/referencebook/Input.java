@@ -41,10 +41,11 @@ public sealed interface Input {
             long bid,
             long offerSize,
             long offer,
-            boolean isReserved)
+            boolean isReserved,
+            long unheardFrom)
             implements OfInstrument {
         public Quote(int instrument, RestingOrder.Owner owner, long bidSize, long bid, long offerSize, long offer) {
-            this(instrument, owner, bidSize, bid, offerSize, offer, false);
+            this(instrument, owner, bidSize, bid, offerSize, offer, false, 0);
         }
 
         public Quote {

@@ -53,8 +53,16 @@ final class Quotes {
                 .findFirst()
                 .orElse(null);
         return Decision.firstOf(
-                market.refusals.ofQuote(order, old == null ? 0 : old.open()),
+                market.refusals.ofQuote(order, old == null ? 0 : old.open(), wasOnItsWayAtATrip(quote)),
                 market.rules().refusalOnMeeting(order, firstMet));
+    }
+
+    private boolean wasOnItsWayAtATrip(Input.Quote quote) {
+        ShardState.Trip trip = market.shard.latestTrips.get(quote.owner().account());
+        return trip != null
+                && trip.instrument() != market.instrument
+                && quote.unheardFrom() != 0
+                && quote.unheardFrom() <= trip.position();
     }
 
     /** They leave before the bid enters, so that a quote never meets the one that it replaces. */

@@ -47,6 +47,16 @@ public final class ReferenceBooks {
         return shard.steps;
     }
 
+    /** Gives the position of the next input. */
+    public void setPosition(long position) {
+        shard.position = position;
+    }
+
+    /** The next input pulls this account's quotes for a trip on another shard. */
+    public void noteTripElsewhere(int account) {
+        shard.latestTrips.put(account, new ShardState.Trip(0, shard.position));
+    }
+
     /** A stamp over a second behind shows that the clock was set. */
     public void setClock(long stampMicros) {
         long stepMicros = stampMicros - shard.nowMicros;

@@ -30,7 +30,7 @@ final class Refusals {
 
     /** For one side of a quote, in place of one that has {@code openBefore}. */
     @Nullable
-    Decision ofQuote(RestingOrder side, long openBefore) {
+    Decision ofQuote(RestingOrder side, long openBefore, boolean wasOnItsWayAtATrip) {
         var asNew = new Action();
         asNew.instrument = market.instrument;
         asNew.account = side.owner().account();
@@ -41,7 +41,7 @@ final class Refusals {
         if (byControls != null) {
             return byControls;
         }
-        if (market.protection.isFrozen(asNew.account, market.nowMicros())) {
+        if (wasOnItsWayAtATrip || market.protection.isFrozen(asNew.account, market.nowMicros())) {
             return Decision.REFUSED_FROZEN;
         }
         return byRisk(asNew, side.side(), side.open() - openBefore);

@@ -13,12 +13,20 @@ import java.util.Set;
 
 /** What the instruments of a shard have in common. */
 final class ShardState {
+    record Trip(int instrument, long position) {}
+
     final ReferenceRules settings = new ReferenceRules();
     final RiskLimits riskLimits = new RiskLimits();
     /** Those that have had a risk limit. Their earlier trades don't count towards use (R2). */
 
     /** Those whose protection the present input has tripped. */
     final Queue<Integer> accountsToPull = new ArrayDeque<>();
+
+    /** Where each account last lost its quotes to a trip. The instrument is 0 for a trip on another shard. */
+    final Map<Integer, Trip> latestTrips = new HashMap<>();
+
+    /** Of the present input. */
+    long position;
 
     long trips;
     /** Those of the present input. */

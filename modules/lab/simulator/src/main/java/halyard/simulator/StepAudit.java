@@ -123,6 +123,10 @@ final class StepAudit {
     }
 
     private void apply(EventReader event, Input entry) {
+        books.setPosition(event.position);
+        if (event.kind == EventKind.CONTROL && event.control instanceof MarketControl.PullQuotes pull) {
+            books.noteTripElsewhere(pull.account());
+        }
         for (Step step : books.apply(event.timeMicros, entry)) {
             if (step instanceof Step.OfOrder own) {
                 Ruling ruling = own.ruling();
@@ -158,7 +162,8 @@ final class StepAudit {
                 action.price,
                 action.terms().offerQuantity,
                 action.terms().offerPrice,
-                action.reservation);
+                action.reservation,
+                action.terms().unheardFrom);
     }
 
     /** The end of a day is the caller's, since a repeat of it doesn't count. */

@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.Reply;
+import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
+import halyard.orders.Reopening;
 import halyard.orders.RiskChange;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
@@ -77,7 +79,6 @@ final class TripsTest extends MarketScenario {
     }
 
     @Test
-    @KnownBug("quote-enters-after-trip")
     void itTakesAQuoteThatWasOnItsWay() {
         ReportLog taker = session();
         var maker = new ReportLog(venue, Site.WEST, 9, Cursors.NONE);
@@ -86,6 +87,70 @@ final class TripsTest extends MarketScenario {
         run(30);
 
         trip(taker);
+
+        assertThat(hasQuoteThere()).isFalse();
+    }
+
+    @Test
+    void itTakesOneThatWasOnItsWayToAnotherBookOfItsOwnShard() {
+        ReportLog taker = session();
+        var maker = new ReportLog(venue, Site.WEST, 9, Cursors.NONE);
+        run(500);
+        maker.core.resubmit(quote("late", 3, 91), 1);
+        run(30);
+        trip(taker);
+
+        assertThat(hasQuoteIn(3)).isFalse();
+
+        maker.core.resubmit(quote("fresh", 2, 91), 2);
+        maker.wake();
+        run(200);
+        assertThat(hasQuoteThere()).isTrue();
+    }
+
+    @Test
+    void itSparesAQuoteThatFollowsAnUnfreezeWhileTheShardHasYetToObey() {
+        ReportLog maker = session();
+        run(200);
+        SimulatedReplica late = venue.replica(Site.NORTH, 1);
+        late.loop().pause();
+        var answers = new ArrayList<Boolean>();
+        for (int round = 1; round <= 2; round++) { // The second trip is offered only once the first is obeyed.
+            maker.core.resubmit(sell(2, "hit-" + round, 2, 90), 1);
+            maker.wake();
+            run(8);
+            change(maker, "thaw-" + round, RiskChange.unfreeze(1, 1), answers);
+            maker.wake();
+            run(8);
+            assertThat(answers).hasSize(round);
+            maker.core.resubmit(quote("fresh", round, 90), 1);
+        }
+        maker.wake();
+        run(5);
+        late.loop().resume();
+        run(500);
+
+        assertThat(hasQuoteThere()).isTrue();
+    }
+
+    @Test
+    void aShardObeysItAgainIfARecoveryBringsTheQuoteBack() {
+        run(200);
+        network.isolate(WEST);
+        trip(session());
+        recoverFromWest(1);
+
+        assertThat(hasQuoteThere()).isFalse();
+    }
+
+    @Test
+    void oneThatARecoveryLostHidesNoLaterOne() {
+        run(200);
+        network.isolate(WEST);
+        trip(session());
+        recoverFromWest(0);
+        assertThat(session().send(quote("new", 2, 90)).get(0)).startsWith("RESTED");
+        trip(session());
 
         assertThat(hasQuoteThere()).isFalse();
     }
@@ -115,14 +180,34 @@ final class TripsTest extends MarketScenario {
         assertThat(wereNew).containsExactly(true, true, false);
     }
 
+    private void recoverFromWest(int shard) {
+        sessions.forEach(session -> session.core.close());
+        venue.acceptLoss();
+        SimulatedReplica standIn = venue.replica(Site.NORTH, shard);
+        List<SimulatedReplica> pair = List.of(standIn, venue.replica(Site.WEST, shard));
+        venue.replica(Site.SOUTH, shard).kill();
+        Scenario.restartWith(standIn, FakeDisk::wipe);
+        network.heal();
+        run(2000);
+        pair.forEach(replica ->
+                assertThat(Operator.recover(venue, replica, Site.SOUTH)).isEmpty());
+        run(5000);
+        pair.forEach(replica -> Operator.changeRules(venue, replica, List.of(new Reopening(1)), objection -> {}));
+        run(2000);
+    }
+
     private void trip(ReportLog taker) {
         assertThat(taker.send(sell(2, "hit", 2, 90))).containsExactly("TRADED 2");
         run(200);
     }
 
     private boolean hasQuoteThere() {
+        return hasQuoteIn(2);
+    }
+
+    private boolean hasQuoteIn(int instrument) {
         var probe = sell(2, "probe", 1, 90);
-        probe.instrument = 2;
+        probe.instrument = instrument;
         List<String> answer = session().send(probe);
         assertThat(answer).containsAnyOf("TRADED 1", "RESTED 0");
         return answer.contains("TRADED 1");

@@ -135,7 +135,9 @@ public final class BatchMatcher {
         int first = matchedOfGroup;
         int next = first;
         for (; next < groupSize && starts[next] < batchEnd; next++) {
-            writer.beginAction(state.position + 1 + next - first, starts[next], ends[next]);
+            long position = state.position + 1 + next - first;
+            writer.beginAction(position, starts[next], ends[next]);
+            state.books.setPosition(position);
             if (group[next].entersAnOrder() && state.featureLevel() >= FeatureLevel.SESSION_HOLDERS) {
                 state.sessions.dateGuard(group[next].session, timeMicros);
             }

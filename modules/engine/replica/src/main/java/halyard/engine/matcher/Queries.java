@@ -179,7 +179,7 @@ final class Queries {
 
     void queryTrips(QueryTripsDecoder query) {
         MatchedState state = parts.matcher().state();
-        if (parts.isServing()) {
+        if (parts.isServing() && state.featureLevel() >= FeatureLevel.STORED_TRIPS) {
             replies.trips(
                     query.request(),
                     state.position,

@@ -249,9 +249,7 @@ public final class Sequencer {
             guardDates.keep(action.session);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
-        if (replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS) {
-            action.dropAuctionKind();
-        }
+        action.fitToLevel(replication.levels().inForce());
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.write(out);
         ids.add(attempt);

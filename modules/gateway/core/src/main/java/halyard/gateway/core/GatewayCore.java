@@ -107,8 +107,8 @@ public final class GatewayCore implements Duty {
     }
 
     private void startCarryingTrips() {
-        if (context.uplink().isFirst && !logins.isOfFeedNode() && shards.length > 1) {
-            trips = new TripCarrier(context.clock(), shards);
+        if (!logins.isOfFeedNode() && shards.length > 1) {
+            trips = new TripCarrier(context.clock(), shards, context.uplink().isFirst);
         }
     }
 

@@ -100,7 +100,7 @@ final class RandomTraders {
         long offerSize = draw.oneIn(8) || bid >= offer ? 0 : draw.quantity();
         int session = Draws.sessionOf(account) + (draw.oneIn(4) ? 1 : 0);
         var owner = new RestingOrder.Owner(account, session, nextId());
-        return new Input.Quote(instrument, owner, bidSize, bid, offerSize, offer, draw.oneIn(50));
+        return new Input.Quote(instrument, owner, bidSize, bid, offerSize, offer, draw.oneIn(50), 0);
     }
 
     private long perhapsAsBefore(List<RestingOrder> open, int account, Side side, long otherwise) {

@@ -28,6 +28,8 @@ public final class Router {
 
     private static final int MAX_ATTEMPTS_AT_ONE_ACTION = 64;
 
+    public final QuoteDates quoteDates;
+
     private final Context context;
     private final int shard;
     private final Replicas replicas;
@@ -67,6 +69,7 @@ public final class Router {
         rejects = new Rejects(context, replicas, dispatch);
         giveUp = rejects::giveUp;
         handover = new Handover(context.clock());
+        quoteDates = new QuoteDates(parts::streamPosition);
         nameWaits = new NameWaits(context.loop(), parts.names, dispatch);
     }
 
@@ -109,6 +112,7 @@ public final class Router {
         attempt.expiresNs = expiresNs;
         attempt.isShared = !session.livenessProof.hasBegun();
         attempt.turn = sessionOrderQueue.nextTurn();
+        quoteDates.date(attempt);
         if (action.kind != ActionKind.CANCEL) {
             connectionFence.onUse(session);
         }
@@ -265,6 +269,9 @@ public final class Router {
         if (!sessionOrderQueue.isEmpty()) {
             sessionOrderQueue.release(leavesLine);
         }
+        if (sessionOrderQueue.isEmpty()) {
+            quoteDates.onNoneWaiting();
+        }
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
 
         return sessionOrderQueue.isEmpty() && ((backlog.isEmpty() && nameWaits.isEmpty()) || !hadPrimary)
@@ -301,6 +308,9 @@ public final class Router {
     /** Returns false, having done nothing, if it must wait in the {@link SessionOrderQueue}. */
     private boolean route(Attempt attempt, long nowNs) {
         ReplicaLink primary = replicas.primary();
+        if ((primary != null || handover.isUnderWay()) && quoteDates.holdsUp(attempt)) {
+            return false;
+        }
         if (handover.isUnderWay() && attempt.action.kind != ActionKind.CANCEL) {
             if (sessionOrderQueue.hasMassCancelBefore(attempt)
                     || sessionOrderQueue.blocks(attempt.action.session, attempt.turn)) {

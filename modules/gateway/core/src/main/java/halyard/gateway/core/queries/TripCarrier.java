@@ -4,13 +4,16 @@ import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
+import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Control;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.Notice;
 import halyard.orders.RejectCause;
 import halyard.orders.TripLog;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Offers each primary the other shards' trips that it has yet to obey, for as long as that takes. It asks each shard once
@@ -24,15 +27,36 @@ public final class TripCarrier {
     private final AwakeClock clock;
     private final List<Known> shards;
 
+    /** One core of a gateway does. The others only keep track. */
+    private final boolean offers;
+
     /** It lasts until any of the shards is replaced, since a resumed one may owe again what it had obeyed. */
-    public TripCarrier(AwakeClock clock, Shard[] all) {
+    public TripCarrier(AwakeClock clock, Shard[] all, boolean offers) {
         this.clock = clock;
+        this.offers = offers;
         shards = Arrays.stream(all).map(shard -> new Known(shard, all.length)).toList();
+        for (Shard shard : all) {
+            shard.router.quoteDates.isOwedATrip = account -> owes(shard.index, account);
+        }
     }
 
     /** For each control in a shard's live stream. */
     public void onControl(Shard shard, Control control) {
         shards.get(shard.index).hear(control);
+        if (control instanceof Notice.Freeze freeze) {
+            shards.forEach(each -> each.shard.router.quoteDates.onTrip(freeze.account()));
+        }
+    }
+
+    /** Whether the shard has yet to obey a trip of this account. */
+    private boolean owes(int shard, int account) {
+        Known target = shards.get(shard);
+        for (int source = 0; target.isWhole && source < shards.size(); source++) {
+            if (source != shard && shards.get(source).trips.latestOf(account) > target.obeyed[source]) {
+                return true;
+            }
+        }
+        return false;
     }
 
     public void work() {
@@ -62,7 +86,8 @@ public final class TripCarrier {
         long obeyed = target.obeyed[from];
         ReplicaLink primary = target.shard.replicas.primary();
         Offer last = target.offers[from];
-        if (primary == null
+        if (!offers
+                || primary == null
                 || !target.isWhole
                 || obeyed >= source.trips.last()
                 || (last.epoch == primary.epoch && obeyed < last.lastTrip && clock.since(last.sentNs) < RETRY_NS)) {
@@ -110,6 +135,12 @@ public final class TripCarrier {
             } else if (control instanceof PullQuotes pull && pull.source() < obeyed.length) {
                 obeyed[pull.source()] = Math.max(obeyed[pull.source()], pull.trip());
             }
+        }
+
+        @Override
+        public @Nullable ReplicaLink addressee(Replicas replicas) {
+            ReplicaLink source = replicas.source();
+            return source != null && source.requests.replicaKnows(FeatureLevel.STORED_TRIPS) ? source : null;
         }
 
         @Override

@@ -146,9 +146,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (batch.isEmpty()) {
             loop.wake(); // This turn's flush may be over.
         }
-        if (!replicaKnows(FeatureLevel.IDENTIFIED_CALLS)) {
-            attempt.action.dropAuctionKind();
-        }
+        attempt.action.fitToLevel(levelOfReplica);
         batch.add(attempt, nowNs, fencesSeen);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
         if (paidBy != null) {
