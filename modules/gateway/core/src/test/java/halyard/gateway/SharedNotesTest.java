@@ -7,16 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.names.Notebook;
+import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.names.SpelledId;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Site;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A flood of failed requests fills a port's notes. A cancel then names the first of 1,500 rejected replaces. */
+/** A cancel names a failed replace, after others' failures have filled the port's notes or have had the same ID. */
 class SharedNotesTest {
     private final TestVenue venue = new TestVenue(Site.NORTH);
     private final GatewayCore core = venue.startCore();
@@ -55,6 +57,43 @@ class SharedNotesTest {
         flood(id -> own.note(core, id, null, null).onUnsent(core));
 
         assertTheCancelWorks();
+    }
+
+    @Test
+    void norDoesAnotherClientsReplaceWithThatIdWhichTurnsOutInvalid() {
+        client.shed(amend(ActionKind.REPLACE, "r0", order, 1, 100));
+        Notebook other = client.port.notebookOf(1);
+
+        other.keepToItself(core, noteAReplace(other, "other"));
+
+        assertTheCancelWorks();
+    }
+
+    @Test
+    void aClientKeepsItsOwnInvalidReplaceThoughAnothersWithThatIdWasReadMeanwhile() {
+        Notebook other = client.port.notebookOf(1);
+        RequestNote own = noteAReplace(client.notebook, "order");
+        RequestNote anothers = noteAReplace(other, "other");
+
+        client.notebook.keepToItself(core, own);
+        other.keepToItself(core, anothers);
+
+        assertTheCancelWorks();
+    }
+
+    @Test
+    void butNotInPlaceOfItsOwnLaterOne() {
+        RequestNote invalid = noteAReplace(client.notebook, "other");
+        noteAReplace(client.notebook, "order").onUnsent(core);
+
+        client.notebook.keepToItself(core, invalid);
+
+        assertTheCancelWorks();
+    }
+
+    private RequestNote noteAReplace(Notebook notebook, String named) {
+        String symbol = Objects.requireNonNull(core.instruments().byId(order.instrument)).symbol();
+        return notebook.note(core, new SpelledId(order.account, symbol, ClientId.of("r0")), ClientId.of(named), null);
     }
 
     private static void flood(Consumer<SpelledId> fail) {

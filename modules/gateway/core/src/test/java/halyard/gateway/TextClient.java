@@ -22,9 +22,9 @@ final class TextClient {
     final List<String> answers = new ArrayList<>();
 
     final PortNotes port = new PortNotes();
+    final Notebook notebook = port.notebookOf(1);
 
     private final GatewayCore core;
-    private final Notebook notebook = port.notebookOf(1);
     private final List<String> sent = new ArrayList<>();
     private final Session session;
 

@@ -84,9 +84,23 @@ public final class Notebook {
 
     /** For a request that was noted for the firm, and has turned out to be invalid. */
     public void keepToItself(GatewayCore core, RequestNote note) {
-        if (note.equals(ofFirm.get(note.own))) {
-            ofFirm.retire(note.own);
-            if (ownNoteOf(note.own) == null) {
+        RequestNote later = null;
+        RequestNote found = ofFirm.get(note.own);
+        boolean isClientsLatest = true;
+        while (found != null && !found.equals(note)) {
+            isClientsLatest &= !equals(found.writer);
+            later = found;
+            found = found.displaced;
+        }
+        if (found != null) {
+            if (later != null) {
+                later.displaced = note.displaced;
+            } else if (note.displaced != null) {
+                ofFirm.put(note.displaced);
+            } else {
+                ofFirm.retire(note.own);
+            }
+            if (isClientsLatest && ownNoteOf(note.own) == null) {
                 ofClient.put(note);
             }
         }
@@ -161,6 +175,8 @@ public final class Notebook {
         if (!ofClient.isEmpty()) {
             note.own.withVaguerScopes().forEach(ofClient::retire);
         }
+        note.writer = this;
+        note.displaced = table.get(note.own);
         table.put(note);
         return note;
     }

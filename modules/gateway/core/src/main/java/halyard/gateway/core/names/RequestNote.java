@@ -43,6 +43,10 @@ public final class RequestNote {
 
     final long cameNs;
 
+    @Nullable Notebook writer;
+    /** The note that had its place in a table, and gets it back if this request turns out to be invalid. */
+    @Nullable RequestNote displaced;
+
     /** Null for a new order. */
     private @Nullable ClientId named;
     /** {@link #named} is known to be an order's first ID. */
@@ -261,6 +265,7 @@ public final class RequestNote {
     void drop() {
         unlink();
         earlier = null;
+        displaced = null;
     }
 
     /** The amendment that it is bound to, unless the venue knows that one's order itself. */
