@@ -151,7 +151,7 @@ public final class FixServer implements Duty {
     @SuppressWarnings("FutureReturnValueIgnored") // Nothing more can be done if closing fails.
     public void accept(SocketChannel channel) {
         if (withdrawn) {
-            channel.close(); // It came while the port was closing.
+            loop.execute(channel::close); // It came while the port was closing, and may not be registered yet.
             return;
         }
         // The oldest gives way, so that idle connections can't lock clients out.
