@@ -9,6 +9,7 @@
 **Fix.** The gateway goes on until the journal has it. If a successor has the mark by then, it lowers that one, whose client is logged out and gets the replay.
 
 That write dies with its gateway. So from level 7 a mark also has the MsgSeqNum of its receipt. If the next logon expects or asks for an earlier message, the mark goes back to where that connection began.
+At first only its position did, so the client never got a lost reject or a lost News of a cut. A model found that by reading, and two cases of `ReceiptsTest` showed it.
 A ResendRequest gets a Logout in place of its gap fill, so the client asks again until the journal has the change.
 
 **Cost.** A few bytes in each mark. An engine that has lost messages which it confirmed gets that whole connection's reports again, and without NextExpectedMsgSeqNum logs on once more.
@@ -16,4 +17,4 @@ A ResendRequest gets a Logout in place of its gap fill, so the client asks again
 **Still open.** If the gateway dies and the next logon resets the numbers, the journal and that logon are the same as after a true receipt. Only replaying a whole connection at every reset would be safe.
 A shard that is away for all of the next connection misses the evidence too.
 
-**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the three that follow it. The last is expected to fail.
+**Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the five that follow it. The last is expected to fail.

@@ -85,7 +85,46 @@ class ReceiptsTest extends SharedVenue {
     }
 
     @Test
-    void soDoesItsResendRequestWhichGetsNoGapFillUntilThen() {
+    void aRequestWhoseAnswerThatReceiptCoveredIsAnsweredAgain() {
+        String offTheTick = order("a", 1, venue().newSymbol(), "buy", "1", "5.01");
+        RawClient first = venue().trader(NORTH);
+        String answer = first.ask(offTheTick).has("150=8").get(34);
+        first.clock = () -> "20990101-00:00:00.000";
+        first.logOut();
+
+        try (var client = new RawClient(venue().address(SOUTH), first.session)) {
+            client.number = first.number;
+            client.logOn(ACME_KEY, "789=" + answer).has("35=A|789=1");
+            client.number = 1;
+            client.send("35=4|43=Y|123=Y|36=2");
+            client.send(offTheTick + "|43=Y");
+            client.send("35=4|43=Y|123=Y|36=" + (first.number + 1));
+            client.number = first.number + 1;
+            skipTo(client, 150, "8").has("11=a|97=Y");
+        }
+    }
+
+    @Test
+    void aCutWhoseNewsItCoveredIsToldAgain(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            RawClient before = venue.trader(SOUTH);
+            before.logOut();
+            venue.resumeWithoutNorth();
+            RawClient told = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, before.session);
+            String news = told.next().has("35=B").get(34);
+            told.send("35=5");
+            skipTo(told, 35, "5");
+            told.close();
+
+            try (var client = new RawClient(venue.address(SOUTH), before.session)) {
+                client.number = told.number;
+                client.logOn(ACME_KEY, "20037=Y|789=" + news).has("35=A|20031=Y");
+            }
+        }
+    }
+
+    @Test
+    void aResendRequestTakesAReceiptBackTooAndGetsNoGapFillUntilThen() {
         Confirmed fill = confirmAFill();
 
         RawClient refused = goOn(fill.client, "");

@@ -337,7 +337,7 @@ class ResumeTest extends SharedVenue {
                 1L << 40,
                 true,
                 1L << 52,
-                new Writer(1L << 52, Long.MAX_VALUE / 4, 2_000_000_000),
+                new Writer(1L << 52, new Writer.Start(Long.MAX_VALUE / 4, 2_000_000_000, true), 2_000_000_000),
                 new Answered(1L << 40, 1L << 48));
 
         var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());

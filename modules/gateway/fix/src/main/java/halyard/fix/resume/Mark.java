@@ -43,7 +43,7 @@ public record Mark(
 
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String text) {
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,10}")) {
+        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,12}")) {
             return null;
         }
         long[] numbers = Arrays.stream(text.split("\\.", -1))
@@ -58,8 +58,8 @@ public record Mark(
                 ceiling,
                 text.startsWith(CHANGE_UNTOLD),
                 numbers.length > 4 ? numbers[4] : 0,
-                numbers.length > 6
-                        ? new Writer(numbers[5], numbers[6], numbers.length > 9 ? numbers[9] : 0)
+                numbers.length > 11
+                        ? new Writer(numbers[5], new Writer.Start(numbers[6], numbers[10], numbers[11] != 0), numbers[9])
                         : Writer.UNKNOWN,
                 numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
     }
@@ -82,16 +82,17 @@ public record Mark(
     }
 
     Mark withoutReceipt() {
-        long first = Math.min(position, writer.firstPosition());
+        Writer.Start start = writer.start();
+        long first = Math.min(position, start.position());
         return new Mark(
                 first,
                 Math.min(rebuildFrom, first),
-                firstUnanswered,
+                Math.min(firstUnanswered, start.firstUnanswered()),
                 ceiling,
-                changeUntold,
+                changeUntold || start.changeUntold(),
                 replays,
-                new Writer(writer.logonMicros(), first, 0),
-                answered);
+                new Writer(writer.logonMicros(), start, 0),
+                new Answered(Math.min(answered.beforeNumber(), start.firstUnanswered()), answered.beforeMillis()));
     }
 
     public String text() {
@@ -99,10 +100,12 @@ public record Mark(
                 ".",
                 textOfLevel6(),
                 Long.toString(writer.logonMicros(), RADIX),
-                Long.toString(writer.firstPosition(), RADIX),
+                Long.toString(writer.start().position(), RADIX),
                 Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
                 Long.toString(answered.beforeMillis(), RADIX),
-                Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX));
+                Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX),
+                Long.toString(Math.min(writer.start().firstUnanswered(), MAX_NUMBER), RADIX),
+                writer.start().changeUntold() ? "1" : "0");
     }
 
     /** Release 0.3.0 reads no more than this. */

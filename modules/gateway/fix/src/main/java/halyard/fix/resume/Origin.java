@@ -32,6 +32,11 @@ record Origin(
                         .thenComparingLong(MarkStore.Stored::timeMicros))
                 .map(MarkStore.Stored::mark)
                 .orElse(Mark.first(0));
+        if (!latest.answered().equals(Answered.NONE)
+                && logon.number() > latest.answered().beforeNumber()
+                && latest.writer().isRefutedBy(logon.firstLacked())) {
+            latest = latest.withoutReceipt();
+        }
         boolean isOfAnOldSeries = latest.firstUnanswered() > logon.number();
         // Only a shard that is away may know of a reset. The requests' own times then tell which have been answered.
         boolean asksForAll = !isFromEveryShard && latest.answered().beforeMillis() > 0;

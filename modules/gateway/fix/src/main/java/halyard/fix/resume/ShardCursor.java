@@ -36,6 +36,7 @@ public final class ShardCursor {
     private @Nullable Origin origin;
 
     private @Nullable Mark atLogon;
+    private Writer.Start ownStart = Writer.UNKNOWN.start();
     /** Without that, the next gateway would answer whatever it asked for again. */
     private boolean storesAnswered;
 
@@ -268,7 +269,7 @@ public final class ShardCursor {
                 Objects.requireNonNull(atLogon).replays(),
                 new Writer(
                         atLogon.writer().logonMicros(),
-                        confirmedAtLogon,
+                        ownStart,
                         context.sender().nextNumber()),
                 new Answered(firstUnanswered, 0));
         askedUpTo = position;
@@ -364,16 +365,18 @@ public final class ShardCursor {
                 && context.logon().number() > mark.answered().beforeNumber();
         if (last != null && (from.doubts(last) || (isSameSeries && mark.writer().isRefutedBy(firstLacked)))) {
             start = start.withoutReceipt();
+            changed |= mark.writer().start().changeUntold();
         }
+        ownStart = new Writer.Start(start.position(), Math.max(from.firstUnanswered(), from.answered().beforeNumber()), changed);
         // Such a client says only with its ResendRequest how far it has read.
         Writer writer = isSameSeries
                         && context.logon().hidesNextExpected()
                         && start.writer().receiptNumber() > 0
                 ? new Writer(
                         from.logonMicros(),
-                        start.writer().firstPosition(),
+                        start.writer().start(),
                         start.writer().receiptNumber())
-                : new Writer(from.logonMicros(), start.position(), 0);
+                : new Writer(from.logonMicros(), ownStart, 0);
         atLogon = new Mark(
                 start.position(),
                 start.rebuildFrom(),
