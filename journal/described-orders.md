@@ -16,7 +16,7 @@ The matcher reads the price from the level that it is about to change. Its time 
 ## What a logon reads
 
 Our first guess was that it need read nothing. But the old reports also told it which IDs belong to the session's open orders, so that a refusal under the wrong symbol
-[doesn't call a live order rejected](bugs/known-06-live-order-rejected.md). It now asks the books, which keep a list for each session. That finds orders of any age, but only by their first and latest IDs.
+[doesn't call a live order rejected](bugs/known-06-live-order-rejected.md). It now asks the books, which keep a list for each session. That finds orders of any age, by their first and latest IDs. [Other IDs are looked up](bugs/own-live-order-called-rejected.md).
 A session with no reports on a shard doesn't ask, and none waits over 0.4 s.
 
 A mark still says where to read from if an earlier release wrote it, or if it was made during a replay. Only then can events of earlier formats lie ahead of it.

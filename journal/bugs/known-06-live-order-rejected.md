@@ -16,7 +16,7 @@ The history is indexed by account, symbol and ID together, so only orders that t
 
 A session's open orders keep all their IDs, within a limit for the gateway.
 
-**It stays a limit** for another session's order, and for one that the session no longer follows. Taking any of the firm's orders was [tried before](../fix.md#an-id-under-the-wrong-symbol): a ClOrdID is unique only within a session, so it made lost orders look live.
+**It stays a limit** for another session's order, and for [its own on a shard that is away](own-live-order-called-rejected.md). Taking any of the firm's orders was [tried before](../fix.md#an-id-under-the-wrong-symbol): a ClOrdID is unique only within a session, so it made lost orders look live.
 
 No answer keeps both this rule and the released manual. Session 1 has a live "7" under symbol A. In one run, session 2 cancels its own "7" under B, which was lost on the way. In another, it means session 1's order and mistakes the symbol.
 The venue gets the same bytes in the same state, so it gives both one answer. The manual promises the first run a final OrderCancelReject with OrderID `NONE` and OrdStatus 8, and the rule forbids that in the second.

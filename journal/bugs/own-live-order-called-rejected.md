@@ -8,8 +8,14 @@
 
 **Fix.** When an ID names nothing, `EarlierIds` looks it up in each account and symbol where the session has an open order that was amended before the logon. That serves cancels, replaces, invalid requests and status requests.
 
-Walking every chain at the logon would cost a market maker a lookup for each replace that it had made. A search ends after 0.4 s, and skips a shard that is down. [The known limit](known-06-live-order-rejected.md) then applies.
+It also looks wherever a full gateway has forgotten one of the session's orders or IDs, and takes an order on again if the venue says that it is open and the session's.
+
+Walking every chain at the logon would cost a market maker a lookup for each replace that it had made.
+
+**Still open.** A search ends after 0.4 s, and skips a shard that is down. The answer is then OrdStatus 8.
+Without that shard, the gateway has the same state whether the order is live there or was lost on its way, and the manual promises a lost order that answer. Waiting would let one shard's outage stop another's reports.
+[No other answer](known-06-live-order-rejected.md) fits both.
 
 **Cost.** In such a session, the answer for an unknown ID and its shard's later reports wait for the lookups.
 
-**Test.** `OrderStateTest.soDoesAMiddleIdFromBeforeTheLogon`.
+**Test.** `OrderStateTest.soDoesAMiddleIdFromBeforeTheLogon`, and `WrongSymbolTest`, whose last case is expected to fail.

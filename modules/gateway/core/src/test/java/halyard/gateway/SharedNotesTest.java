@@ -92,7 +92,8 @@ class SharedNotesTest {
     }
 
     private RequestNote noteAReplace(Notebook notebook, String named) {
-        String symbol = Objects.requireNonNull(core.instruments().byId(order.instrument)).symbol();
+        String symbol = Objects.requireNonNull(core.instruments().byId(order.instrument))
+                .symbol();
         return notebook.note(core, new SpelledId(order.account, symbol, ClientId.of("r0")), ClientId.of(named), null);
     }
 

@@ -90,7 +90,7 @@ public final class OrderEntry extends QuietClient {
         orders = new Orders(context);
         marks = new Marks(context, session, orders);
         queries = new OrderQueries(context, session);
-        earlierIds = new EarlierIds(context, session, orders);
+        earlierIds = new EarlierIds(context, session, orders, queries);
         heldReports = new HeldReports(context, orders, marks, queries, earlierIds, this::deliver);
         reportedIds = new ReportedIds(context);
         openRequests = new OpenRequests(context.server().sharedCaches);

@@ -6,14 +6,16 @@ import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A logon learns only the first and latest ID of each open order. So an ID that names nothing in its own account and symbol
- * is looked up wherever such an order was amended.
+ * A logon learns only the first and latest ID of each open order, and a full gateway forgets IDs and orders. So an ID that
+ * names nothing in its own account and symbol is looked up wherever the session may have such an order.
  */
 public final class EarlierIds {
     private static final int MAX_LOOKUPS = 64;
@@ -24,10 +26,12 @@ public final class EarlierIds {
     private final SessionContext context;
     private final Session session;
     private final Orders orders;
+    private final OrderQueries queries;
     private final ArrayDeque<Search> searches = new ArrayDeque<>();
     private int lookups;
 
-    public EarlierIds(SessionContext context, Session session, Orders orders) {
+    public EarlierIds(SessionContext context, Session session, Orders orders, OrderQueries queries) {
+        this.queries = queries;
         this.context = context;
         this.session = session;
         this.orders = orders;
@@ -80,8 +84,12 @@ public final class EarlierIds {
 
         @Override
         public void onFound(EventReader event) {
-            if (event.action.hasRef() && !event.result.outcome.isRefusal()) {
-                orders.addEarlierId(event.action);
+            if (!event.result.outcome.isRefusal()) {
+                Action action = event.action;
+                ClientId firstId = action.hasRef() ? action.refId : action.clientId;
+                learn(
+                        context.server().sharedCaches.name(action.account, action.instrument, firstId.copy()),
+                        event.position);
             }
             onAnswer();
         }
@@ -94,6 +102,21 @@ public final class EarlierIds {
         @Override
         public void onFailed(RejectCause cause) {
             onAnswer();
+        }
+
+        private void learn(Name order, long position) {
+            if (orders.open(order) != null) {
+                orders.addEarlierId(order, name.id);
+                return;
+            }
+            unanswered++;
+            queries.ask(order, null, Session.NO_POSITION, () -> context.core().awakeNs() <= endNs, (status, state) -> {
+                if (status == OrderStatus.OPEN && state.session == session.key) {
+                    orders.inherit(state, position);
+                    orders.addEarlierId(order, name.id);
+                }
+                unanswered--;
+            });
         }
 
         private void lookUpIn(Orders.Scope scope) {

@@ -60,7 +60,12 @@ public final class Orders {
     void add(Order order) {
         Map<Name, Order> orders = shardOf(order.name);
         if (!sharedCaches.openOrders.hasRoomFor(firm) && !orders.isEmpty()) {
-            finish(orders.values().iterator().next());
+            Order oldest = orders.values().iterator().next();
+            finish(oldest);
+            if (!context.logon().dropCopy()) {
+                ordersWithUnknownIds.merge(
+                        Scope.of(oldest.name), 1, Integer::sum); // For good, since its end may go unseen.
+            }
         }
         unlist(orders.put(order.name, order));
         sharedCaches.openOrders.take(firm);
@@ -68,7 +73,7 @@ public final class Orders {
     }
 
     /**
-     * Takes on an order that was open at the logon, so that its IDs are known to be in use. The reports may still be behind
+     * Takes on an order that a query found open, so that its IDs are known to be in use. The reports may still be behind
      * that, so they get its latest ID and price from their own events.
      */
     public void inherit(OpenOrder open, long position) {
@@ -85,8 +90,14 @@ public final class Orders {
         add(order);
         if (!open.trail.latestId.isEmpty()) {
             addLaterId(order, open.trail.latestId.copy());
+            onIdsUnknown(order);
+        }
+    }
+
+    private void onIdsUnknown(Order order) {
+        if (!order.mayLackIds && !context.logon().dropCopy()) {
             order.mayLackIds = true;
-            ordersWithUnknownIds.merge(Scope.of(name), 1, Integer::sum);
+            ordersWithUnknownIds.merge(Scope.of(order.name), 1, Integer::sum);
         }
     }
 
@@ -94,10 +105,10 @@ public final class Orders {
         return ordersWithUnknownIds.keySet();
     }
 
-    void addEarlierId(Action amendment) {
-        Order order = open(sharedCaches.name(amendment.account, amendment.instrument, amendment.refId));
-        if (order != null) {
-            addLaterId(order, amendment.clientId.copy());
+    void addEarlierId(Name name, ClientId id) {
+        Order order = open(name);
+        if (order != null && !id.equals(name.id)) {
+            addLaterId(order, id.copy());
         }
     }
 
@@ -117,6 +128,7 @@ public final class Orders {
         if (order.byLaterIds == null) {
             order.byLaterIds = new ArrayDeque<>(MIN_LATER_IDS);
         } else if (order.byLaterIds.size() >= MIN_LATER_IDS && !sharedCaches.laterIds.hasRoomFor(firm)) {
+            onIdsUnknown(order);
             openIds.remove(order.byLaterIds.remove());
             sharedCaches.laterIds.release(firm);
         }

@@ -59,7 +59,8 @@ public record Mark(
                 text.startsWith(CHANGE_UNTOLD),
                 numbers.length > 4 ? numbers[4] : 0,
                 numbers.length > 11
-                        ? new Writer(numbers[5], new Writer.Start(numbers[6], numbers[10], numbers[11] != 0), numbers[9])
+                        ? new Writer(
+                                numbers[5], new Writer.Start(numbers[6], numbers[10], numbers[11] != 0), numbers[9])
                         : Writer.UNKNOWN,
                 numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
     }

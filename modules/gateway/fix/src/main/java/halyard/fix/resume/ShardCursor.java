@@ -367,7 +367,10 @@ public final class ShardCursor {
             start = start.withoutReceipt();
             changed |= mark.writer().start().changeUntold();
         }
-        ownStart = new Writer.Start(start.position(), Math.max(from.firstUnanswered(), from.answered().beforeNumber()), changed);
+        ownStart = new Writer.Start(
+                start.position(),
+                Math.max(from.firstUnanswered(), from.answered().beforeNumber()),
+                changed);
         // Such a client says only with its ResendRequest how far it has read.
         Writer writer = isSameSeries
                         && context.logon().hidesNextExpected()

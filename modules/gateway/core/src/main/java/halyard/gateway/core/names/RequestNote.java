@@ -43,9 +43,11 @@ public final class RequestNote {
 
     final long cameNs;
 
-    @Nullable Notebook writer;
+    @Nullable
+    Notebook writer;
     /** The note that had its place in a table, and gets it back if this request turns out to be invalid. */
-    @Nullable RequestNote displaced;
+    @Nullable
+    RequestNote displaced;
 
     /** Null for a new order. */
     private @Nullable ClientId named;
