@@ -11,7 +11,7 @@ A change is sent again after a doubt, perhaps elsewhere. Its first copy may lie 
 | Send it as the operator's commands do, which are only safe to repeat at once. | That is the fault above. |
 | Fence it by the session's generation. | HTTP and session 0 have none, and a risk desk is likely to use those. |
 | Refuse a copy that reached its gateway before the last change. | It misses a copy that was held up before the gateway. |
-| Put its ID into the history's index, as a mass cancel's is. | Exact for ever, but it needs a stand-in action through admission, lookups and repeats. |
+| **Put it into the history's index, as a mass cancel is.** | Exact for ever. [Added from feature level 7](bugs/very-late-risk-change.md). |
 | **Each shard remembers a firm's last 4,096 requests.** | Chosen. They lie in a checkpoint's list of limits, so an empty one adds no byte. |
 
 The whole request is the key, and not its ID alone. Otherwise an ID that a script uses twice would silently drop a block.

@@ -125,7 +125,7 @@ changes nothing. An uncross has no prevention.
 | A replace to over 100 peaks. | `REFUSED_TOO_LARGE`. | Only the matcher knows the peak. |
 | An expiry over 360 days ahead. | Malformed, by `OrderTerms.problem`. | It leaves the ID free, and can't newly fail a resubmission. |
 | A cancel or replace names a quote's ID. | `REFUSED_NO_OPEN_ORDER`. Sweeps go by order ID. | Two orders have that name. |
-| Protection trips. | The account's quotes in the shard's other books are cancelled at the end of the input, and not frozen. | A freeze time and its reset belong to one instrument's setting. A quote already on its way can so enter again there. |
+| Protection trips. | The account's quotes in the shard's other books are cancelled at the end of the input, and not frozen. | A freeze time and its reset belong to one instrument's setting. A quote that was already on its way there [is refused](bugs/quote-enters-after-trip.md). |
 | Protection is set again. | A change clears the totals, and ends no freeze. | A longer window would count only the fills that happened to be kept. |
 | A bust of an earlier day's trade. | Risk use stays. | That day's totals are gone. |
 

@@ -13,6 +13,7 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl;
 import halyard.orders.OrderTerms;
 import halyard.orders.Result;
+import halyard.orders.RiskReceipt;
 import halyard.orders.Side;
 import halyard.orders.StepKind;
 import halyard.orders.TimeInForce;
@@ -38,7 +39,7 @@ public final class EventReader {
 
     /** Why the venue made the action, which is then a cancel without a client ID. */
     public CancelCause cancelCause = CancelCause.NONE;
-    /** If it ends a mass cancel, {@link #action} becomes that one's stand-in, which holds its ID. A bust is here too. */
+    /** If it ends a mass cancel or is a {@link RiskReceipt}, {@link #action} becomes that one's stand-in, which holds its ID. A bust is here too. */
     public @Nullable Control control;
 
     public long position;
@@ -294,6 +295,8 @@ public final class EventReader {
             Control.Swept ended = endedMassCancel();
             if (ended != null) {
                 ended.request().toStandIn(ended.session(), action);
+            } else if (control instanceof RiskReceipt receipt) {
+                receipt.toStandIn(action);
             }
         }
     }

@@ -14,6 +14,7 @@ public sealed interface Control
                 Notice,
                 FirmRequest,
                 QuoteFence,
+                RiskReceipt,
                 CommandStep,
                 Control.StartMassCancel,
                 Control.Disconnect,

@@ -41,6 +41,7 @@ final class ControlCodec {
     private static final int NOTICE = 0x71;
     private static final int FIRM_REQUEST = 0x72;
     private static final int QUOTE_FENCE = 0x74;
+    private static final int RISK_RECEIPT = 0x75;
     private static final int COMMAND_STEP = 0x76;
     private static final int DELISTED = 0x77;
     private static final int STEP_WITH_FINGERPRINT = 0x7A;
@@ -87,6 +88,9 @@ final class ControlCodec {
             write(out, FIRM_REQUEST, request.firm());
             request.id().write(out);
             MarketControlCodec.write(request.control(), out);
+        } else if (control instanceof RiskReceipt receipt) {
+            out.writeByte(RISK_RECEIPT);
+            receipt.digest().write(out);
         } else if (control instanceof QuoteFence fence) {
             write(out, QUOTE_FENCE, fence.account(), fence.trippedInstrument(), fence.position());
         } else if (control instanceof CommandStep step) {
@@ -113,6 +117,7 @@ final class ControlCodec {
                 case MARKET -> MarketControlCodec.read(in);
                 case NOTICE -> NoticeCodec.read(in);
                 case QUOTE_FENCE -> new QuoteFence(in.readVarInt(), in.readVarInt(), in.readVarLong());
+                case RISK_RECEIPT -> new RiskReceipt(readId(in));
                 case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
                 case COMMAND_STEP, STEP_WITH_FINGERPRINT ->
                     new CommandStep(

@@ -5,7 +5,7 @@ package halyard.orders;
  * event, so a late copy can't undo what the firm has set since.
  */
 public record FirmRequest(int firm, ClientId id, MarketControl control) implements Control {
-    /** How many of each firm's a shard remembers. */
+    /** How many of each firm's the books remember. Earlier ones are known by their {@link RiskReceipt}s. */
     public static final int REMEMBERED = 4096;
 
     /** The order of the constants is sent. */

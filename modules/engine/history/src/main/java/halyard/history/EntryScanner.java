@@ -13,6 +13,7 @@ import halyard.orders.OrderDetails;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.RiskReceipt;
 import halyard.orders.Side;
 import halyard.orders.Trail;
 import org.agrona.DirectBuffer;
@@ -72,7 +73,8 @@ final class EntryScanner {
                 addCut(events.cut, place);
             } else if (events.kind == EventKind.BUST) {
                 addBust(events.bust(), place);
-            } else if (events.endedMassCancel() != null) {
+            } else if (events.endedMassCancel() != null
+                    || (events.kind == EventKind.CONTROL && events.control instanceof RiskReceipt)) {
                 add(events.action.account, events.action.clientId, place, Place.ACTION);
             }
         }

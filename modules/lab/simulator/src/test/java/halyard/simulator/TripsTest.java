@@ -7,7 +7,6 @@ import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.Reply;
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.CallKind;
 import halyard.orders.ClientId;
 import halyard.orders.FirmRequest;
@@ -161,9 +160,26 @@ final class TripsTest extends MarketScenario {
     }
 
     @Test
-    @KnownBug("very-late-risk-change")
     void aChangeIsKnownHoweverManyFollowIt() {
         requireALateCopyToBeARepeatAfter(FirmRequest.REMEMBERED);
+    }
+
+    @Test
+    void anOldChangeIsKnownAfterARestartButAnotherWithItsIdIsNew() {
+        ReportLog maker = session();
+        var wereNew = new ArrayList<Boolean>();
+        change(maker, "old", RiskChange.limit(5, 2, 9, 9), wereNew);
+        run(200);
+        changeLimits(maker, FirmRequest.REMEMBERED);
+        venue.replicas.forEach(SimulatedReplica::kill);
+        venue.replicas.forEach(SimulatedReplica::startIfDown);
+        run(5000);
+
+        change(maker, "old", RiskChange.limit(5, 2, 9, 9), wereNew);
+        run(200);
+        change(maker, "old", RiskChange.limit(5, 2, 8, 8), wereNew);
+        run(200);
+        assertThat(wereNew).containsExactly(true, false, true);
     }
 
     private void requireALateCopyToBeARepeatAfter(int changes) {

@@ -14,6 +14,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Notice;
 import halyard.orders.Result;
+import halyard.orders.RiskReceipt;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
@@ -59,6 +60,10 @@ final class ControlMatcher {
                 && state.books.verdictOn(request) == FirmRequest.Verdict.DONE) {
             state.books.obeyedRequests().add(request);
             apply(request.control(), state, epoch, timeMicros);
+            if (state.featureLevel() >= FeatureLevel.STORED_TRIPS) {
+                RiskReceipt receipt = RiskReceipt.of(request);
+                sink.note(receipt.toStandIn(new Action()), NO_RESULT, events.control(receipt));
+            }
         } else if (control instanceof CommandStep step
                 && state.books.obeyedCommands().advanceTo(step)) {
             if (step.fingerprint() == CommandStep.NO_FINGERPRINT) {

@@ -28,6 +28,7 @@ final class FirmRequests {
         @Nullable
         Verdict forecast;
 
+        boolean hasFailed;
         long batch = Long.MAX_VALUE;
 
         Call(long number, FirmRequest request, Replies replies, long expiresNs) {
@@ -59,7 +60,10 @@ final class FirmRequests {
         }
         var call = new Call(number, request, replies, nowNs + MAX_WAIT_NS);
         calls.add(call);
-        judge(request, verdict -> call.forecast = verdict);
+        matcher.forecast(request, verdict -> {
+            call.forecast = verdict.orElse(null);
+            call.hasFailed = verdict.isEmpty();
+        });
     }
 
     void abandon() {
@@ -86,7 +90,7 @@ final class FirmRequests {
             if (call.forecast == Verdict.REPEATED) {
                 call.replies.firmVerdict(call.number, Verdict.REPEATED);
                 each.remove();
-            } else if (nowNs > call.expiresNs) {
+            } else if (call.hasFailed || nowNs > call.expiresNs) {
                 call.replies.queryFailed(call.number);
                 each.remove();
             } else if (call.forecast != null && hasRoomFor(call.request)) {

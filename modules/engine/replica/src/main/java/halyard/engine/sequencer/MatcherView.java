@@ -6,12 +6,14 @@ import halyard.engine.Pulse;
 import halyard.engine.Question;
 import halyard.engine.RelayedLink;
 import halyard.engine.matcher.MatchingStage;
+import halyard.engine.matcher.RiskForecast;
 import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
+import halyard.orders.FirmRequest;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
@@ -23,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.agrona.DirectBuffer;
@@ -124,6 +127,12 @@ public final class MatcherView {
             T result = task.apply(target);
             crossing.news.sender.post(() -> then.accept(result));
         });
+    }
+
+    /** See {@link RiskForecast}. */
+    void forecast(FirmRequest request, Consumer<Optional<FirmRequest.Verdict>> then) {
+        tell(target -> RiskForecast.start(
+                target.parts(), request, verdict -> crossing.news.sender.post(() -> then.accept(verdict))));
     }
 
     RelayedLink open(Link socket) {
