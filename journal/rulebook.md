@@ -18,6 +18,7 @@ instrument's next sequence number. A *notice*, such as a change of phase, takes 
 4. At each resting order, an incoming one tests its limit, the band, self-trade and the corridors, in that order.
 5. After the [controls' refusals](../docs/controls.md#instruments) come `REFUSED_PHASE`, `_EXPIRED`, `_STOP_PRICE`, `_FROZEN`, `_RISK` and `_WOULD_CROSS`.
 6. Arithmetic is exact. Corridors, auction volumes, risk use and protection totals can all pass 64 bits.
+7. One input's incoming orders make at most a million trades and self-trade cuts. One that would make another is cancelled. A `fok` instead counts only the first million orders.
 
 ### A. Call auctions
 

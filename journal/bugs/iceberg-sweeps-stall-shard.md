@@ -19,12 +19,22 @@ While less than 131,072 is unmatched, any action may go. Beyond that each firm h
 
 A charge of the whole book, or of one fill a lot, would hold up ordinary orders in deep books. So an order pays only if it meets the book, and for stops only if [its limit and quantity reach one](far-stops-reject-small-market-orders.md). Its fills are at most the root of its quantity times the sum of one over each resting quantity.
 
-One entry is still matched whole. Its peaks, stops and expiries have caps, but its plain orders have none, so one order that takes millions still holds up its shard for seconds. Splitting it would change matching.
+One entry is still matched whole, and its plain orders had no cap, so one order could take 17 million. From level 7, an entry's incoming orders stop after a million fills and cuts, and their remainders are cancelled.
+Triggered stops share that bound, or a few large ones would multiply it. A `fok` counts only the first million orders, since it can't stop half way.
+
+## Still open
+
+An uncross of millions of orders is one entry too, and holds up its shard for about a second a million. Three ways were weighed, and none was built:
+
+- **The same bound.** Cancelling what is left would throw away orders that are willing at the auction's price, and leaving them would leave the book crossed.
+- **Slices.** All trades must have one price, so the instrument's actions, sweeps and expiries would have to wait between slices. Checkpoints, snapshots and `check` would have to know a half-done uncross.
+- **A cap on a book's orders.** It would refuse ordinary orders in a hot book, all day, for the sake of an auction that may never cross them.
 
 ## Cost
 
-An order that has waited 0.4 s gets a retryable `OVERLOAD`. Each change to an order also updates its book's sums, and the sequencer reads them for each order; neither was measured.
+An order that needs over a million fills gets only those, and stops that it triggers are cancelled if they would trade. An order that has waited 0.4 s gets a retryable `OVERLOAD`. Each change to an order also updates its book's sums, and the sequencer reads them for each order; neither was measured.
 
 ## Test
 
 `HeavyOrdersTest`, for seven kinds of heavy order and for small orders in heavy books, and `WorkRoomTest`, for uncrosses and expiries.
+`HugeSweepTest` counts one entry's work, and its `anUncrossKeepsToTheBound` is expected to fail. `MeetingsTest` has the reference book's rule.

@@ -34,6 +34,9 @@ public final class FeatureLevel {
     /** An operator's commands put a book's prices right from the history. */
     public static final int CORRECTED_PRICES = 7;
 
+    /** An entry's incoming orders stop at {@link Result#MAX_MEETINGS}. */
+    public static final int BOUNDED_MATCHES = 7;
+
     /** A delisting leaves a {@link Delisted}. */
     public static final int DEFINED_DELISTINGS = 7;
 

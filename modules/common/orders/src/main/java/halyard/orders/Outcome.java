@@ -8,7 +8,7 @@ public enum Outcome {
     TRADED,
     /** A cancel, reduce or replace left nothing open. */
     CANCELLED,
-    /** An ioc, fok or market order could not fill, and what was left of it is cancelled. */
+    /** An ioc, fok or market order could not fill, or any order reached {@link Result#MAX_MEETINGS}, and what was left of it is cancelled. */
     CANCELLED_UNFILLED,
     /** The order reached one of its own account, and what was left of it is cancelled. Not for fok. */
     CANCELLED_SELF_TRADE,

@@ -5,6 +5,12 @@ import static halyard.orders.ByteWriter.putWord;
 
 /** What matching made of one action. Mutable and reused. */
 public final class Result {
+    /**
+     * How often the incoming orders of one entry may trade with or cut a resting order, from {@link FeatureLevel#BOUNDED_MATCHES}. The
+     * whole shard waits for them, about a microsecond each.
+     */
+    public static final int MAX_MEETINGS = 1_000_000;
+
     public static final int MAX_TRAIL_LENGTH = 1 + Trail.MAX_ENCODED_LENGTH + TradedValue.MAX_ENCODED_LENGTH;
     public static final int MAX_ENCODED_LENGTH = 72 + MAX_TRAIL_LENGTH + OrderDetails.MAX_ENCODED_LENGTH;
 

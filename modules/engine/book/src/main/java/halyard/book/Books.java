@@ -95,6 +95,7 @@ public final class Books {
      */
     public void apply(Action action, Result result, StepListener listener) {
         steps.listener = listener;
+        parts.match().beginEntry();
         Market market = action.hasTerms() ? resting.market(action.instrument) : markets.of(action.instrument);
         long book = resting.book(action.instrument);
         if (!market.isPlain()) {

@@ -39,6 +39,7 @@ final class Desk {
         if (control instanceof MarketControl.OfInstrument named) {
             Market market = resting.market(named.instrument());
             long book = resting.book(named.instrument());
+            parts.match().beginEntry();
             consequences.expire(market, book);
             run(market, book, named);
             consequences.endEntry();

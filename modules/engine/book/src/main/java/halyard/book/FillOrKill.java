@@ -17,8 +17,10 @@ final class FillOrKill {
     private static final long MAX_ORDERS_FOR_EXACT_TOTALS = Long.MAX_VALUE / Action.MAX_QUANTITY;
 
     private final RestingOrders resting;
+    private final Match match;
 
-    FillOrKill(RestingOrders resting) {
+    FillOrKill(RestingOrders resting, Match match) {
+        this.match = match;
         this.resting = resting;
     }
 
@@ -52,7 +54,13 @@ final class FillOrKill {
             }
             Survey survey = ++walked == SHORT_WALK ? resting.surveys().of(at) : null;
             if (survey != null) {
-                return fillsBySurvey(survey, makers, nearest, furthest, action);
+                boolean fills = fillsBySurvey(survey, makers, nearest, furthest, action);
+                if (!fills || Book.orderCount(resting.book(action.instrument)) <= match.maxMeetings()) {
+                    return fills;
+                }
+            }
+            if (walked > match.maxMeetings()) {
+                return false;
             }
             if (!isOwn) {
                 long reserve = resting.terms().reserve(at);

@@ -2,10 +2,13 @@ package halyard.book;
 
 import halyard.orders.Action;
 import halyard.orders.Cut;
+import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.orders.SelfTradeMode;
+import halyard.orders.TimeInForce;
 import org.jspecify.annotations.Nullable;
 
 /** One incoming order's way through the other side of its book. Its fields tell of the latest. */
@@ -29,6 +32,8 @@ final class Match {
     /** Its next trade would have been outside a corridor. Whoever begins the call clears this. */
     boolean interrupts;
 
+    private int meetingsOfEntry;
+
     Match(RestingOrders resting, Steps steps, Fills fills) {
         this.resting = resting;
         this.steps = steps;
@@ -36,6 +41,14 @@ final class Match {
         orders = resting.table();
         terms = resting.terms();
         sweeps = new SweepPrefetcher(resting);
+    }
+
+    void beginEntry() {
+        meetingsOfEntry = 0;
+    }
+
+    int maxMeetings() {
+        return resting.rules().featureLevel() >= FeatureLevel.BOUNDED_MATCHES ? Result.MAX_MEETINGS : Integer.MAX_VALUE;
     }
 
     /** Trades {@link #open} as far as it may. The result's details have the order's terms. Returns how it ended, or null if something is left. */
@@ -46,7 +59,13 @@ final class Match {
         long filledBefore = result.filledQuantity;
         int prefetchedFills = SweepPrefetcher.FIRST_FILLS;
         boolean metOwn = false;
+        boolean isCutShort = false;
         while (open > 0 && Ladder.hasLevelThrough(makers, limit)) {
+            // A fill-or-kill has been held to the bound beforehand.
+            if (meetingsOfEntry++ >= maxMeetings() && (action.kind != ActionKind.NEW || action.timeInForce != TimeInForce.FOK)) {
+                isCutShort = true;
+                break;
+            }
             if (result.fillCount == prefetchedFills) {
                 prefetchedFills += sweeps.prefetch(makers, limit, open, result.fillCount);
             }
@@ -80,6 +99,9 @@ final class Match {
             if (steps.describesOrders) {
                 resting.setLastPrice(action.instrument, book, lastPrice);
             }
+        }
+        if (isCutShort) {
+            return Outcome.CANCELLED_UNFILLED;
         }
         return open > 0 ? null : metOwn ? Outcome.CANCELLED_SELF_TRADE : Outcome.TRADED;
     }

@@ -37,7 +37,7 @@ final class Matcher {
         index = resting.index();
         terms = resting.terms();
         trails = resting.trails();
-        fillOrKill = new FillOrKill(resting);
+        fillOrKill = new FillOrKill(resting, match);
     }
 
     void apply(Market market, long book, Action action, Result result) {

@@ -121,7 +121,9 @@ final class EntryScanner {
 
     private static boolean hasMoreToTell(Action action, Result ended) {
         boolean mayHaveExpired = action.isByVenue() && ended.details.terms.expiresMicros != OrderTerms.NEVER;
-        boolean endsAsItIsReplaced = ended.outcome == Outcome.CANCELLED_SELF_TRADE && action.hasRef();
+        boolean endsAsItIsReplaced = action.hasRef()
+                && (ended.outcome == Outcome.CANCELLED_SELF_TRADE
+                        || (ended.outcome == Outcome.CANCELLED_UNFILLED && !action.isByVenue()));
         return mayHaveExpired || wasAmended(ended.trail, ended.details) || endsAsItIsReplaced;
     }
 

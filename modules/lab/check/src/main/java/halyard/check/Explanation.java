@@ -137,6 +137,9 @@ final class Explanation {
             rules = rules.within(mayBeStoppedByBand(named) ? reach(side, true) : Band.ANY)
                     .between(mayBeStoppedByCorridor() ? reach(side, false) : Band.ANY);
         }
+        if (ack.outcome == Outcome.CANCELLED_UNFILLED) {
+            rules = rules.withMeetingsLeft(market.meetingsLeft()); // An earlier feature level has no such bound.
+        }
         Outcome refusal = assuming ? possibleRefusal(named) : null;
         if (ack.isOfQuote()) {
             return new QuoteRules(old -> assuming && wasRemoved(old.id()) && sweeps.mayBeTaking(old), featureLevel)

@@ -3,6 +3,7 @@ package halyard.check;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.orders.MarketPhase;
 import halyard.orders.Outcome;
+import halyard.orders.Result;
 import halyard.referencebook.AuctionPrice;
 import halyard.referencebook.ReferenceBook;
 import halyard.referencebook.RestingOrder;
@@ -39,6 +40,7 @@ final class MarketAudit {
     private @Nullable Sighting lastTrade;
     private long position;
     private long lastPrice;
+    private long meetingsLeft;
     private boolean inCall;
     private boolean endsCall;
     /** A market order ends alike at a band and at a corridor, but only the corridor begins a call. */
@@ -64,6 +66,10 @@ final class MarketAudit {
 
     boolean mayHaveRiskLimits() {
         return evidence.settings.allows(Allowance.RISK_LIMITS);
+    }
+
+    long meetingsLeft() {
+        return meetingsLeft;
     }
 
     boolean isInCall() {
@@ -92,6 +98,7 @@ final class MarketAudit {
             atEnd = news.statusAfter(position);
             endsCall = inCall && news.statusesByPosition.containsKey(position);
             callInDoubt = false;
+            meetingsLeft = Result.MAX_MEETINGS;
             uncross = null;
         }
         SeenAck ack = step.ack();
@@ -175,6 +182,7 @@ final class MarketAudit {
             }
         }
         inCall |= ruling.interrupts();
+        meetingsLeft -= ack == null ? 0 : ruling.meetings();
         callInDoubt = mayInterrupt() && (endsMarketOrder(ack, ruling) || (callInDoubt && meetsNoOrder(ruling)));
         if (fault != null) {
             evidence.findings.report(Promise.RIGHT, ack == null ? survivor : ack, fault);

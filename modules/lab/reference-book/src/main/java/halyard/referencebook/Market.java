@@ -3,6 +3,7 @@ package halyard.referencebook;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.OrderTerms;
+import halyard.orders.Result;
 import halyard.orders.Side;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
@@ -28,6 +29,7 @@ public final class Market {
     final OperatorDesk desk = new OperatorDesk(this);
 
     private long sequence;
+    private long meetingsLeft;
 
     Market(int instrument, ShardState shard) {
         this.instrument = instrument;
@@ -88,6 +90,7 @@ public final class Market {
     }
 
     void apply(Input.OfInstrument input) {
+        meetingsLeft = Result.MAX_MEETINGS;
         expireDueOrders();
         if (input instanceof Input.Order order) {
             act(order.action(), order.terms());
@@ -154,6 +157,7 @@ public final class Market {
     /** Carries a ruling out as the next step, and returns its trades. */
     List<Execution> take(Cause cause, Ruling ruling) {
         orders.carryOut(ruling);
+        meetingsLeft -= cause == Cause.UNCROSS ? 0 : ruling.meetings();
         shard.steps.add(new Step.OfOrder(instrument, ++sequence, cause, ruling));
         return trades.add(sequence, ruling);
     }
@@ -173,7 +177,7 @@ public final class Market {
     }
 
     MatchingRules rules() {
-        return new MatchingRules(orders.book, Claim.NONE, new Conditions(band(), prices.corridors(), isInCall()));
+        return new MatchingRules(orders.book, Claim.NONE, new Conditions(band(), prices.corridors(), isInCall(), meetingsLeft));
     }
 
     boolean isInCall() {

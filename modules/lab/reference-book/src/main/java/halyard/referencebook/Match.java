@@ -11,6 +11,7 @@ final class Match {
         NOTHING_IN_REACH,
         FILLED,
         SELF_TRADE,
+        TOO_MANY_MEETINGS,
         CORRIDOR
     }
 
@@ -33,6 +34,7 @@ final class Match {
         Decision decision = switch (ending) {
             case FILLED -> Decision.TRADED;
             case SELF_TRADE -> Decision.CANCELLED_SELF_TRADE;
+            case TOO_MANY_MEETINGS -> Decision.CANCELLED_UNFILLED;
             case NOTHING_IN_REACH -> mayRest && !taker.isMarket() ? Decision.RESTED : Decision.CANCELLED_UNFILLED;
             case CORRIDOR -> mayRest ? Decision.RESTED : Decision.CANCELLED_UNFILLED;
         };
@@ -45,6 +47,9 @@ final class Match {
         for (RestingOrder maker = makers.next(); maker != null && !claim.isExceededBy(trades); maker = makers.next()) {
             if (!taker.crosses(maker) || !conditions.band().holds(maker.price())) {
                 break;
+            }
+            if (trades.size() + cuts.size() >= conditions.meetingsLeft()) {
+                return Ending.TOO_MANY_MEETINGS;
             }
             if (maker.owner().account() == taker.owner().account() || maker.equals(claim.obstacle())) {
                 preventSelfTrade(maker);

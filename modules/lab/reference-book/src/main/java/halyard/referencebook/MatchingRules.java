@@ -4,6 +4,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.TimeInForce;
+import java.util.stream.Stream;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,16 +35,21 @@ public final class MatchingRules {
     }
 
     public MatchingRules within(Band band) {
-        return new MatchingRules(book, claim, new Conditions(band, conditions.corridors(), conditions.inCall()));
+        return new MatchingRules(book, claim, new Conditions(band, conditions.corridors(), conditions.inCall(), conditions.meetingsLeft()));
     }
 
     /** An order whose next trade would be outside them begins a call. */
     public MatchingRules between(Band corridors) {
-        return new MatchingRules(book, claim, new Conditions(conditions.band(), corridors, conditions.inCall()));
+        return new MatchingRules(book, claim, new Conditions(conditions.band(), corridors, conditions.inCall(), conditions.meetingsLeft()));
     }
 
     public MatchingRules inCall(boolean inCall) {
-        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), inCall));
+        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), inCall, conditions.meetingsLeft()));
+    }
+
+    /** An order's remainder is cancelled after so many trades and cuts. */
+    public MatchingRules withMeetingsLeft(long meetings) {
+        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), conditions.inCall(), meetings));
     }
 
     /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
@@ -160,10 +166,14 @@ public final class MatchingRules {
     /** A dry run decides, so one that can't fill cancels nothing of its account's, and starts no call (I4, T, V3). */
     private Ruling fillOrKill(RestingOrder order) {
         if (book.mightFill(order, claim.obstacle())) {
-            Ruling dryRun = enter(order, false, null);
+            Ruling dryRun = withMeetingsLeft(Long.MAX_VALUE).enter(order, false, null);
+            long ordersMet = Stream.concat(dryRun.trades().stream().map(Ruling.Trade::maker), dryRun.cuts().stream().map(Ruling.Cut::order))
+                    .mapToLong(RestingOrder::id)
+                    .distinct()
+                    .count();
             long traded =
                     dryRun.trades().stream().mapToLong(Ruling.Trade::quantity).sum();
-            if (traded == order.open() || claim.isExceededBy(dryRun.trades())) {
+            if ((traded == order.open() && ordersMet <= conditions.meetingsLeft()) || claim.isExceededBy(dryRun.trades())) {
                 return dryRun;
             }
         }

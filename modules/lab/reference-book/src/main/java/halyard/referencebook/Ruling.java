@@ -55,6 +55,11 @@ public record Ruling(
         return decision.outcome();
     }
 
+    /** Its trades, and what self-trade prevention cut in place of others. */
+    public long meetings() {
+        return trades.size() + cuts.stream().filter(cut -> cut.cause == Cause.SELF_TRADE).count();
+    }
+
     static Ruling unchanged(Decision decision, @Nullable RestingOrder order) {
         return new Ruling(decision, BookChange.NONE, order, List.of(), List.of(), false);
     }
