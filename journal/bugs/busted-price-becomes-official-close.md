@@ -10,6 +10,6 @@
 
 **Rejected.** Keeping earlier prices in each book, which costs every trade and fails once enough are busted.
 
-**Cost.** The correction follows the bust by a moment, so a command that fails between them must be run again. The first fix left an official price in place if a later trade stood. Now, if the book still keeps the busted price, the command reads the history from before that trade, which takes long for an old one. With no price left at all, the feed has no notice that withdraws one.
+**Cost.** The correction follows the bust by a moment, so a command that fails between them must be run again. The first fix left an official price in place if a later trade stood. Now, if the book still keeps the busted price, the command reads the history from before that trade, which takes long for an old one. With no price left at all, the feed [withdraws the official one](ticker-keeps-busted-official-price.md).
 
 **Test.** `ControlCommandsTest.aBustTakesBackThePricesThatItsTradeGave`, and the worked case `a-correction-replaces-only-the-wrong-price`. Also `BustedAuctionTest`.

@@ -17,18 +17,17 @@ Both chose by the firm of an order's session.
 Pages of fills and FIX drop copies leave those accounts out. A page still counts them in its cursor, so a cursor means the same before and after the
 change. A mass cancel carries the firm's present range, unless the journals show that it never had more.
 
-## Still open
-
-The session that sent such an order still hears of it. Cancel-on-disconnect still takes it, even if the firm asks for that only after the loss.
-
-Neither was changed, because the manual of 0.3.0 promises both. `Sweep.spares` could leave those accounts out of a disconnect, but a dead program's quotes would then rest with nobody at the firm able to cancel them.
-A gateway can't hold the reports back, since their numbers have no gap. The matcher would have to stop making them.
+The session that sent such an order still heard of it, and cancel-on-disconnect took it, even if the firm asked for that only after the loss.
+From level 7 a disconnect spares it, and the matcher gives its reports no number, so that no gateway sends them. A gateway alone couldn't hold them back, since the numbers have no gap.
+The operator's `risk` commands now take a lost account, so that `risk block` can end its orders.
 
 ## Cost
 
-Format 5: a stored mass cancel may have a flag in its scope, and then a range of accounts.
+Format 5: a stored mass cancel may have a flag in its scope, and then a range of accounts. Level 7: a stored report number may be 0.
+A dead program's orders on a lost account rest until the operator blocks it. If the firm gets the account back, the fills between are only in its pages of fills and drop copies.
+A session can still replay what it was told before the loss.
 
 ## Test
 
 `KeysTest.aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack`, and FIX's `ChangedAccountsTest` for the drop copy.
-`LostAccountTest` is expected to fail.
+`LostAccountTest` has the reports and the disconnect, and `ChangedVenueFileTest` the operator's block.

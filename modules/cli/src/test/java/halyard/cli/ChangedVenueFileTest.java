@@ -157,6 +157,19 @@ class ChangedVenueFileTest {
     }
 
     @Test
+    @Order(5)
+    void theOperatorCanBlockAnAccountThatItsFirmHasLost() throws IOException {
+        int last = cluster.venue().firms().get(0).lastAccount();
+        Files.writeString(
+                file, original.replace("last_account = " + last + "\n", "last_account = " + (last - 1) + "\n"));
+        assertThat(Run.of("venue", "apply", file).succeeds()).contains("accounts withdrawn");
+
+        run("risk block " + last).succeeds();
+
+        Run.of("venue", "apply", Files.writeString(file, original)).succeeds();
+    }
+
+    @Test
     @Order(6)
     void anInstrumentThatIsAddedToTheFileIsListedForGood() throws IOException {
         Files.writeString(

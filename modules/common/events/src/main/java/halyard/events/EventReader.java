@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class EventReader {
     public static final int NO_OWNER = 0;
 
-    /** The {@link #reportNumber} of a step that has no ack. */
+    /** The {@link #reportNumber} of a step that has no ack, or of a report that is withheld since its account was lost. */
     public static final long NO_REPORT = 0;
 
     private static final StepKind[] STEP_KINDS = StepKind.values();

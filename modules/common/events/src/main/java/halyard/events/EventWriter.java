@@ -116,7 +116,7 @@ public final class EventWriter {
         int start = out.offset();
         out.writeByte(--partsLeft == 0 ? EventKind.LAST_FILL_TAG : EventKind.FILL_TAG);
         fill.write(out);
-        if (owner != EventReader.NO_OWNER) {
+        if (owner != EventReader.NO_OWNER || takerReportNumber == EventReader.NO_REPORT) {
             out.writeVarLong(0); // No report has this number.
             out.writeVarLong(owner);
             out.writeVarLong(ownerReportNumber);

@@ -56,6 +56,9 @@ public final class FeatureLevel {
     /** The ID index has the end of an order that was amended or has expired, even if it never traded. */
     public static final int UNTRADED_ENDINGS = 7;
 
+    /** A session gets no reports of an account that its firm has lost, and its disconnect spares that account's orders. */
+    public static final int SEALED_ACCOUNTS = 7;
+
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 

@@ -117,6 +117,16 @@ public final class Rules {
         return blocks.containsKey(firm);
     }
 
+    /** Whether the firm has lost the account, from {@link FeatureLevel#SEALED_ACCOUNTS}. */
+    public boolean isSealedOff(int firm, int account) {
+        Directory directory = definitions.directory();
+        return featureLevel >= FeatureLevel.SEALED_ACCOUNTS
+                && directory.isInForce()
+                && !directory.accountsOf(firm).contains(account)
+                && firm != 0
+                && directory.firmOf(account) == firm;
+    }
+
     /** 0 if there is no limit. */
     public int rateOf(int firm) {
         return rates.get(firm) instanceof Setting.Rate rate ? rate.perSecond() : 0;

@@ -1,8 +1,8 @@
 package halyard.book;
 
 import halyard.orders.Action;
-import halyard.orders.Cut;
 import halyard.orders.ActionKind;
+import halyard.orders.Cut;
 import halyard.orders.FeatureLevel;
 import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
@@ -62,7 +62,8 @@ final class Match {
         boolean isCutShort = false;
         while (open > 0 && Ladder.hasLevelThrough(makers, limit)) {
             // A fill-or-kill has been held to the bound beforehand.
-            if (meetingsOfEntry++ >= maxMeetings() && (action.kind != ActionKind.NEW || action.timeInForce != TimeInForce.FOK)) {
+            if (meetingsOfEntry++ >= maxMeetings()
+                    && (action.kind != ActionKind.NEW || action.timeInForce != TimeInForce.FOK)) {
                 isCutShort = true;
                 break;
             }

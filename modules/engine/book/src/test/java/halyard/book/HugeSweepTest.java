@@ -3,6 +3,7 @@ package halyard.book;
 import static halyard.orders.Result.MAX_MEETINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.CallKind;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
@@ -12,7 +13,6 @@ import halyard.orders.Result;
 import halyard.orders.SelfTradeMode;
 import halyard.orders.TimeInForce;
 import halyard.orders.TradingState;
-import halyard.fakeruntime.KnownBug;
 import org.agrona.collections.MutableInteger;
 import org.junit.jupiter.api.Test;
 
@@ -66,22 +66,26 @@ class HugeSweepTest {
 
     @Test
     void aFillOrKillThatNeedsMoreTradesNothing() {
-        assertThat(market.buy(TAKER, "more", 100, MAX_MEETINGS + 1, TimeInForce.FOK).fillCount).isZero();
-        assertThat(market.buy(TAKER, "most", 100, MAX_MEETINGS, TimeInForce.FOK).outcome).isEqualTo(Outcome.TRADED);
+        assertThat(market.buy(TAKER, "more", 100, MAX_MEETINGS + 1, TimeInForce.FOK).fillCount)
+                .isZero();
+        assertThat(market.buy(TAKER, "most", 100, MAX_MEETINGS, TimeInForce.FOK).outcome)
+                .isEqualTo(Outcome.TRADED);
     }
 
     @Test
     void anEarlierLevelReplaysWithoutTheBound() {
         market.books.rules().setFeatureLevel(FeatureLevel.OLDEST_PEER);
 
-        assertThat(market.buy(TAKER, "sweep", 100, ORDERS, TimeInForce.GTC).outcome).isEqualTo(Outcome.TRADED);
+        assertThat(market.buy(TAKER, "sweep", 100, ORDERS, TimeInForce.GTC).outcome)
+                .isEqualTo(Outcome.TRADED);
     }
 
     @Test
     @KnownBug("iceberg-sweeps-stall-shard")
     void anUncrossKeepsToTheBound() {
         var fills = new MutableInteger();
-        market.books.apply(new MarketControl.StartCall(1, CallKind.OPENING, 0, TradingState.OPEN, false), 1, fill -> {});
+        market.books.apply(
+                new MarketControl.StartCall(1, CallKind.OPENING, 0, TradingState.OPEN, false), 1, fill -> {});
         market.buy(TAKER, "all", 100, ORDERS, TimeInForce.GTC);
 
         market.books.apply(new MarketControl.Uncross(1), 2, fill -> fills.increment());

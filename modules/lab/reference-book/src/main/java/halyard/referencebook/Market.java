@@ -177,7 +177,8 @@ public final class Market {
     }
 
     MatchingRules rules() {
-        return new MatchingRules(orders.book, Claim.NONE, new Conditions(band(), prices.corridors(), isInCall(), meetingsLeft));
+        return new MatchingRules(
+                orders.book, Claim.NONE, new Conditions(band(), prices.corridors(), isInCall(), meetingsLeft));
     }
 
     boolean isInCall() {

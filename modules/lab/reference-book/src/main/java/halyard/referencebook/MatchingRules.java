@@ -4,8 +4,8 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Outcome;
 import halyard.orders.TimeInForce;
-import java.util.stream.Stream;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a new, cancel, reduce, replace or trigger does. The rules only read the book, so a caller may just ask. */
@@ -35,21 +35,31 @@ public final class MatchingRules {
     }
 
     public MatchingRules within(Band band) {
-        return new MatchingRules(book, claim, new Conditions(band, conditions.corridors(), conditions.inCall(), conditions.meetingsLeft()));
+        return new MatchingRules(
+                book,
+                claim,
+                new Conditions(band, conditions.corridors(), conditions.inCall(), conditions.meetingsLeft()));
     }
 
     /** An order whose next trade would be outside them begins a call. */
     public MatchingRules between(Band corridors) {
-        return new MatchingRules(book, claim, new Conditions(conditions.band(), corridors, conditions.inCall(), conditions.meetingsLeft()));
+        return new MatchingRules(
+                book,
+                claim,
+                new Conditions(conditions.band(), corridors, conditions.inCall(), conditions.meetingsLeft()));
     }
 
     public MatchingRules inCall(boolean inCall) {
-        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), inCall, conditions.meetingsLeft()));
+        return new MatchingRules(
+                book,
+                claim,
+                new Conditions(conditions.band(), conditions.corridors(), inCall, conditions.meetingsLeft()));
     }
 
     /** An order's remainder is cancelled after so many trades and cuts. */
     public MatchingRules withMeetingsLeft(long meetings) {
-        return new MatchingRules(book, claim, new Conditions(conditions.band(), conditions.corridors(), conditions.inCall(), meetings));
+        return new MatchingRules(
+                book, claim, new Conditions(conditions.band(), conditions.corridors(), conditions.inCall(), meetings));
     }
 
     /** Rules on an action. {@code named} is the open order that its ref ID names, if there is one. */
@@ -167,13 +177,16 @@ public final class MatchingRules {
     private Ruling fillOrKill(RestingOrder order) {
         if (book.mightFill(order, claim.obstacle())) {
             Ruling dryRun = withMeetingsLeft(Long.MAX_VALUE).enter(order, false, null);
-            long ordersMet = Stream.concat(dryRun.trades().stream().map(Ruling.Trade::maker), dryRun.cuts().stream().map(Ruling.Cut::order))
+            long ordersMet = Stream.concat(
+                            dryRun.trades().stream().map(Ruling.Trade::maker),
+                            dryRun.cuts().stream().map(Ruling.Cut::order))
                     .mapToLong(RestingOrder::id)
                     .distinct()
                     .count();
             long traded =
                     dryRun.trades().stream().mapToLong(Ruling.Trade::quantity).sum();
-            if ((traded == order.open() && ordersMet <= conditions.meetingsLeft()) || claim.isExceededBy(dryRun.trades())) {
+            if ((traded == order.open() && ordersMet <= conditions.meetingsLeft())
+                    || claim.isExceededBy(dryRun.trades())) {
                 return dryRun;
             }
         }

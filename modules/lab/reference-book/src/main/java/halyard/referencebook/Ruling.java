@@ -57,7 +57,8 @@ public record Ruling(
 
     /** Its trades, and what self-trade prevention cut in place of others. */
     public long meetings() {
-        return trades.size() + cuts.stream().filter(cut -> cut.cause == Cause.SELF_TRADE).count();
+        return trades.size()
+                + cuts.stream().filter(cut -> cut.cause == Cause.SELF_TRADE).count();
     }
 
     static Ruling unchanged(Decision decision, @Nullable RestingOrder order) {

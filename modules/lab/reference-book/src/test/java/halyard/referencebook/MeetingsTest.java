@@ -12,7 +12,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Rule G7, with a bound of 3 in a book of 5 orders. */
 class MeetingsTest {
     @ParameterizedTest
-    @CsvSource({"GTC, 3, TRADED, 3", "GTC, 4, CANCELLED_UNFILLED, 3", "FOK, 3, TRADED, 3", "FOK, 4, CANCELLED_UNFILLED, 0"})
+    @CsvSource({
+        "GTC, 3, TRADED, 3",
+        "GTC, 4, CANCELLED_UNFILLED, 3",
+        "FOK, 3, TRADED, 3",
+        "FOK, 4, CANCELLED_UNFILLED, 0"
+    })
     void anOrderStopsAtTheBound(TimeInForce timeInForce, long quantity, Decision decision, int trades) {
         Market market = new ReferenceBooks().market(1);
         for (int id = 1; id <= 5; id++) {

@@ -51,7 +51,7 @@ public final class RiskCommand {
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
             Firm firm = beforeAnyChange(() -> operator.firm(name));
-            if (account != null && ownerOf(account, operator).id() != firm.id()) {
+            if (account != null && operator.ownerOf(account).id() != firm.id()) {
                 throw new ClusterException("account " + account + " is not " + firm.name() + "'s");
             }
             Instrument instrument = symbol == null ? null : operator.instrument(symbol);
@@ -111,7 +111,7 @@ public final class RiskCommand {
 
         @Override
         final void run(Venue venue, VenueOperator operator, PrintWriter out) {
-            Firm firm = ownerOf(account, operator);
+            Firm firm = operator.ownerOf(account);
             operator.restrict(new MarketControl.BlockAccount(Authority.OPERATOR, firm.id(), account, blocked));
             out.println("Account " + account + " of " + firm.name()
                     + (blocked ? " is blocked." : " is no longer blocked by the operator."));
@@ -144,7 +144,7 @@ public final class RiskCommand {
 
         @Override
         void run(Venue venue, VenueOperator operator, PrintWriter out) {
-            int firm = ownerOf(account, operator).id();
+            int firm = operator.ownerOf(account).id();
             Instrument instrument = operator.instrument(symbol);
             AccountRisk risk = operator.shard(operator.shardOf(instrument.id()))
                     .ask(link -> link.risk(firm, account, instrument.id()));
@@ -173,12 +173,5 @@ public final class RiskCommand {
         private static String format(long limit, Step lot) {
             return limit == MarketControl.UNLIMITED ? NONE : lot.format(limit);
         }
-    }
-
-    private static Firm ownerOf(int account, VenueOperator operator) {
-        return operator.firmsInReach().stream()
-                .filter(firm -> firm.owns(account))
-                .findAny()
-                .orElseThrow(() -> new ClusterException("no firm has account " + account));
     }
 }

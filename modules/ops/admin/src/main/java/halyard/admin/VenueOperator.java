@@ -125,6 +125,18 @@ public final class VenueOperator {
         return firmsWith(rulesInReach(shards()).values());
     }
 
+    /** An account that a firm has lost is still its own, and only the operator can end the orders there. */
+    Firm ownerOf(int account) {
+        Collection<Rules> journals = rulesInReach(shards()).values();
+        int recorded = Directory.longestOf(
+                        journals.stream().map(rules -> rules.definitions().directory()))
+                .firmOf(account);
+        return firmsWith(journals).stream()
+                .filter(firm -> recorded == 0 ? firm.owns(account) : firm.id() == recorded)
+                .findAny()
+                .orElseThrow(() -> new ClusterException("no firm has account " + account));
+    }
+
     private List<Firm> firmsWith(Collection<Rules> journals) {
         var byId = new LinkedHashMap<Integer, Firm>();
         venue.firms().forEach(firm -> byId.put(firm.id(), firm));

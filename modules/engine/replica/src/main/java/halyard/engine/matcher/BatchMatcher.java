@@ -89,7 +89,7 @@ public final class BatchMatcher {
             state.startEpoch(buffer, batch);
         }
         state.setClock(Batch.timeMicros(buffer, batch));
-        writer.beginBatch(state.sessions);
+        writer.beginBatch(state);
         int end = batch + length;
         for (int at = batch + Batch.entriesStart(buffer, batch); at < end; ) {
             if (matchedOfGroup < groupSize) {

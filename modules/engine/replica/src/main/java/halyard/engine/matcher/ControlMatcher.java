@@ -110,8 +110,7 @@ final class ControlMatcher {
             MassCancel request = rules.definitions().access().widen(SessionKey.firm(start.session()), start.request());
             Sweep sweep = Sweep.start(state.position, CancelCause.MASS_CANCEL, start.session(), request, state.books);
             state.sweeps.add(sweep);
-            if (request.scope() == MassCancel.Scope.QUOTES
-                    && sweep.reaches(request.target(), rules.definitions().directory())) {
+            if (request.scope() == MassCancel.Scope.QUOTES && sweep.reaches(request.target(), rules)) {
                 sweep.cancelled = state.books.cancelQuotes(request.target(), request.instrument(), events);
             }
         } else if (control instanceof Control.Disconnect gone) {

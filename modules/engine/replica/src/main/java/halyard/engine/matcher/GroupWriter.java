@@ -13,6 +13,8 @@ import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
 import halyard.orders.StepKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,7 @@ final class GroupWriter implements StepListener {
     private final ByteReader entries;
 
     private final HeldParts held = new HeldParts();
-    private @Nullable SessionRecords sessions;
+    private @Nullable MatchedState current;
     private long position;
     private boolean hasEvent;
     private boolean awaitsOffer;
@@ -41,8 +43,8 @@ final class GroupWriter implements StepListener {
         this.entries = entries;
     }
 
-    void beginBatch(SessionRecords records) {
-        sessions = records;
+    void beginBatch(MatchedState state) {
+        current = state;
     }
 
     void begin(long entryPosition) {
@@ -82,9 +84,10 @@ final class GroupWriter implements StepListener {
     public void onStep(StepKind kind, CancelCause cause, Action action, Result result) {
         joinGroup();
         awaitsOffer = kind == StepKind.BID;
-        // An uncross has no ack, since its fills say all. Every client already takes fills without one.
-        long report = kind == StepKind.UNCROSS ? EventReader.NO_REPORT : nextReportNumber(action.session);
         boolean isEntry = kind == StepKind.ACTION || kind == StepKind.BID;
+        boolean isAnswer = isEntry || kind == StepKind.OFFER;
+        // An uncross has no ack, since its fills say all. Every client already takes fills without one.
+        long report = kind == StepKind.UNCROSS ? EventReader.NO_REPORT : reportFor(action, isAnswer);
         int start = isEntry
                 ? events.action(entries, from, to, result, report)
                 : kind == StepKind.CANCEL
@@ -95,18 +98,19 @@ final class GroupWriter implements StepListener {
             sink.notePosition(start, position);
         }
         if (!held.isEmpty()) {
-            writeHeld(action, result);
+            writeHeld(action, result, isAnswer);
         }
     }
 
     @Override
     public void onBust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders) {
         joinGroup();
-        long buyerReport = nextReportNumber(trade.buyer().session());
+        long buyerReport = reportFor(trade.buyer().session(), trade.buyer().account());
+        MarketControl.Party taker = trade.takerSide() == Side.BUY ? trade.buyer() : trade.seller();
         long replacerReport = orders == null || trade.replacer() == MarketControl.Bust.NO_REPLACER
                 ? EventReader.NO_REPORT
-                : nextReportNumber(trade.replacer());
-        long sellerReport = nextReportNumber(trade.seller().session());
+                : reportFor(trade.replacer(), taker.account());
+        long sellerReport = reportFor(trade.seller().session(), trade.seller().account());
         sink.note(trade, events.bust(trade, sequence, orders, buyerReport, replacerReport, sellerReport));
     }
 
@@ -123,23 +127,37 @@ final class GroupWriter implements StepListener {
         hasEvent = true;
     }
 
-    private void writeHeld(Action action, Result result) {
+    private void writeHeld(Action action, Result result, boolean isAnswer) {
         int owner = BatchMatcher.otherOwner(action, result);
         while (!held.isEmpty()) {
             Fill fill = held.takeFill();
             if (fill == null) {
                 Cut cut = held.cut;
-                sink.note(cut, events.cut(cut, nextReportNumber(cut.order.session)));
+                sink.note(cut, events.cut(cut, reportFor(cut.order.session, cut.order.account)));
                 continue;
             }
-            long takerReport = nextReportNumber(action.session);
-            long ownerReport = owner == EventReader.NO_OWNER ? 0 : nextReportNumber(owner);
-            long makerReport = nextReportNumber(fill.makerSession);
+            long takerReport = reportFor(action, isAnswer);
+            long ownerReport = owner == EventReader.NO_OWNER ? 0 : reportFor(owner, action.account);
+            long makerReport = reportFor(fill.makerSession, fill.makerAccount);
             sink.note(fill, events.fill(fill, takerReport, owner, ownerReport, makerReport));
         }
     }
 
+    /** A request that was sequenced is always answered. */
+    private long reportFor(Action action, boolean isAnswer) {
+        return isAnswer ? nextReportNumber(action.session) : reportFor(action.session, action.account);
+    }
+
+    private long reportFor(int session, int account) {
+        MatchedState state = Objects.requireNonNull(current);
+        if (state.books.rules().isSealedOff(SessionKey.firm(session), account)) {
+            state.sessions.noteWithheldReport(session, position);
+            return EventReader.NO_REPORT;
+        }
+        return nextReportNumber(session);
+    }
+
     private long nextReportNumber(int session) {
-        return Objects.requireNonNull(sessions).nextReportNumber(session, position);
+        return Objects.requireNonNull(current).sessions.nextReportNumber(session, position);
     }
 }

@@ -72,6 +72,12 @@ public final class SessionRecords {
         return number;
     }
 
+    /** The firm's drop copies and pages of fills must still look here, should it get the account back. */
+    void noteWithheldReport(int session, long position) {
+        restamp(firmOf(session));
+        rows.set(firmOf(session), Column.REPORT_POSITION, position);
+    }
+
     /** Does nothing unless the value is its slot's next. */
     public void set(SessionRecord.Stored stored) {
         SessionValue value = stored.value();

@@ -9,6 +9,7 @@ import halyard.orders.Directory;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MassCancel;
 import halyard.orders.OpenOrder;
+import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import java.util.Arrays;
 import java.util.List;
@@ -86,26 +87,30 @@ public final class Sweep {
     }
 
     /** Whether one of its owner's orders is on an instrument that it covers, and was there at its start. */
-    boolean covers(OpenOrder order, Directory directory) {
+    boolean covers(OpenOrder order, Rules rules) {
         return (order.forTheDay || cause != CancelCause.END_OF_DAY)
-                && coversDayOrder(order.account, order.instrument, order.orderId, directory);
+                && coversDayOrder(order.account, order.instrument, order.orderId, rules);
     }
 
-    boolean coversDayOrder(int account, int instrument, long orderId, Directory directory) {
+    boolean coversDayOrder(int account, int instrument, long orderId, Rules rules) {
         int index = Arrays.binarySearch(instruments, instrument);
-        return index >= 0 && orderId <= sequences[index] && reaches(account, directory);
+        return index >= 0 && orderId <= sequences[index] && reaches(account, rules);
     }
 
     boolean coversNoBook() {
         return instruments.length == 0;
     }
 
-    boolean reaches(int account, Directory directory) {
-        return request.touches(account) && !spares(account, directory);
+    boolean reaches(int account, Rules rules) {
+        return request.touches(account) && !spares(account, rules);
     }
 
-    /** A firm can't cancel on accounts that it has lost. The venue's own sweeps can. */
-    private boolean spares(int account, Directory directory) {
+    /** A firm can't cancel on accounts that it has lost. The operator's sweeps can. */
+    private boolean spares(int account, Rules rules) {
+        Directory directory = rules.definitions().directory();
+        if (cause == CancelCause.DISCONNECT) {
+            return rules.isSealedOff(directory.firmOf(account), account); // Its sessions may be of several firms.
+        }
         return cause == CancelCause.MASS_CANCEL
                 && directory.isInForce()
                 && !directory.accountsOf(firm()).contains(account);

@@ -113,7 +113,7 @@ final class SweepRound {
 
     private long earliest(@Nullable List<Sweep> sweeps, OpenOrder order) {
         for (int i = 0; sweeps != null && i < sweeps.size(); i++) {
-            if (sweeps.get(i).covers(order, books.rules().definitions().directory())) {
+            if (sweeps.get(i).covers(order, books.rules())) {
                 return sweeps.get(i).id;
             }
         }

@@ -76,9 +76,7 @@ public final class Sweeps {
     private boolean covers(long owner, int account, int instrument, long orderId, Rules rules) {
         List<Sweep> sweeps = byOwner.get(owner);
         for (int i = 0; sweeps != null && i < sweeps.size(); i++) {
-            if (sweeps.get(i)
-                    .coversDayOrder(
-                            account, instrument, orderId, rules.definitions().directory())) {
+            if (sweeps.get(i).coversDayOrder(account, instrument, orderId, rules)) {
                 return true;
             }
         }

@@ -242,7 +242,7 @@ public final class Scan {
     }
 
     private boolean takes(Reader reader, long reportNumber) {
-        if (!reader.lacks(event.position, offset)) {
+        if (reportNumber == EventReader.NO_REPORT || !reader.lacks(event.position, offset)) {
             return false;
         }
         if (reportNumber <= reader.reportNumber) {
