@@ -12,8 +12,10 @@ The first attempt still cut long answers short. Netty 4.2.21 and 4.2.22 take a s
 `Transport.keepWatchingOutput` keeps one flag set, by reflection, since Netty has no public way. With five such clients that read nothing, the gateway used no more CPU than when idle.
 
 FIX, WebSocket and the binary protocol still take the end of input for a disconnect. It can't be told from a client's death, which must start the grace period and the fence at once, and their reports come again at the next logon.
-The JDK's TLS 1.2 answers a close_notify at once, as RFC 5246 says, so there the answer is still lost.
+
+The JDK's TLS 1.2 answers a close_notify at once and sends nothing more, so without BoringSSL the answer was still lost. That version shows each record's kind in the clear.
+`FallbackTls` therefore keeps an alert from the JDK, and takes it for the end of input. It is not authenticated, but neither is TCP's own end, which has the same effect.
 
 **Cost.** An HTTP client that has gone keeps its connection until its answers are written.
 
-**Test.** `HttpRulesTest.aClientThatHasShutItsSendingSideGetsEveryAnswer`, which also fails without the flag, and `HttpServerTest`. TLS was tried only on real processes, with OpenSSL as the client.
+**Test.** `HttpRulesTest.aClientThatHasShutItsSendingSideGetsEveryAnswer`, which also fails without the flag, and `HttpServerTest`. `OutsideTlsClientsTest.andAnswersOneThatHasShutItsSendingSide` covers the JDK's TLS. BoringSSL was tried only on real processes.

@@ -38,26 +38,16 @@ final class NativeTls extends SslHandler {
     /** Gives Netty's own handler for the JDK's TLS, or for a version of Netty that keeps the BIO elsewhere. */
     static SslHandler around(SSLEngine engine) {
         if (!(engine instanceof ReferenceCountedOpenSslEngine boring)) {
-            return nettysOwn(engine);
+            return new FallbackTls(engine);
         }
         // A ticket would travel with the first answer, and some clients read no further than it until more comes.
         SSL.setOptions(boring.sslPointer(), SSL.SSL_OP_NO_TICKET);
         try {
             Field bio = ReferenceCountedOpenSslEngine.class.getDeclaredField("networkBIO");
-            return bio.trySetAccessible() ? new NativeTls(boring, bio.getLong(boring)) : nettysOwn(engine);
+            return bio.trySetAccessible() ? new NativeTls(boring, bio.getLong(boring)) : new FallbackTls(engine);
         } catch (ReflectiveOperationException e) {
-            return nettysOwn(engine);
+            return new FallbackTls(engine);
         }
-    }
-
-    private static SslHandler nettysOwn(SSLEngine engine) {
-        var handler = new SslHandler(engine);
-        handler.sslCloseFuture().addListener(notified -> {
-            if (notified.isSuccess()) {
-                ReadGate.onCloseNotify(handler.sslCloseFuture().getNow());
-            }
-        });
-        return handler;
     }
 
     @Override

@@ -3,7 +3,11 @@ package halyard.venue;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import halyard.runtime.Address;
 import halyard.runtime.Identity;
+import halyard.runtime.NettyLoop;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
 import halyard.runtime.JdkTlsServer;
 import io.netty.handler.ssl.OpenSsl;
 import java.nio.file.Path;
@@ -30,6 +34,24 @@ class OutsideTlsClientsTest {
     void theJdksTlsServesAClientThatAsksForATicket(String protocol) throws SSLException {
         assumeTrue(OpenSsl.isAvailable());
         assertThat(new JdkTlsServer(gateway).shakesHands(protocol)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"TLSv1.2", "TLSv1.3"})
+    void andAnswersOneThatHasShutItsSendingSide(String protocol) throws IOException {
+        var server = new JdkTlsServer(gateway);
+        Address address = files.read().gateways().get(0).address();
+        var listens = new CompletableFuture<Boolean>();
+        try (var loop = new NettyLoop("echo", 0, listens::completeExceptionally)) {
+            loop.start(started -> {
+                loop.sockets().listen(address, server::echoAtTheEnd);
+                listens.complete(true);
+                return nowNs -> Long.MAX_VALUE;
+            });
+            listens.join();
+
+            assertThat(server.askAndShutOutput(address, protocol, "an order")).isEqualTo("an order");
+        }
     }
 
     @Test
