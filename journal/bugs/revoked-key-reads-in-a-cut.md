@@ -1,11 +1,16 @@
-# Open: a revoked key still reads at a gateway that is cut off
+# A revoked key still read at a gateway that was cut off
 
 **Found by** a model that read the manual.
 
-**How it shows.** A key is revoked while a site is cut off. It logs on there, and reads that site's data, until the cut heals or the gateway gets the changed file. It can't trade.
+**How it showed.** A key was revoked while a site was cut off. It logged on there, and read that site's history, for as long as the cut lasted. It couldn't trade.
 
-**Cause.** No news reaches the gateway, so it can't tell that key from a good one.
+**Cause.** No news reaches the gateway, so it can't tell that key from a good one. It trusted its keys for ever.
 
-**Why it is not fixed.** The only remedy is to refuse every key soon after losing touch. A site that outlives the other two looks the same from inside, so its firms could not read their last fills when they most need them. That was weighed, and not built. The site has no event from after the cut began, so the key reads only what it was once allowed to.
+**Fix.** After 5 s with no shard's primary in reach, it doubts every key. Logons and HTTP requests get a retryable answer, as at a gateway that starts in a cut, and replays wait.
 
-**Test.** `DirectoryTest.aKeyThatIsRevokedOutOfItsReachStopsToo`, which is expected to fail.
+Open sessions stay, and a WebSocket with cancel-on-disconnect is still let in. When all engines are down, the Python library keeps moving, and it would otherwise be away as its grace period starts again. Such sessions get no reports, and no market data from after the cut.
+
+**Cost.** A site that outlives the other two looks the same from inside. Its firms have 5 s to fetch their last fills, and get the rest once an operator has recovered it.
+A revoked key has those 5 s too. With none, every takeover would refuse logons.
+
+**Test.** `DirectoryTest.aKeyThatIsRevokedOutOfItsReachStopsToo`, and the simulator's `KeysTest.longAfterACutNoKeyReadsReportsThoughAGuardedSessionMayWaitThere`.

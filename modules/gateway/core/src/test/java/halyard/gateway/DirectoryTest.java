@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.book.Books;
 import halyard.fakeruntime.FakeLoop;
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
@@ -67,13 +66,26 @@ class DirectoryTest {
     }
 
     @Test
-    @KnownBug("revoked-key-reads-in-a-cut")
     void aKeyThatIsRevokedOutOfItsReachStopsToo() {
         become(Phase.SEEKING, first, second);
         first.books.rules().apply(REVOCATION);
         venue.run(10_000);
 
         assertThat(core.authenticate(KEY)).isNull();
+    }
+
+    @Test
+    void aGoodKeyIsThenInDoubtUntilAShardIsBackAndItsSessionStays() {
+        logOn(KEY);
+        become(Phase.SEEKING, first, second);
+        venue.run(5200);
+        assertThat(venue.logOn(2).answers).containsExactly("close UNAVAILABLE");
+
+        second.lead(Site.NORTH);
+        venue.run(100);
+
+        assertThat(venue.logOn(2).closed).isFalse();
+        assertThat(heard).doesNotContain("onEnded");
     }
 
     @Test

@@ -41,6 +41,32 @@ final class KeysTest extends PlainScenario {
     }
 
     @Test
+    void longAfterACutNoKeyReadsReportsThoughAGuardedSessionMayWaitThere() {
+        venue.gateway(Site.WEST).serveText();
+        logOnWithOrder(Site.NORTH).close();
+        run(1000);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+        run(5500);
+
+        var asker = new TextCaller(venue, Site.WEST);
+        var guarded = new TextCaller(venue, Site.WEST);
+        run(1);
+        asker.get("/v1/venue");
+        guarded.becomeWebSocket();
+        run(10);
+        guarded.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY
+                + "', 'session': 1, 'cancel_on_disconnect_ms': 500, 'cursors': [{'shard': 0, 'position': 0}]");
+        run(2000);
+        assertThat(asker.heard).startsWith("HTTP/1.1 503");
+        assertThat(guarded.heard).contains("logon_accepted").doesNotContain("rested");
+
+        network.heal();
+        run(3000);
+        assertThat(guarded.heard).contains("rested");
+    }
+
+    @Test
     void norDoesALogonWriteToItsSessionsRecord() {
         venue.gateway(Site.WEST).serveText();
         run(1000);

@@ -187,7 +187,8 @@ final class SocketConnection extends JsonSocket {
     }
 
     private @Nullable Login authenticate(Logon logon) {
-        Login login = server.text.core.authenticate(logon.key());
+        Logins logins = server.text.core.logins();
+        Login login = logon.graceMs() == 0 ? logins.find(logon.key()) : logins.findEvenIfStale(logon.key());
         String bar = login == null ? Logins.NO_SUCH_KEY : login.barToSession(logon.session());
         if (bar == null) {
             return login;

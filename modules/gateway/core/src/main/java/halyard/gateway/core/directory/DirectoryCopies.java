@@ -31,6 +31,9 @@ public final class DirectoryCopies {
      */
     public static final long PATIENCE_NS = 250_000_000;
 
+    /** How long keys are trusted with no news. Clients have this long to fetch their last reports from a site that is cut off. */
+    private static final long TRUST_NS = 5_000_000_000L;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** Both only grow, so the journal goes on having all of the directory's first so many changes. */
@@ -49,6 +52,7 @@ public final class DirectoryCopies {
 
     private long firstHeardNs = NEVER;
     private long offerNs;
+    private long informedNs;
     private boolean isInTouch;
     private boolean mayDiffer = true;
     private boolean isFileRefused;
@@ -114,12 +118,17 @@ public final class DirectoryCopies {
         boolean hearsAny = false;
         for (Shard shard : shards) {
             hearsAny |= shard.knowsRules();
+            shard.streams.setHoldsReplays(logins.areStale());
         }
         if (isInTouch && !hearsAny) {
             logins.lease.end();
         }
         isInTouch = hearsAny;
         renewKeyLease(context.clock().turnNs());
+        if (context.uplink().isFirst) {
+            informedNs = isInTouch ? context.clock().nowNs() : informedNs;
+            logins.setStale(context.clock().since(informedNs) > TRUST_NS);
+        }
         if (mayDiffer && hearsAny && !logins.isOfFeedNode() && context.clock().nowNs() >= offerNs) {
             offerNs = context.clock().nowNs() + OFFER_INTERVAL_NS;
             mayDiffer = carry();

@@ -31,6 +31,7 @@ public final class Logins {
     final KeyLease lease = new KeyLease();
     private volatile Keys keys = new Keys(0, 0, Map.of(), Map.of());
 
+    private volatile boolean areStale;
     private boolean isOfFeedNode;
 
     public static Logins ofFeedNode() {
@@ -45,12 +46,28 @@ public final class Logins {
     }
 
     public @Nullable Login find(String key) {
+        return areStale ? null : findEvenIfStale(key);
+    }
+
+    /** For a session whose orders depend on its being connected when the shards come back. */
+    public @Nullable Login findEvenIfStale(String key) {
         return withDigest(Firm.digestOf(key));
+    }
+
+    /** Any key may have been revoked unheard. None is found, and no session reads history. */
+    public boolean areStale() {
+        return areStale;
+    }
+
+    void setStale(boolean stale) {
+        if (areStale != stale) { // Every core reads this cache line.
+            areStale = stale;
+        }
     }
 
     /** For a key that was not found. If false, it may have been added since this gateway last heard. */
     public boolean isSurelyBad(String key, long nowNs) {
-        return (lease.holdsAt(nowNs) && areKnown() && find(key) == null) || isRevoked(Firm.digestOf(key));
+        return (lease.holdsAt(nowNs) && areKnown() && findEvenIfStale(key) == null) || isRevoked(Firm.digestOf(key));
     }
 
     /** What an earlier login is now, or null if its key no longer opens its firm. */

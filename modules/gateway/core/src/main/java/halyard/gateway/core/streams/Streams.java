@@ -54,6 +54,7 @@ public final class Streams {
     private long liveUpdatesThisTurn;
     private long liveBytesThisTurn;
     private long nextLookNs;
+    private boolean holdsReplays;
 
     /** {@code observer} hears the live stream, and {@code onLateAck} each ack that a catch-up has sent. */
     public Streams(
@@ -179,13 +180,17 @@ public final class Streams {
                 && replays.isInRecent(reader);
     }
 
+    public void setHoldsReplays(boolean holds) {
+        holdsReplays = holds;
+    }
+
     /** Returns how long it can wait for its next turn. */
     public long work() {
         // Catch-up must outrun the live stream, but not hold up its acks for long.
         long budget = CATCH_UP_BYTES + 3 * liveBytesThisTurn;
         liveUpdatesThisTurn = 0;
         liveBytesThisTurn = 0;
-        if (!isStarted() || (loose.isEmpty() && blocked.isEmpty() && replays.isIdle())) {
+        if (!isStarted() || holdsReplays || (loose.isEmpty() && blocked.isEmpty() && replays.isIdle())) {
             return Long.MAX_VALUE;
         }
         if (clock.nowNs() >= nextLookNs) {
