@@ -10,6 +10,6 @@ After a first fix, cursors that were saved before a shard was heard still skippe
 **Fix.** The libraries keep [what the gateway could prove at the first logon](../session-records.md#from-now), and no time of day is compared.
 Released libraries cut by `LogonAccepted`'s time themselves. They get the earliest of the gateway's clock and those that may stamp their reports.
 
-**Cost.** A field and a message. Released libraries still need an unheard shard's clocks not to be behind all the others, which no gateway can change.
+**Cost.** A field and a message. Released libraries [are sent away](released-library-cuts-by-unheard-clock.md) while a shard's clock is unknown.
 
 **Test.** `PastStampsTest.howeverThePrimarysClockIsSet`, `FromNowTest`, `ReportStreamTest`, `test_session.py`, and the simulator's `NO_LATE_START`, which now has no exception for clocks.

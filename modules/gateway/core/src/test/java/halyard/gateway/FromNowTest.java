@@ -12,6 +12,8 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.gateway.core.streams.Cursor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -167,6 +169,31 @@ class FromNowTest {
         venue.run(100);
 
         assertThat(core.wallMicros() - core.venueMicros(session)).isBetween(0L, 10_000L);
+    }
+
+    @Test
+    void aReleasedLibraryIsSentAwayUntilTheGatewayHasHeardTheClocksThatWillStampItsReports() {
+        venue.shard.replicas.forEach(replica -> replica.loop.pause());
+        venue.restartGateway();
+        venue.run(1000);
+        assertThat(logOnInVersion3().answers).containsExactly("close UNAVAILABLE");
+        assertThat(logOnInVersion3(new Cursor(0, 0, 0)).accepted).isTrue();
+
+        venue.shard.replicas.forEach(replica -> replica.loop.resume());
+        venue.run(1000);
+        venue.shard.replicas.forEach(replica -> replica.loop.pause());
+        venue.run(1000);
+
+        assertThat(logOnInVersion3().accepted).isTrue();
+    }
+
+    private RawClient logOnInVersion3(Cursor... cursors) {
+        RawClient client = venue.connect();
+        byte[] logon = client.logon(TestVenue.KEY, 1, cursors);
+        logon[MessageHeaderEncoder.versionEncodingOffset()] = 3;
+        client.send(logon);
+        venue.run(300);
+        return client;
     }
 
     @Test

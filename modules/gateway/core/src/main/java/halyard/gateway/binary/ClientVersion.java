@@ -25,6 +25,11 @@ record ClientVersion(int number) {
         return isOldest() && nearest == RejectCause.BOOK_FULL ? RejectCause.OVERLOAD : nearest;
     }
 
+    /** On a shard that it has no cursor for, it skips the reports that are stamped before its first logon. */
+    boolean cutsByTime() {
+        return !knowsShards();
+    }
+
     boolean knowsCuts() {
         return knowsShards();
     }

@@ -14,6 +14,7 @@ import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.Rewind;
+import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.SessionKey;
 import halyard.runtime.Link;
@@ -355,6 +356,8 @@ final class Connection extends EncodingClient implements LinkHandler {
         logonCursors = logon.cursors();
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());
+        String timeBar =
+                logon.version().cutsByTime() ? SessionStart.barToCuttingByTime(server.core, logon.session(), logon.cursors()) : null;
         if (login == null) {
             refuseKey(logon.key());
         } else if (bar != null) {
@@ -363,6 +366,8 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.BAD_CURSOR, cursorProblem);
         } else if (moved == null && !server.core.hasListingsToTell()) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
+        } else if (timeBar != null) {
+            close(CloseCode.UNAVAILABLE, timeBar);
         } else if (!server.places.hasRoomFor(login.firm().id())) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else if (takesSession(login, logon)) {

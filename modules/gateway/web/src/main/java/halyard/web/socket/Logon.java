@@ -58,4 +58,11 @@ record Logon(
         }
         return logon;
     }
+
+    /** Like the Python library of 0.2.0, it says when it started and nothing that is newer. */
+    boolean cutsByTime() {
+        return program.startedMicros() != 0
+                && program.generation() == Generation.NONE
+                && !(program.isNew() || defersStart || wantsRestatements);
+    }
 }

@@ -5,6 +5,7 @@ import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
 import halyard.web.WebServer;
@@ -146,10 +147,14 @@ final class SocketConnection extends JsonSocket {
         }
         PoolThread<WebServer> worker =
                 logon.session() == 0 ? server.threads.forMarketData() : server.threads.forOrders(login);
+        String timeBar =
+                logon.cutsByTime() ? SessionStart.barToCuttingByTime(server.text.core, logon.session(), logon.cursors()) : null;
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
         } else if (!worker.equals(server.thread)) {
             leaveFor(worker, login, logon, json);
+        } else if (timeBar != null) {
+            close(Closing.UNAVAILABLE, timeBar);
         } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {

@@ -8,6 +8,8 @@ import halyard.gateway.core.session.Session;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.Moment;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One session's way from its logon to the {@link Starts} of the shards that it has no cursor for. */
 public final class SessionStart {
@@ -21,6 +23,14 @@ public final class SessionStart {
     public SessionStart(GatewayCore core, Session session) {
         this.core = core;
         this.session = session;
+    }
+
+    /** Why a client that drops the reports from before {@link GatewayCore#venueMicros} can't log on now, or null. */
+    public static @Nullable String barToCuttingByTime(GatewayCore core, int number, List<Cursor> cursors) {
+        boolean isSafe = number == 0
+                || Arrays.stream(core.shards)
+                        .allMatch(shard -> shard.replicas.knowsTime() || Cursor.find(cursors, shard.index) != null);
+        return isSafe ? null : "this gateway has yet to hear a shard's clock, which a client this old needs";
     }
 
     /** Call it as the session opens. */
