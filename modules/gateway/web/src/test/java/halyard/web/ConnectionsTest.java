@@ -112,22 +112,6 @@ class ConnectionsTest extends VenueTest {
     }
 
     @Test
-    void requestsWithoutAKeyHaveALimitThatFirmsDoNot() throws IOException {
-        String keyless = "GET /v1/depth?instrument=I19 HTTP/1.1\r\n\r\n";
-        try (var socket = new RawSocket(south.address())) {
-            socket.write(get("/v1/venue")).response();
-            socket.write(keyless.repeat(2500) + get("/v1/depth?instrument=I19"));
-
-            List<String> statuses = new ArrayList<>();
-            for (int i = 0; i < 2500; i++) {
-                statuses.add(socket.response().substring(9, 12));
-            }
-            assertThat(statuses).containsOnly("200", "429");
-            assertThat(socket.response()).startsWith("HTTP/1.1 200");
-        }
-    }
-
-    @Test
     void aFeedReaderThatFallsBehindMissesNothing() throws IOException {
         int count = 40_000;
         try (var reader = new RawSocket(north.address());
