@@ -86,6 +86,8 @@ class Client:
         self._retry_rejected = retry_rejected
         self._listing: dict[str, Instrument] = {}
         self._listing_is_whole = False
+        # As acks have shown them, for the symbols that the listing lacks.
+        self._new_symbols_shards: dict[str, int] = {}
         # The latest answer alone, and the logon that gave it. A resume may lose a listing, and ends every logon.
         self._latest_listing: dict[str, Instrument] = {}
         self._listed_in_logon = 0
@@ -262,12 +264,15 @@ class Client:
             submission = Submission(self._session, request, place, self._patience_s, self._retry_rejected)
             # The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup.
             listed = self._listing.get(symbol.upper())
+            shard = listed.shard if listed else self._new_symbols_shards.get(symbol.upper())
             try:
                 async with asyncio.timeout(self._session.lateness.shorten(self._patience_s)):
-                    ack = await submission.run(listed.shard if listed else None)
+                    ack = await submission.run(shard)
             except TimeoutError:
                 raise submission.failure() from None
             self._session.overtaking.on_ack(request, place, ack)
+            if not listed:
+                self._new_symbols_shards[symbol.upper()] = ack.shard
             return ack
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:

@@ -16,8 +16,27 @@ class _Waiter:
     turn: asyncio.Future[None]
 
 
+class _Blocked:
+    """The shards on which an earlier action is unsettled. Any other lane has only one action."""
+
+    def __init__(self) -> None:
+        self._shards: set[int | None] = set()
+
+    def add(self, lane: Hashable) -> None:
+        if lane is None or isinstance(lane, int):
+            self._shards.add(lane)
+
+    def stops(self, lane: Hashable) -> bool:
+        if lane is None:
+            return bool(self._shards)
+        return isinstance(lane, int) and (lane in self._shards or None in self._shards)
+
+
 class Resends:
-    """An action waits for the earlier ones of its lane, also those in flight, which may yet need a resend."""
+    """An action waits for the earlier ones of its lane, also those in flight, which may yet need a resend.
+
+    A shard's lane is its number, and None may be any shard's.
+    """
 
     def __init__(self, is_connected: Callable[[], bool]) -> None:
         self._is_connected = is_connected
@@ -59,13 +78,13 @@ class Resends:
             self._give_turns(asyncio.get_running_loop().time())
 
     def _give_turns(self, due_by: float) -> None:
-        blocked: set[Hashable] = set()
+        blocked = _Blocked()
         for serial in sorted([*self._in_flight, *self._waiting]):
             waiter = self._waiting.get(serial)
             if not waiter:
                 blocked.add(self._in_flight[serial])
-            elif waiter.lane in blocked:
-                continue
+            elif blocked.stops(waiter.lane):
+                blocked.add(waiter.lane)
             elif waiter.due_at > due_by:
                 blocked.add(waiter.lane)
                 self._look_at(waiter.due_at + _TOGETHER_S)

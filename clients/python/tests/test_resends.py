@@ -272,6 +272,32 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.gateway.ack("second")
         await ends
 
+    async def test_and_so_does_its_resend(self) -> None:
+        ends = await self.send(self.client.new(1, "Y", "buy", 1, 1, client_id="first"), self.new("second"))
+
+        self.gateway.send({"type": "unknown", "request": self.number(1)})
+        await asyncio.sleep(0.1)
+        self.gateway.send({"type": "unknown", "request": self.number(0)})
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.assertEqual(self.gateway.ids()[2:], ["first", "second"])
+        self.gateway.report("ack", client_id="first", instrument="Y", fill_count=0)
+        self.gateway.ack("second")
+        await ends
+
+    async def test_once_acked_a_new_symbol_holds_up_no_other_shard(self) -> None:
+        placed = await self.send(self.client.new(1, "Y", "buy", 1, 1, client_id="a"))
+        self.gateway.report("ack", client_id="a", instrument="Y", shard=1, fill_count=0)
+        await placed
+        ends = await self.send(self.client.new(1, "Y", "buy", 1, 1, client_id="first"), self.new("second"))
+
+        self.gateway.send({"type": "unknown", "request": self.number(2)})
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.gateway.report("ack", client_id="first", instrument="Y", shard=1, fill_count=0)
+        self.gateway.ack("second")
+        self.assertEqual([type(end) for end in await ends], [Ack, Ack])
+
     async def test_a_long_run_of_failed_actions_never_leads_to_the_order_of_a_reused_id(self) -> None:
         placed = await self.send(self.new("a0"))
         self.gateway.ack("a0")
