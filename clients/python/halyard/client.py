@@ -95,6 +95,7 @@ class Client:
             saved = json.loads(resume_from)
             self._session.logon["venue_id"] = saved["venue_id"]
             self._session.reports.resume(saved)
+            self._session.stakes.on_resume()
 
     async def __aenter__(self) -> "Client":
         self._task = asyncio.create_task(self._session.run())

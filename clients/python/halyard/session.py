@@ -101,8 +101,8 @@ class Session:
         self._generations = Generations()
         self._sends_generations = bool(logon["session"]) and not is_shared
         self._is_shared = is_shared
-        self._stakes = Stakes(self.reports.cursors, bool(logon.get("cancel_on_disconnect_ms")))
-        self._scout = Scout(gateways, tls, logon, self._stakes)
+        self.stakes = Stakes(self.reports.cursors, bool(logon.get("cancel_on_disconnect_ms")))
+        self._scout = Scout(gateways, tls, logon, self.stakes)
         self._dialled_at = self._lost_at = time.monotonic()
         # What the report stream brings before the program has its client, which on_report needs for the cursors.
         self._held: deque[Json] | None = deque()
@@ -340,7 +340,7 @@ class Session:
         match message["type"]:
             case "ack" | "fill" | "restated" | "bust":
                 self._generations.on_report(message)
-                self._stakes.on_report(message)
+                self.stakes.on_report(message)
                 self._take_report(message)
             case "heartbeat":
                 self._take_report(message)

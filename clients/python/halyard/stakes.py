@@ -12,6 +12,11 @@ class Stakes:
         self._cursors = cursors
         self._is_counting = is_counting
         self._open_orders: defaultdict[int, set[tuple[str, str]]] = defaultdict(set)
+        self._inherited: set[int] = set()
+
+    def on_resume(self) -> None:
+        """An earlier program may have left orders wherever it had reports."""
+        self._inherited = self._used()
 
     def on_report(self, report: Json) -> None:
         if not self._is_counting or report["repeat"] or "open_quantity" not in report:
@@ -22,7 +27,10 @@ class Stakes:
         elif report.get("kind") == "new":  # An amendment may be of another session's order, whose end isn't told here.
             orders.add(order)
 
-    def worth_of(self, reached: Set[int]) -> tuple[int, int, int]:
-        """Ranks a gateway by the shards that it reaches: those with open orders, then all, then those ever used."""
-        used = {shard for shard, cursor in self._cursors.items() if cursor.report_number and self._is_counting}
-        return sum(bool(self._open_orders[shard]) for shard in reached), len(reached), len(reached & used)
+    def worth_of(self, reached: Set[int]) -> tuple[int, int, int, int]:
+        """Ranks a gateway by the shards that it reaches, and first by those where orders are, or may be."""
+        with_orders = sum(bool(self._open_orders[shard]) for shard in reached)
+        return with_orders, len(reached & self._inherited), len(reached), len(reached & self._used())
+
+    def _used(self) -> set[int]:
+        return {shard for shard, cursor in self._cursors.items() if cursor.report_number and self._is_counting}

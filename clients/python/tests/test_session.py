@@ -186,6 +186,16 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         await until(lambda: self.south.sessions)
 
+    async def test_or_those_that_it_may_have_from_before_a_restart(self) -> None:
+        saved = {"venue_id": "1", "cursors": [{"shard": 2, "position": 7, "report_number": 1}]}
+        self.north.reachable, self.south.reachable = [True, True, False], [False, False, True]
+
+        await self.connect(
+            [self.north.url, self.south.url], cancel_on_disconnect_ms=3000, resume_from=json.dumps(saved)
+        )
+
+        await until(lambda: self.south.sessions)
+
     async def test_one_that_shares_its_session_leaves_a_gateway_to_the_other(self) -> None:
         await self.connect([self.north.url, self.south.url, self.west.url], share_session=True)
         self.south.on_logon = lambda peer: self.south.accept(peer) if peer.is_probe else peer.send(SUPERSEDED)

@@ -72,7 +72,7 @@ final class ReportStream {
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
             if (cursor.number() != 0) {
-                stakes.onUsed(cursor.shard());
+                stakes.onInherited(cursor.shard());
             }
         }
     }

@@ -7,13 +7,19 @@ import org.agrona.collections.LongHashSet;
 
 /** The orders that cancel-on-disconnect would take on each shard, as far as the session's reports have shown. */
 final class Stakes {
-    /** More than there are shards, or instruments. */
+    /** More than there are instruments. */
     private static final long BASE = 1 << 24;
+
+    /** More than there are shards. */
+    private static final long TIER = 1 << 12;
 
     private final Int2ObjectHashMap<LongHashSet> openOrders = new Int2ObjectHashMap<>();
 
     /** These may also have orders from before the counting began. */
     private final BitSet used = new BitSet();
+
+    /** An earlier program had reports on these, and may have left orders. */
+    private final BitSet inherited = new BitSet();
 
     private boolean isCounting;
 
@@ -21,13 +27,13 @@ final class Stakes {
         isCounting = true;
     }
 
-    void onUsed(int shard) {
-        used.set(shard);
+    void onInherited(int shard) {
+        inherited.set(shard);
     }
 
     /** An amendment may be of another session's order, whose end this one would never hear of. */
     void onAck(int shard, Ack ack) {
-        onUsed(shard);
+        used.set(shard);
         if (ack.openQuantity == 0) {
             remove(shard, ack.instrument, ack.orderId);
         } else if (isCounting && ack.kind == ActionKind.NEW) {
@@ -41,7 +47,7 @@ final class Stakes {
         }
     }
 
-    /** Ranks a gateway by the shards that it reaches: first those with open orders, then all, then those that were used. */
+    /** Ranks a gateway by the shards that it reaches: first those with open orders, then the inherited, then all, then the used. */
     long worthOf(BitSet reached) {
         if (!isCounting) {
             return reached.cardinality();
@@ -49,7 +55,8 @@ final class Stakes {
 
         long worth = 0;
         for (int shard = reached.nextSetBit(0); shard >= 0; shard = reached.nextSetBit(shard + 1)) {
-            worth += (ordersOn(shard).isEmpty() ? 0 : BASE * BASE) + BASE + (used.get(shard) ? 1 : 0);
+            worth += ordersOn(shard).isEmpty() ? 0 : TIER * TIER * TIER;
+            worth += (inherited.get(shard) ? TIER * TIER : 0) + TIER + (used.get(shard) ? 1 : 0);
         }
         return worth;
     }

@@ -8,7 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.clientprotocol.sbe.SiteCode;
 import halyard.orders.ActionKind;
 import java.util.ArrayList;
+import halyard.fakeruntime.KnownBug;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +95,32 @@ class GatewayChoiceTest {
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
 
         scene.run(30_000);
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    @Test
+    void aShardWithOrdersFromBeforeARestartOutweighsTwoWithout() {
+        var stakes = new Stakes();
+        stakes.startCounting();
+        stakes.onInherited(2);
+
+        assertThat(stakes.worthOf(BitSet.valueOf(new long[] {0b100})))
+                .isGreaterThan(stakes.worthOf(BitSet.valueOf(new long[] {0b011})));
+    }
+
+    /** An earlier program has left its only order on shard 1. */
+    @Test
+    @KnownBug("restart-forgets-stakes")
+    void afterARestartItKnowsWhichOfItsShardsStillHaveOrders() {
+        var saved = new Cursors(
+                ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 1, 2, 0, 1), new Cursors.Shard(1, 1, 1, 0, 1)));
+        scene.start(settings -> settings.withCursors(saved)).client.cancelOnDisconnect(3000);
+
+        scene.north.reachable[1] = false;
+        scene.south.reachable[0] = false;
+        scene.silence(WEST);
+        scene.run(2000);
+
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
     }
 
