@@ -8,7 +8,8 @@
 
 **Fix.** After 5 s with no shard's primary in reach, it doubts every key. Logons and HTTP requests get a retryable answer, as at a gateway that starts in a cut, and replays wait.
 
-Open sessions stay, and a WebSocket with cancel-on-disconnect is still let in. When all engines are down, the Python library keeps moving, and it would otherwise be away as its grace period starts again. Such sessions get no reports, and no market data from after the cut.
+Open sessions stay, and a numbered one may still log on by the binary protocol or a WebSocket. It learns its accounts and the instruments, but gets no reports.
+Refusing those too was tried, and `GuardStoriesTest` failed: a session must be able to ask for cancel-on-disconnect there, and to be connected when its grace period starts again.
 
 **Cost.** A site that outlives the other two looks the same from inside. Its firms have 5 s to fetch their last fills, and get the rest once an operator has recovered it.
 A revoked key has those 5 s too. With none, every takeover would refuse logons.

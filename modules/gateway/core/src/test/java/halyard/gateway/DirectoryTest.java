@@ -79,12 +79,12 @@ class DirectoryTest {
         logOn(KEY);
         become(Phase.SEEKING, first, second);
         venue.run(5200);
-        assertThat(venue.logOn(2).answers).containsExactly("close UNAVAILABLE");
+        assertThat(venue.logOn(0).answers).containsExactly("close UNAVAILABLE");
 
         second.lead(Site.NORTH);
         venue.run(100);
 
-        assertThat(venue.logOn(2).closed).isFalse();
+        assertThat(venue.logOn(0).closed).isFalse();
         assertThat(heard).doesNotContain("onEnded");
     }
 

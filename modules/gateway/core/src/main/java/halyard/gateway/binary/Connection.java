@@ -325,7 +325,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     }
 
     private void onLogon(RequestReader.Logon asked) {
-        Login login = server.core.authenticate(asked.key());
+        Login login = server.core.logins().findForSession(asked.key(), asked.session());
         if (login == null) {
             refuseKey(asked.key());
         } else if (asked.session() != 0
@@ -352,7 +352,7 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     /** Returns whether a session has opened. */
     private boolean logOn(RequestReader.Logon logon) {
-        Login login = server.core.authenticate(logon.key());
+        Login login = server.core.logins().findForSession(logon.key(), logon.session());
         logonCursors = logon.cursors();
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());

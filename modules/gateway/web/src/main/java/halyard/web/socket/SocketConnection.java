@@ -192,8 +192,7 @@ final class SocketConnection extends JsonSocket {
     }
 
     private @Nullable Login authenticate(Logon logon) {
-        Logins logins = server.text.core.logins();
-        Login login = logon.graceMs() == 0 ? logins.find(logon.key()) : logins.findEvenIfStale(logon.key());
+        Login login = server.text.core.logins().findForSession(logon.key(), logon.session());
         String bar = login == null ? Logins.NO_SUCH_KEY : login.barToSession(logon.session());
         if (bar == null) {
             return login;

@@ -49,8 +49,12 @@ public final class Logins {
         return areStale ? null : findEvenIfStale(key);
     }
 
-    /** For a session whose orders depend on its being connected when the shards come back. */
-    public @Nullable Login findEvenIfStale(String key) {
+    /** A numbered session may wait at a stale gateway, since its orders may depend on its being there when the shards are back. */
+    public @Nullable Login findForSession(String key, int number) {
+        return number == 0 ? find(key) : findEvenIfStale(key);
+    }
+
+    private @Nullable Login findEvenIfStale(String key) {
         return withDigest(Firm.digestOf(key));
     }
 
