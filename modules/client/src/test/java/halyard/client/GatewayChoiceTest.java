@@ -6,12 +6,11 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.ActionKind;
 import java.util.ArrayList;
-import halyard.fakeruntime.KnownBug;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

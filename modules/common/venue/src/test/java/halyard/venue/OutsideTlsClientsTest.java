@@ -5,15 +5,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import halyard.runtime.Address;
 import halyard.runtime.Identity;
-import halyard.runtime.NettyLoop;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
 import halyard.runtime.JdkTlsServer;
+import halyard.runtime.NettyLoop;
 import io.netty.handler.ssl.OpenSsl;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -2,9 +2,11 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -12,8 +14,6 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import halyard.clientprotocol.sbe.MessageHeaderEncoder;
-import halyard.gateway.core.streams.Cursor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

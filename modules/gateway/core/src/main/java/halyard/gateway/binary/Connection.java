@@ -356,8 +356,9 @@ final class Connection extends EncodingClient implements LinkHandler {
         logonCursors = logon.cursors();
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());
-        String timeBar =
-                logon.version().cutsByTime() ? SessionStart.barToCuttingByTime(server.core, logon.session(), logon.cursors()) : null;
+        String timeBar = logon.version().cutsByTime()
+                ? SessionStart.barToCuttingByTime(server.core, logon.session(), logon.cursors())
+                : null;
         if (login == null) {
             refuseKey(logon.key());
         } else if (bar != null) {

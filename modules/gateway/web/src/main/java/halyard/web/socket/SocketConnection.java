@@ -147,8 +147,9 @@ final class SocketConnection extends JsonSocket {
         }
         PoolThread<WebServer> worker =
                 logon.session() == 0 ? server.threads.forMarketData() : server.threads.forOrders(login);
-        String timeBar =
-                logon.cutsByTime() ? SessionStart.barToCuttingByTime(server.text.core, logon.session(), logon.cursors()) : null;
+        String timeBar = logon.cutsByTime()
+                ? SessionStart.barToCuttingByTime(server.text.core, logon.session(), logon.cursors())
+                : null;
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
         } else if (!worker.equals(server.thread)) {

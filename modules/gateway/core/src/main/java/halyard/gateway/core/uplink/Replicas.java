@@ -191,7 +191,11 @@ public final class Replicas {
 
     /** A shard's time is what two sites agree on, so one replica's may be wrong. */
     public boolean knowsTime() {
-        return primary != null || Arrays.stream(links).filter(link -> link.timeMicrosAt(0) != Long.MAX_VALUE).count() >= 2;
+        return primary != null
+                || Arrays.stream(links)
+                                .filter(link -> link.timeMicrosAt(0) != Long.MAX_VALUE)
+                                .count()
+                        >= 2;
     }
 
     /** Why there is no primary to send to. */
