@@ -7,7 +7,8 @@
 **Cause.** An ended order is described from its last step's event, which doesn't say how much the decrements took.
 
 **Fix.** The replica reads on through that step's cuts, and subtracts those before the last fill, as the order's own reports did.
+That failed if the fills ran on into another block of the history, which may not be written yet when the first is examined. So from level 7 the step's own event has the price and what the last fill left.
 
-**Cost.** The fields are still left out if those fills run on into another block of the history.
+**Cost.** A few bytes in such an event. The fields are still left out for a step from before level 7 that spans blocks.
 
-**Test.** The FIX `MarketTest.aBustHasTheQuantityOfAnOrderThatDecrementsEnded`.
+**Test.** The FIX `MarketTest.aBustHasTheQuantityOfAnOrderThatDecrementsEnded`, and the case after it.

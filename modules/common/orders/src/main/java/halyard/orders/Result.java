@@ -51,7 +51,8 @@ public final class Result {
     public long filledBefore;
     /**
      * From {@link FeatureLevel#DESCRIBED_ORDERS}, the price of an order that this amendment has cancelled or reduced. Otherwise 0:
-     * any other action that changes an order names its price and quantity itself.
+     * any other action that changes an order names its price and quantity itself. From {@link FeatureLevel#DESCRIBED_BUSTS}, an order that
+     * traded, was decremented and ended in this step has both too, as its last fill left them.
      */
     public long orderPrice;
 

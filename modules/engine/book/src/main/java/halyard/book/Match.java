@@ -33,6 +33,7 @@ final class Match {
     boolean interrupts;
 
     private int meetingsOfEntry;
+    private long openAfterLastFill;
 
     Match(RestingOrders resting, Steps steps, Fills fills) {
         this.resting = resting;
@@ -85,6 +86,7 @@ final class Match {
                 lastPrice = price;
                 reserve = Peaks.reserveAfterFill(open, reserve, result.details.terms.peak, quantity);
                 open -= quantity;
+                openAfterLastFill = open;
                 fills.trade(market, book, makers, maker, price, quantity, result);
             }
         }
@@ -105,6 +107,17 @@ final class Match {
             return Outcome.CANCELLED_UNFILLED;
         }
         return open > 0 ? null : metOwn ? Outcome.CANCELLED_SELF_TRADE : Outcome.TRADED;
+    }
+
+    /** For an order that ends unfilled. Otherwise only all its cuts, which may span blocks of the history, would tell its quantity. */
+    void describeIfDecremented(Action action, Result result) {
+        if (result.cutCount > 0
+                && result.fillCount > 0
+                && result.details.terms.selfTrade == SelfTradeMode.DECREMENT
+                && resting.rules().featureLevel() >= FeatureLevel.DESCRIBED_BUSTS) {
+            result.orderPrice = action.price;
+            result.cancelledQuantity = openAfterLastFill;
+        }
     }
 
     private void preventSelfTrade(long book, long makers, int own, Result result) {

@@ -110,6 +110,9 @@ final class Matcher {
         if (withdrawn != NONE) {
             steps.discard(book, withdrawn, orders.at(withdrawn), result);
         }
+        if (ending != Outcome.TRADED) {
+            match.describeIfDecremented(action, result);
+        }
         return ending != null ? ending : Outcome.CANCELLED_UNFILLED;
     }
 

@@ -159,7 +159,7 @@ final class Findings {
         }
     }
 
-    /** Later ones count as part of the cancelled rest. It reads on in the step, but not past its block. */
+    /** For a step from before level 7. Later ones count as part of the cancelled rest. It reads on in the step, but not past its block. */
     private static long decrementsBeforeLastFill(EventReader event) {
         long lost = 0;
         for (int fills = 0; fills < event.result.fillCount; ) {

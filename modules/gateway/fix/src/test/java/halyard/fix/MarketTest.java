@@ -230,6 +230,27 @@ class MarketTest extends SharedVenue {
         }
     }
 
+    @Test
+    void itHasThatQuantityEvenIfTheFillsSpanBlocksOfTheHistory() {
+        int fills = 400;
+        String symbol = venue().newSymbol();
+        try (var taker = venue().trader(NORTH);
+                var other = venue().trader(NORTH)) {
+            other.ask(order("own", 8, symbol, "sell", "2", "5"));
+            for (int i = 0; i < fills; i++) {
+                other.ask(order("a-name-that-takes-much-room-" + i, 9, symbol, "sell", "1", "5"));
+            }
+            other.ask(order("own-too", 8, symbol, "sell", "9", "5"));
+            taker.ask(order("a", 8, symbol, "buy", "405", "5") + "|20050=4").has("150=0");
+            for (int i = 0; i <= fills; i++) {
+                taker.next();
+            }
+            taker.next().has("150=4|38=403.0");
+            desk().bust(idOf(symbol), fills + 3, 0);
+            taker.next().has("150=H|39=4|38=402.0|44=5.00");
+        }
+    }
+
     private MarketDesk desk() {
         return new MarketDesk(venue().operator());
     }
