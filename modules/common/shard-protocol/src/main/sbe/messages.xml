@@ -23,7 +23,7 @@
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
     </enum>
-    <enum name="Phase" encodingType="uint8" description="RECOVERING and DIVERGED answer no client. BACKUP hears a primary. SEEKING has lost it, or is taking over. PRIMARY takes actions. STUCK is a BACKUP whose disk has stopped, and is said to all but gateways, which it still answers.">
+    <enum name="Phase" encodingType="uint8" description="RECOVERING and DIVERGED answer no client. BACKUP hears a primary. SEEKING has lost it, or is taking over. PRIMARY takes actions. STUCK is a BACKUP whose disk has stopped, so callers turn to another. A gateway before version 7 hears BACKUP instead.">
       <validValue name="RECOVERING">0</validValue>
       <validValue name="BACKUP">1</validValue>
       <validValue name="SEEKING">2</validValue>

@@ -47,6 +47,8 @@ public final class FeatureLevel {
     public static final int STORED_DOUBTS = 7;
     /** A replica can be asked for a digest of a part of its ID index. */
     public static final int INDEX_DIGESTS = 7;
+    /** A gateway may be told that a replica is stuck. */
+    public static final int STUCK_REPLICAS = 7;
     /** Positions are counted without a cap. */
     public static final int COUNTED_POSITIONS = 7;
 

@@ -114,6 +114,6 @@ public final class ReplicaFrames {
     }
 
     private static boolean hasKnownPhase(DirectBuffer status) {
-        return (status.getByte(BODY + ReplicaStatusDecoder.phaseEncodingOffset()) & 0xFF) <= Phase.DIVERGED.value();
+        return (status.getByte(BODY + ReplicaStatusDecoder.phaseEncodingOffset()) & 0xFF) <= Phase.STUCK.value();
     }
 }

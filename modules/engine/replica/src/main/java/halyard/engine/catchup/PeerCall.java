@@ -148,8 +148,11 @@ abstract class PeerCall implements LinkHandler {
         } else if (templateId != ReplicaStatusDecoder.TEMPLATE_ID) {
             usefulNs = heardNs;
             onMessage(templateId, frame);
-        } else if (!isServedBy(new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, headerIn))) {
-            end();
+        } else {
+            var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+            if (status.phase() == Phase.STUCK || !isServedBy(status)) {
+                end();
+            }
         }
     }
 

@@ -143,7 +143,8 @@ public final class InboundLink implements LinkHandler {
         if (own == null) {
             return;
         }
-        Phase shown = diskIsStuck && phase == Phase.BACKUP && !identified ? Phase.STUCK : phase;
+        boolean knowsStuck = !identified || level >= FeatureLevel.STUCK_REPLICAS;
+        Phase shown = diskIsStuck && phase == Phase.BACKUP && knowsStuck ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
         Stamp proven = desk.pastStamps.reachedBy(nowNs);
         Consumer<Replies> status = to -> to.status(
