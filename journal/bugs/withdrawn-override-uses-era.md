@@ -6,10 +6,10 @@
 
 **Cause.** A promise can't be taken back, so every later epoch is above it. The command read only the stored override.
 
-**Fix.** `OverrideState` carries the promised epoch. The command names the era, and says that clients will hear of a cut that loses nothing. It still exits with 1, since the missing site may come back.
+**Fix.** `OverrideState` carries the promised epoch. The command names the era, and says that clients will hear of a cut that loses nothing. It exits with 5, as unfinished, so 1 always means that nothing has changed. A first fix kept the 1, and so only weakened that promise.
 
-The era itself can't be saved. One replica must promise it first, and the other can be lost or told to withdraw at that moment.
+The era itself can't be saved. One replica must promise it first, and the other can be lost or told to withdraw at that moment. An election in the old era beforehand would only move that moment to a step that leaves a site out, which is worse.
 
 **Cost.** Four bytes of that answer.
 
-**Test.** `OverrideOfSoundReplicasTest.oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows` and `ResumptionTest.oneThatIsWithdrawnDuringItsElectionNamesTheEraThatItUsedUp`.
+**Test.** `OverrideOfSoundReplicasTest.oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows` and `ResumptionTest.oneThatIsWithdrawnDuringItsElectionIsUnfinishedAndNamesTheEraThatItUsedUp`.

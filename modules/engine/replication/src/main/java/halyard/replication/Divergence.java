@@ -65,7 +65,7 @@ final class Divergence {
 
     void onCopied(Site source) {
         journal.state().setSource(source.ordinal());
-        lastMarkBeforeCopy = marks.position();
+        lastMarkBeforeCopy = marks.lastComparable();
     }
 
     /** Of two that differ, one is sound, and may be the only one left. So that verdict must not be for good. */

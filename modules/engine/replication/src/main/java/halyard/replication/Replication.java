@@ -286,6 +286,11 @@ public final class Replication {
         marks.add(position, digest);
     }
 
+    /** The same just after a start record, so that a dispute can end on a shard that is quiet. */
+    public void markEpochStart(long position, long digest) {
+        marks.setEpochStart(position, digest);
+    }
+
     /** Passes the shard to a site, or with null to the best one. Returns why it can't, or null. */
     public @Nullable String handOver(@Nullable Site to, long nowNs) {
         if (!isPrimary()) {

@@ -15,6 +15,8 @@ final class StateMarks {
     private final boolean[] isGone = new boolean[Site.COUNT];
     private final long[] agreedPosition = new long[Site.COUNT];
     private int newest;
+    private long epochPosition;
+    private long epochDigest;
 
     long position() {
         return positions[newest];
@@ -22,6 +24,21 @@ final class StateMarks {
 
     long digest() {
         return digests[newest];
+    }
+
+    long epochDigest() {
+        return epochDigest;
+    }
+
+    /** A start record takes no position, so two of these digests can show agreement, but never a difference. */
+    void setEpochStart(long position, long digest) {
+        epochPosition = position;
+        epochDigest = digest;
+    }
+
+    /** The furthest at which a peer could agree. */
+    long lastComparable() {
+        return Math.max(position(), epochPosition);
     }
 
     /** The last at which a peer had the same digest. */
@@ -53,6 +70,9 @@ final class StateMarks {
         }
         int site = peer.site.ordinal();
         isGone[site] = false;
+        if (epochDigest != 0 && peer.said.epochDigest() == epochDigest) {
+            agreedPosition[site] = Math.max(agreedPosition[site], epochPosition);
+        }
         long position = peer.said.markPosition();
         if (position > awaitedPosition[site] && awaitedPosition[site] <= position()) {
             awaitedPosition[site] = position;

@@ -99,7 +99,8 @@ final class StatusSender {
                 .gateways(self.gateways)
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
-                .markDigest(marks.digest());
+                .markDigest(marks.digest())
+                .epochDigest(marks.epochDigest());
         self.capacities.describe(rest);
         write(link);
     }

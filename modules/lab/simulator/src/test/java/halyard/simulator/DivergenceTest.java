@@ -169,6 +169,7 @@ final class DivergenceTest extends Scenario {
         assertThat(Operator.resume(venue, north, Site.WEST)).isEmpty();
         assertThat(Operator.resume(venue, south, Site.WEST)).isEmpty();
         runUntil("the resume", 5 * SECOND, () -> south.isIn(Phase.PRIMARY));
+        runUntil("North's return on a quiet shard", SECOND, north::isServing);
         SimulatedClient client = venue.newClient(Site.SOUTH, 9, Cursors.NONE);
         IntStream.range(0, 40).forEach(each -> ack(client, order()));
         assertThat(north.isServing()).isTrue();
@@ -184,6 +185,7 @@ final class DivergenceTest extends Scenario {
         restartProcess(west);
 
         runUntil("a primary", 10 * SECOND, () -> venue.primaryOf(0).isPresent());
+        runUntil("the pair's return on a quiet shard", SECOND, () -> south.isServing() && west.isServing());
         trade(north, 40);
         venue.awaitAllServing();
     }

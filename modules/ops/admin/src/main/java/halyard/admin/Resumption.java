@@ -87,14 +87,15 @@ final class Resumption {
         return Optional.empty();
     }
 
-    /** A promise can't be taken back, so an election that was under way has used its era up. */
-    private ClusterException lapsed(String why, int firstEra, List<OverrideState> states) {
+    /** A promise can't be taken back, so an election that was under way has used its era up. That is an effect. */
+    private RuntimeException lapsed(String why, int firstEra, List<OverrideState> states) {
         int era = Era.of(states.stream().mapToInt(OverrideState::promised).max().orElse(0));
-        String effect = era < firstEra
-                ? "the override has had no effect and never will"
-                : "the shard will go on in era " + era
-                        + ", so clients will hear of a cut. But nothing is lost, and no site is left out";
-        return new ClusterException(why + "; " + effect + ", so it is safe to bring " + missing + " back");
+        String advice = ", so it is safe to bring " + missing + " back";
+        return era < firstEra
+                ? new ClusterException(why + "; the override has had no effect and never will" + advice)
+                : new UnfinishedException(why + "; the override got only as far as using era " + era
+                        + " up, and clients will hear of a cut. Run this command again to finish it."
+                        + " Until then nothing is lost, and no site is left out" + advice);
     }
 
     private UnfinishedException unknown(String why, int firstEra) {

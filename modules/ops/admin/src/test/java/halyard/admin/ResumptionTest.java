@@ -43,11 +43,11 @@ class ResumptionTest implements Resumption.Replicas {
     }
 
     @Test
-    void oneThatIsWithdrawnDuringItsElectionNamesTheEraThatItUsedUp() {
+    void oneThatIsWithdrawnDuringItsElectionIsUnfinishedAndNamesTheEraThatItUsedUp() {
         beforeWithdrawal = site -> states.put(Site.NORTH, new OverrideState(1_000_000, false, 2_000_001));
 
         assertThatThrownBy(this::run)
-                .isInstanceOf(ClusterException.class)
+                .isInstanceOf(UnfinishedException.class)
                 .hasMessageContainingAll("era 2", "safe to bring south back")
                 .hasMessageNotContaining("no effect");
     }

@@ -117,6 +117,11 @@ public final class SequencerView {
         news.post(() -> replication.mark(position, digest));
     }
 
+    /** See {@link Replication#markEpochStart}. */
+    void markEpochStart(long position, long digest) {
+        news.post(() -> replication.markEpochStart(position, digest));
+    }
+
     /** See {@link Replication#passOver}. */
     public void passOver(Site source) {
         news.post(() -> replication.passOver(source));

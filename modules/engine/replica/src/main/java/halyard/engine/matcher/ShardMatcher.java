@@ -138,6 +138,8 @@ public final class ShardMatcher implements BatchMatcher.Sink {
                 batches.matchInRun(state, run, batch, run.capacity());
                 if (state.position / markEvery != before / markEvery) {
                     sequencer.mark(state.position, state.digest());
+                } else if (Batch.isStartRecord(run, batch)) {
+                    sequencer.markEpochStart(state.position, state.digest());
                 }
             }
         }
