@@ -10,6 +10,8 @@
 Past the disk's rate, the firms that use it most are shed, and an alert warns beforehand.
 
 **What remains.** Random IDs are [bound by the disk](../../docs/sizing.md#random-ids), and no memory can change that for good.
-[Flow control for lookups](resubmissions-bury-the-venue.md) didn't cure it: on eight cores, the finder's script still had 76% rejected, and cancels took 15 s at p99, retries included. That wait was not traced.
+[Flow control for lookups](resubmissions-bury-the-venue.md) didn't cure it: on eight cores, the finder's script still had 76% rejected, and cancels took 15 s at p99, retries included. 
+**That wait, traced.** Cancels of open orders took at most about 0.15 s. The slow ones named orders that had been rejected or had ended. They ranked behind their firm's new orders, which never ran out, so each was turned away after a second and sent again.
+All of a firm's cancels now go before its orders. Each needs two lookups if both IDs are random, so a firm whose cancels alone pass its share of the disk gets no random order in, and the surplus is still turned away after a second.
 
-**Tests.** `AgedIndexTest` and `AgedShardTest`.
+**Tests.** `AgedIndexTest` and `AgedShardTest`, whose `itsOtherCancelsGoAheadOfItsOwnOrders` shows that wait.

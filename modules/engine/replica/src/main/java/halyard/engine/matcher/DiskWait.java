@@ -9,6 +9,8 @@ public abstract class DiskWait implements BooleanSupplier {
     enum Rank {
         /** It may close or shrink an open order. */
         URGENT,
+        /** Any other cancel or reduce. Its firm can't tell that the order is not open. */
+        CANCEL,
         /** Its session waits behind it. */
         HOLDS_SESSION,
         OTHER

@@ -24,6 +24,7 @@ final class DiskWaits {
     private static final int LEAST_WINDOW = 32;
     private static final int STARTS_A_TURN = 256;
     private static final int RANKS = DiskWait.Rank.values().length;
+    private static final int FIRST_PLAIN_RANK = DiskWait.Rank.URGENT.ordinal() + 1;
 
     private final Loop loop;
     private final History history;
@@ -121,8 +122,11 @@ final class DiskWaits {
 
         /** An empty one if none waits. */
         ArrayDeque<DiskWait> next(boolean urgent) {
-            ArrayDeque<DiskWait> first = of(urgent ? DiskWait.Rank.URGENT : DiskWait.Rank.HOLDS_SESSION);
-            return urgent || !first.isEmpty() ? first : of(DiskWait.Rank.OTHER);
+            int rank = urgent ? DiskWait.Rank.URGENT.ordinal() : FIRST_PLAIN_RANK;
+            while (!urgent && rank < RANKS - 1 && byRank.get(rank).isEmpty()) {
+                rank++;
+            }
+            return byRank.get(rank);
         }
     }
 
@@ -231,8 +235,9 @@ final class DiskWaits {
                 giveUpLate(line, line.of(DiskWait.Rank.URGENT), nowNs);
             }
             for (Line line : turns) {
-                giveUpLate(line, line.of(DiskWait.Rank.HOLDS_SESSION), nowNs);
-                giveUpLate(line, line.of(DiskWait.Rank.OTHER), nowNs);
+                for (int rank = FIRST_PLAIN_RANK; rank < RANKS; rank++) {
+                    giveUpLate(line, line.byRank.get(rank), nowNs);
+                }
                 if (reach == Reach.DISK) {
                     shedFromMiddle(line, nowNs);
                 }

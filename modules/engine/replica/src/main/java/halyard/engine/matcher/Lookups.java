@@ -144,7 +144,7 @@ final class Lookups {
             question.isArriving = true;
             question.hash = hashOf(action, action.clientId);
             arriving.incrementAndGet(question.hash);
-        } else if (question.ticket != Question.NO_TICKET && question.rank == DiskWait.Rank.OTHER) {
+        } else if (question.ticket != Question.NO_TICKET && question.rank == DiskWait.Rank.CANCEL) {
             sequencer.setAside(question.ticket);
         }
         waits.add(question, loop.nanoTime(), question.expiresNs);
@@ -153,7 +153,7 @@ final class Lookups {
     private DiskWait.Rank rankOf(Lookup question) {
         Action action = question.action;
         if (question.ticket == Question.NO_TICKET) {
-            return DiskWait.Rank.OTHER;
+            return action.kind.isUrgent() ? DiskWait.Rank.CANCEL : DiskWait.Rank.OTHER;
         }
         if (action.kind.isUrgent()
                 && (question.refIsSequenced
@@ -161,7 +161,7 @@ final class Lookups {
                         || arriving.containsKey(hashOf(action, action.refId)))) {
             return DiskWait.Rank.URGENT;
         }
-        return action.kind == ActionKind.CANCEL ? DiskWait.Rank.OTHER : DiskWait.Rank.HOLDS_SESSION;
+        return action.kind == ActionKind.CANCEL ? DiskWait.Rank.CANCEL : DiskWait.Rank.HOLDS_SESSION;
     }
 
     private long hashOf(Action scope, ClientId id) {

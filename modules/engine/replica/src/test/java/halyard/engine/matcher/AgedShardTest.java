@@ -103,6 +103,26 @@ class AgedShardTest {
     }
 
     @Test
+    void itsOtherCancelsGoAheadOfItsOwnOrders() {
+        List<Sent> cancels = new ArrayList<>();
+        for (int ms = 0; ms < 1500; ms++) {
+            for (int i = 0; i < 2 * LOUD_FIRMS; i++) {
+                send(order(1 + i % LOUD_FIRMS, randomId()));
+            }
+            if (ms > 200 && ms % 5 == 0) {
+                Action neverSequenced = order(1 + ms % LOUD_FIRMS, randomId());
+                link.resubmits = ms % 2 == 0;
+                cancels.add(send(cancelOf(neverSequenced)));
+                link.resubmits = false;
+            }
+            run(1);
+        }
+        run(100);
+
+        assertThat(cancels).allMatch(sent -> !sent.isRejected && sent.tookNs < 40 * MS);
+    }
+
+    @Test
     void pastTheDisksRateMarkedResubmissionsEndQuicklyTooButNeverInAReject() {
         link.resubmits = true;
         List<Sent> marked = new ArrayList<>();
