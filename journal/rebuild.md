@@ -45,7 +45,7 @@ Slices are sorted by a hash with a secret seed, and each folder drew its own.
 
 Replicas end their generations at different offsets, so a peer's slice may overlap the one before it. `Levels` needed one changed comparison for that.
 The rebuild from the log is not stopped. The two race, and whichever reaches further stands, so no state says which is in charge.
-A peer's ranges overwrite the pools in place, under their version words, since a second set would take 290 MB. The price of it all is that a slice which bad memory made wrong, with good checksums, [could spread](bugs/wrong-index-slice-spreads.md). So the other peer is asked too.
+A peer's ranges overwrite the pools in place, under their version words, since a second set would take 290 MB. The price of it all is that a slice which bad memory made wrong, with good checksums, [could spread](bugs/wrong-index-slice-spreads.md). So nothing is used until the other peer has borne it out.
 
 ## Stubs
 

@@ -2,22 +2,22 @@
 
 **Found by** reading, by the model that let replicas [copy the index](../rebuild.md#the-index-from-a-peer). It has shown only in the simulator.
 
-**How it showed.** One of South's slices had wrong hashes under good checksums. North lost its own, and took South's. Both would then have taken a used ID for a new one.
+**How it showed.** One of South's slices had wrong hashes under good checksums. North lost its own, and took South's. Both would then have taken a used ID for a new one. Wrong ranges spread in the same way.
 
 **Cause.** A copy was checked only against its own checksums. Replicas cut their files at different offsets, so the bytes can't be compared.
 
-**Fix.** From level 7 the other peer is asked for an `IndexDigest` of the same hashes and stretches, which doesn't depend on the cuts. If that differs from the slice's or table's, the replica says so, takes no more of either, and indexes its log.
+**Fix.** From level 7 a copy is used only once the other peer has borne it out. If that one differs, the replica says so, takes no more of that kind, and indexes its log.
 
-**What remains.** The source's word is still taken in three cases.
+- For a slice or table, the other peer gives an `IndexDigest` of the same hashes and stretches, which doesn't depend on the cuts.
+- For the ranges, it gives the digest and end of its own stored ones. The copy rules out no ID until the log has brought it to that offset, where the digests must be equal. If the copy is the later of the two, the peers change roles.
 
-| case | what was weighed |
-| --- | --- |
-| The other peer is away, or lacks that part too. | Only the log could then tell, and reading a year's takes over 50 hours. After `recover`, no stand-in could lead for that long. |
-| The ranges. | Each replica saves them at another offset, and none can go back to an earlier one. |
-| Up to 32 KB of log at each end of a file. | A thin entry doesn't say on which side of a cut it lies. |
+A first fix took the source's word for the ranges, and whenever the other peer couldn't answer.
 
-Nothing finds the wrong slice on the replica that made it, either.
+**What remains.** The digest leaves out up to 32 KB of log at each end of a file, since a thin entry doesn't say on which side of a cut it lies.
 
-**Cost.** Both replicas read the slice's entries once more for each copy. The time is not measured.
+Nothing finds a wrong slice on the replica that made it, until a peer asks for it.
 
-**Test.** `IndexCopyTest.aSliceThatBadMemoryMadeWrongIsNotTaken`. `norIsItWhileTheThirdReplicaIsAway` is expected to fail.
+**Cost.** While the other peer is away or lacks the same part, as after `recover`, a replica rebuilds from its log. That takes over 50 hours for each year, during which it leads only if no peer can. It tries the copy again meanwhile, for at most a ninth of the time.
+Ranges are copied only if all three have the same layout. Both replicas read a slice's entries once more for each copy; that time is not measured.
+
+**Test.** `IndexCopyTest`: `aSliceThatBadMemoryMadeWrongIsNotTaken` and the cases after it.

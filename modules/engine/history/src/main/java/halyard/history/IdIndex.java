@@ -105,6 +105,11 @@ final class IdIndex {
         renewScreen();
     }
 
+    void onRangesDoubted() {
+        indexer.onRunsChanged();
+        renewScreen();
+    }
+
     /** How far the files must reach before a miss counts. */
     long dueEnd() {
         return Math.max(runs.end(), recent.start());

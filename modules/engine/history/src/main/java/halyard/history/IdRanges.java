@@ -43,6 +43,7 @@ final class IdRanges {
     private record EarlierStems(long end, StemMarks marks) {}
 
     private static final int WAITING = 128;
+    private static final long NO_DOUBT = Long.MAX_VALUE;
 
     /** It takes all its memory at once if the process has room for this many like it. */
     private static final int AMPLE_ROOM = 32;
@@ -74,6 +75,7 @@ final class IdRanges {
     private boolean takesBlock;
     private long added;
     private long end;
+    private volatile long proofOffset = NO_DOUBT;
     private volatile long unordered;
     private volatile EarlierStems[] earlierStems = {};
 
@@ -102,6 +104,54 @@ final class IdRanges {
         return end;
     }
 
+    /** How far they may rule IDs out. */
+    long trustedEnd() {
+        return isInDoubt() ? 0 : end;
+    }
+
+    /** For a peer's. They rule nothing out, and stop at the offset where they can be compared with the other peer's. */
+    void doubtUntil(long offset) {
+        proofOffset = offset;
+    }
+
+    void endDoubt() {
+        proofOffset = NO_DOUBT;
+    }
+
+    boolean isInDoubt() {
+        return proofOffset != NO_DOUBT;
+    }
+
+    long proofOffset() {
+        return proofOffset;
+    }
+
+    /** On the indexer's thread. They follow from the log alone, so all replicas have the same at one offset. */
+    long digest() {
+        long digest = IndexDigest.ofWords(0, stems.slots, 0, layout.pageBytes);
+        var pool = new RangePool();
+        for (int number = 0; number < pools; number++) {
+            digest = find(number, pool) ? pool.digestAfter(digest) : digest;
+        }
+        return digest;
+    }
+
+    /** On the indexer's thread, while they are in doubt. */
+    void clear() {
+        var zeros = new UnsafeBuffer(new byte[layout.pageBytes]);
+        stems.restore(zeros, 0);
+        earlierStems = new EarlierStems[0];
+        for (int number = 0; number < layout.pages; number++) {
+            UnsafeBuffer page = pages.getAndSet(number, null);
+            if (page != null) {
+                page.putBytes(0, zeros, 0, layout.pageBytes);
+                reserved.add(page);
+            }
+        }
+        usedBytes = 0;
+        added = 0;
+    }
+
     /** See {@link History#unorderedIds}. */
     long unordered() {
         return unordered;
@@ -124,7 +174,7 @@ final class IdRanges {
 
     /** Comes before a block's IDs. They are taken only if it is the next block that the ranges lack. */
     void beginBlock(long offset, int length) {
-        takesBlock = offset == added;
+        takesBlock = offset == added && offset < proofOffset;
         if (takesBlock) {
             if (tickAt(offset) != tick) {
                 flush();

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -89,6 +90,15 @@ final class IndexDigest {
             digest = mix(digest + start + 1);
         }
         return digest;
+    }
+
+    /** Goes on from a digest. */
+    static long ofWords(long digest, DirectBuffer buffer, int from, int to) {
+        long after = digest;
+        for (int at = from; at < to; at += Long.BYTES) {
+            after = mix(after + buffer.getLong(at) + 1);
+        }
+        return after;
     }
 
     private void noteBlock(char[] starts, long offset) {

@@ -19,8 +19,15 @@ public final class IndexExchange {
     /** Where a file must be for {@link #take}. A start deletes it. */
     public static final String DRAFT = Run.PREFIX + "copy" + RunWriter.UNFINISHED;
 
-    /** What any replica's index must answer if a copied file is right. */
-    public record Claim(IndexWish question, long digest) {}
+    public static final String PEERS_DIFFER =
+            "its peers' ID indexes differ, so one is wrong. It makes its own from the log";
+
+    /** What any replica's index must answer if a copied file is right. Ranges can be judged only after {@link #take}. */
+    public record Claim(IndexWish question, long digest) {
+        public boolean isRefutedBy(DigestAt answer) {
+            return question.kind() != IndexWish.Kind.RANGES_DIGEST && answer.digest() != digest;
+        }
+    }
 
     private final Storage storage;
     private final IdIndex index;
@@ -68,7 +75,7 @@ public final class IndexExchange {
     /** Null unless the ranges lack more than a restart would leave them to catch up on. */
     public @Nullable IndexWish wishForRanges() {
         IdRanges ranges = rangesFile.ranges;
-        return rangesFile.isFarBehind(limit())
+        return rangesFile.wantsCopy(limit())
                 ? new IndexWish(
                         IndexWish.Kind.RANGES, ranges.layout.fingerprint(), 0, ranges.end(), writer.durableEnd())
                 : null;
@@ -93,7 +100,7 @@ public final class IndexExchange {
     public @Nullable String fileFor(IndexWish wanted) {
         return switch (wanted.kind()) {
             case SEED -> SeedFile.NAME;
-            case TABLE_DIGEST, SLICE_DIGEST -> null;
+            case TABLE_DIGEST, SLICE_DIGEST, RANGES_DIGEST -> null;
             case RANGES ->
                 wanted.layout() == rangesFile.ranges.layout.fingerprint() && wanted.isMetBy(0, rangesFile.savedEnd())
                         ? RangesFile.NAME
@@ -108,18 +115,29 @@ public final class IndexExchange {
     }
 
     /** Answers a peer's wish for a digest, with none if this index is damaged there or doesn't have all that is asked. */
-    public void findDigest(IndexWish question, Consumer<Optional<Long>> then) {
+    public void findDigest(IndexWish question, Consumer<Optional<DigestAt>> then) {
+        if (question.kind() == IndexWish.Kind.RANGES_DIGEST) {
+            compute(() -> RangesFile.storedDigest(storage, question.layout()), then);
+            return;
+        }
         if (runs.hasFormer()
-                || runs.coveredFrom(0) < question.limit()
+                || runs.coveredFrom(levelsEndFor(question)) < question.limit()
                 || question.layout() != IndexWish.layoutOf(runs.hasher(), storage.settings.pageBytes())) {
             then.accept(Optional.empty());
             return;
         }
         List<Run> files = runs.hold(runs.inUse());
-        this.<Long>compute(() -> digestOf(question, files), digest -> {
+        this.<DigestAt>compute(() -> new DigestAt(question.limit(), digestOf(question, files)), digest -> {
             runs.release(files);
             then.accept(digest);
         });
+    }
+
+    /** Two replicas that have lost different files must be able to vouch for each other's copies. */
+    private long levelsEndFor(IndexWish question) {
+        return question.kind() == IndexWish.Kind.TABLE_DIGEST
+                ? runs.levels().tables.end()
+                : runs.levels().slicesEnd(HashRange.around(question.hash()));
     }
 
     /** Finds the claim of the durable {@link #DRAFT}. It has none if {@link #take} would refuse it anyway. */
@@ -128,10 +146,11 @@ public final class IndexExchange {
     }
 
     /** Puts the durable {@link #DRAFT} to use, unless it is damaged or doesn't meet the wish. */
-    public void take(IndexWish granted) {
+    public void take(IndexWish granted, @Nullable DigestAt secondOpinion) {
         wish = granted;
         if (granted.kind() == IndexWish.Kind.RANGES) {
-            rangesFile.offerDraft(granted);
+            rangesFile.offerDraft(granted, secondOpinion);
+            index.onRangesDoubted();
             storage.loop.wake();
         } else {
             seed = runs.hasher().seed();
@@ -148,7 +167,7 @@ public final class IndexExchange {
     public boolean hasTaken() {
         return switch (wish.kind()) {
             case SEED -> true;
-            case TABLE_DIGEST, SLICE_DIGEST -> false;
+            case TABLE_DIGEST, SLICE_DIGEST, RANGES_DIGEST -> false;
             case RANGES -> wishForRanges() == null;
             case TABLE, SLICE -> checked != null;
         };
@@ -171,6 +190,9 @@ public final class IndexExchange {
     }
 
     private @Nullable Claim claimOfDraft(IndexWish granted) {
+        if (granted.kind() == IndexWish.Kind.RANGES) {
+            return new Claim(new IndexWish(IndexWish.Kind.RANGES_DIGEST, granted.layout(), 0, 0, 0), 0);
+        }
         try (DiskFile file = storage.disk.open(DRAFT)) {
             Run run = Run.in(file, DRAFT);
             if (run == null || !granted.isMetBy(run)) {

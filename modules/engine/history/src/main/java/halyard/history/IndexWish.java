@@ -13,19 +13,17 @@ public record IndexWish(Kind kind, long layout, long hash, long offset, long lim
         RANGES,
         TABLE,
         SLICE,
-        // These are for an IndexDigest from the offset to the limit, as a file of eight bytes.
+        // These are for an IndexDigest from the offset to the limit. The answer is a DigestAt, sent as a file.
         TABLE_DIGEST,
-        SLICE_DIGEST
+        SLICE_DIGEST,
+        /** For the digest of the stored ranges, wherever they end. */
+        RANGES_DIGEST
     }
 
     public static final IndexWish SEED = new IndexWish(Kind.SEED, 0, 0, 0, 0);
 
-    public boolean isForLevels() {
-        return kind == Kind.TABLE || kind == Kind.SLICE;
-    }
-
     public boolean isForDigest() {
-        return kind == Kind.TABLE_DIGEST || kind == Kind.SLICE_DIGEST;
+        return kind == Kind.TABLE_DIGEST || kind == Kind.SLICE_DIGEST || kind == Kind.RANGES_DIGEST;
     }
 
     static IndexWish forDigestOf(Run run) {

@@ -78,7 +78,7 @@ final class Indexer {
         return hasCaughtUp()
                 && runs.isWhole()
                 && (runs.end() == 0 || filter.isLoaded())
-                && ranges.end() >= filter.view().start;
+                && ranges.trustedEnd() >= filter.view().start;
     }
 
     /** False if memory rules the ID out of the log up to {@link Runs#end}, holes included. */
@@ -122,8 +122,9 @@ final class Indexer {
         if (next == null && canReadLog) {
             next = nextBatch();
         }
-        if (next == null && runs.isWhole() && ranges.end() < runs.end()) {
-            next = rangesCatchUp.nextJob(runs.end());
+        long rangesDue = ranges.isInDoubt() ? Math.min(ranges.proofOffset(), writer.durableEnd()) : runs.end();
+        if (next == null && runs.isWhole() && ranges.end() < rangesDue) {
+            next = rangesCatchUp.nextJob(rangesDue);
         }
         return next;
     }

@@ -55,6 +55,15 @@ final class Levels {
         return shortest.end();
     }
 
+    /** The same for one range of hashes. */
+    long slicesEnd(HashRange range) {
+        return byHash.stream()
+                .filter(chain -> chain.hashes.overlaps(range))
+                .mapToLong(Chain::end)
+                .min()
+                .orElse(0);
+    }
+
     Chain slicesFor(long hash) {
         int low = 0;
         for (int high = byHash.size() - 1; low < high; ) {

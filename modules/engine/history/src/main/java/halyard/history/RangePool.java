@@ -68,6 +68,11 @@ final class RangePool {
         out.putBytes(at, memory, base, usedBytes());
     }
 
+    /** It leaves out the version, which is each replica's own. */
+    long digestAfter(long digest) {
+        return IndexDigest.ofWords(digest, memory, base + STARTS_OFFSET, base + usedBytes());
+    }
+
     /** Others may be asking meanwhile, if the saved pool is a later state of this one. */
     void restore(DirectBuffer saved, int at) {
         long version = memory.getLong(base);

@@ -2,8 +2,11 @@ package halyard.history;
 
 import halyard.runtime.DiskFile;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.ObjIntConsumer;
 import org.agrona.DirectBuffer;
+import org.agrona.collections.MutableLong;
+import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** A copy of the {@link IdRanges} on disk, made now and then. After a restart they catch up from the log. */
@@ -11,6 +14,8 @@ final class RangesFile {
     static final String NAME = "ranges";
 
     private static final String UNFINISHED = NAME + RunWriter.UNFINISHED;
+
+    private static final String TAKEN = "history: took a peer's ranges";
 
     /** What releases before 0.3.0 kept in its place. */
     private static final List<String> FORMER_NAMES = List.of("counters", "counters" + RunWriter.UNFINISHED);
@@ -35,6 +40,11 @@ final class RangesFile {
     private boolean isDamaged;
     private @Nullable IndexWish draft;
 
+    /** What the other peer's ranges were, while a copy is in doubt. */
+    private @Nullable DigestAt secondOpinion;
+
+    private boolean peersDiffer;
+
     /** Loads the ranges at start-up, or deletes a file that is of no use. */
     RangesFile(Storage storage, long seed, long logEnd) {
         this.storage = storage;
@@ -55,9 +65,12 @@ final class RangesFile {
         return savedEnd;
     }
 
-    /** Whether the ranges lack twice as much of the log up to an offset as a stored copy ever should. */
-    boolean isFarBehind(long offset) {
-        return offset - ranges.end() > 2 * (ranges.layout.bytes() * LOG_BYTES_PER_BYTE + storage.settings.batchBytes());
+    /** Only if the ranges lack twice as much of the log up to an offset as a stored copy ever should. */
+    boolean wantsCopy(long offset) {
+        return !peersDiffer
+                && !ranges.isInDoubt()
+                && offset - ranges.end()
+                        > 2 * (ranges.layout.bytes() * LOG_BYTES_PER_BYTE + storage.settings.batchBytes());
     }
 
     /** Has the file written again. */
@@ -66,8 +79,12 @@ final class RangesFile {
     }
 
     /** A peer's file is in {@link IndexExchange#DRAFT}. */
-    void offerDraft(IndexWish wish) {
+    void offerDraft(IndexWish wish, @Nullable DigestAt opinion) {
         draft = wish;
+        secondOpinion = opinion;
+        if (opinion != null) {
+            ranges.doubtUntil(opinion.offset());
+        }
     }
 
     boolean hasDraft() {
@@ -80,12 +97,48 @@ final class RangesFile {
         if (draft != null) {
             return new Adopt(draft);
         }
+        if (ranges.isInDoubt()) {
+            return ranges.end() >= ranges.proofOffset() ? new Prove(Objects.requireNonNull(secondOpinion)) : null;
+        }
         return isDamaged || ranges.end() - savedEnd > ranges.usedBytes * LOG_BYTES_PER_BYTE ? new Save() : null;
     }
 
     /** Whether every record that an intact header announces is intact too. */
     static boolean isIntact(Folder folder, DiskFile file, long[] header) {
         return readRecords(folder, file, header, (content, number) -> {});
+    }
+
+    /** Blocks. The {@link IdRanges#digest} of the file, or null if that is missing, damaged or of another layout. */
+    static @Nullable DigestAt storedDigest(Storage storage, long layout) {
+        if (!storage.disk.list().contains(NAME)) {
+            return null;
+        }
+        try (DiskFile file = storage.disk.open(NAME)) {
+            long[] header = FileHeader.read(file, NAME);
+            if (header == null || layoutIn(header).fingerprint() != layout) {
+                return null;
+            }
+            var digest = new MutableLong();
+            boolean isIntact = readRecords(
+                    storage,
+                    file,
+                    header,
+                    (content, page) -> digest.set(digestAfter(digest.get(), layoutIn(header), content, page)));
+            return isIntact ? new DigestAt(endIn(header), digest.get()) : null;
+        }
+    }
+
+    private static long digestAfter(long digest, IdRanges.Layout layout, DirectBuffer content, int page) {
+        if (page == STEMS) {
+            return IndexDigest.ofWords(digest, content, CONTENT_OFFSET, CONTENT_OFFSET + layout.pageBytes());
+        }
+        long after = digest;
+        var saved = new RangePool();
+        var memory = new UnsafeBuffer(content);
+        for (int i = 0, at = CONTENT_OFFSET; i < layout.poolsPerPage(); i++, at += saved.usedBytes()) {
+            after = saved.wrap(memory, at).digestAfter(after);
+        }
+        return after;
     }
 
     /** Another layout takes the whole log to build, so the stored one stays unless memory has doubled or halved. */
@@ -190,10 +243,10 @@ final class RangesFile {
         }
     }
 
-    /** Damage may stop it halfway. That does no harm, since each pool that it has overwritten covers more than before. */
+    /** Damage may stop it halfway. Each pool that it has overwritten then covers more than before, if the peer was right. */
     private final class Adopt implements Job {
         private final IndexWish wish;
-        private long end = savedEnd;
+        private boolean isTaken;
 
         Adopt(IndexWish wish) {
             this.wish = wish;
@@ -207,23 +260,53 @@ final class RangesFile {
                         && layoutIn(header).equals(ranges.layout)
                         && wish.isMetBy(0, endIn(header))
                         && endIn(header) > ranges.added()
-                        && readRecords(storage, file, header, (content, number) -> restore(ranges, content, number))) {
-                    end = endIn(header);
-                    ranges.skipTo(end);
-                    storage.disk.rename(IndexExchange.DRAFT, NAME);
-                    storage.disk.syncFolder();
+                        && endIn(header) <= ranges.proofOffset()) {
+                    isTaken = readRecords(storage, file, header, (content, number) -> restore(ranges, content, number));
+                    if (isTaken) {
+                        ranges.skipTo(endIn(header));
+                    } else if (ranges.isInDoubt()) {
+                        ranges.clear();
+                    }
                 }
+            }
+            storage.disk.delete(IndexExchange.DRAFT);
+            return true;
+        }
+
+        @Override
+        public void end(boolean complete) {
+            if (!isTaken) {
+                ranges.endDoubt();
+            } else if (!ranges.isInDoubt()) {
+                storage.loop.log(TAKEN);
+            }
+            draft = null;
+        }
+    }
+
+    /** Compares a peer's ranges with the other peer's, once the log has brought them to the same offset. */
+    private final class Prove implements Job {
+        private final DigestAt opinion;
+        private boolean agrees;
+
+        Prove(DigestAt opinion) {
+            this.opinion = opinion;
+        }
+
+        @Override
+        public boolean step() {
+            agrees = opinion.equals(new DigestAt(ranges.added(), ranges.digest()));
+            if (!agrees) {
+                ranges.clear();
             }
             return true;
         }
 
         @Override
         public void end(boolean complete) {
-            if (end > savedEnd) {
-                storage.loop.log("history: took a peer's ranges");
-            }
-            savedEnd = end;
-            draft = null;
+            storage.loop.log(agrees ? TAKEN : IndexExchange.PEERS_DIFFER);
+            peersDiffer = !agrees;
+            ranges.endDoubt();
         }
     }
 

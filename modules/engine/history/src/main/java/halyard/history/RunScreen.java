@@ -19,7 +19,7 @@ final class RunScreen {
         this.filter = filter;
         this.ranges = reader;
         stems = ranges.stems;
-        rangesEnd = ranges.end();
+        rangesEnd = ranges.trustedEnd();
     }
 
     boolean isAboveItsStem(ClientId id) {

@@ -70,6 +70,17 @@ final class Doctor {
         });
     }
 
+    /** Changes a stem's mark in the stored ranges, under a good checksum. A second call undoes it. */
+    static void ranges(FakeDisk disk) {
+        change(disk.folder("history"), "ranges", bytes -> {
+            int from = FILE_HEADER + Integer.BYTES;
+            int end = FILE_HEADER + bytes.getInt(from);
+            int place = bytes.getInt(FILE_HEADER) ^ checksum(bytes, from, end);
+            bytes.put(end - 1, (byte) ~bytes.get(end - 1));
+            bytes.putInt(FILE_HEADER, place ^ checksum(bytes, from, end));
+        });
+    }
+
     /** Changes the time of the first block in the history's last file. */
     static void firstBlock(FakeDisk disk) {
         change(disk.folder("history"), lastEventsFile(disk), bytes -> changeTime(bytes, FILE_HEADER));

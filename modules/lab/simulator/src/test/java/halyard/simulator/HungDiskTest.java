@@ -21,7 +21,8 @@ final class HungDiskTest extends Scenario {
         world.runFor(6 * SECOND);
 
         SimulatedClient resumed = venue.newClient(Site.NORTH, 9, Cursors.NONE);
-        resumed.subscribe(new Subscription(List.of(), false, new Cursors(venue.venue.id(), List.of(new Cursors.Shard(0, 0, 0)))));
+        resumed.subscribe(
+                new Subscription(List.of(), false, new Cursors(venue.venue.id(), List.of(new Cursors.Shard(0, 0, 0)))));
 
         runUntil("the replay", 2 * SECOND, () -> resumed.streamPosition(0) >= position);
         resumed.leave();

@@ -5,7 +5,6 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
@@ -39,12 +38,29 @@ final class IndexCopyTest extends Scenario {
     }
 
     @Test
-    @KnownBug("wrong-index-slice-spreads")
     void norIsItWhileTheThirdReplicaIsAway() {
-        venue.acceptLoss(); // The resubmissions would make second orders.
         west.kill();
         letNorthFetchWhileSouthsSliceIsWrong();
         assertThat(timesLogged("took a peer's ids-")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norAreWrongRanges(boolean thirdIsAway) {
+        if (thirdIsAway) {
+            west.kill();
+        }
+        Doctor.ranges(south.disk);
+
+        restartNorthWithout("ranges");
+        north.loop().setWorkerLatency("pages", 200 * MS, 200 * MS);
+        world.runFor(10 * SECOND);
+
+        assertThat(timesLogged("took a peer's ranges")).isZero();
+        assertThat(timesLogged("ID indexes differ")).isEqualTo(thirdIsAway ? 0 : 1);
+        Doctor.ranges(south.disk);
+        venue.healEverything();
+        runUntil("North's lead", 60 * SECOND, () -> north.isIn(Phase.PRIMARY));
     }
 
     private void letNorthFetchWhileSouthsSliceIsWrong() {

@@ -8,12 +8,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches the primary's seed once after each start, and then whatever the ID index wishes for, one file at a time. */
 final class IndexCopies {
+    /** The other peer may be away for days, so copies that come to nothing get only a small part of the link. */
+    private static final int REST_AFTER_WASTED_COPY = 8;
+
     private final MatcherParts parts;
     private final IndexExchange exchange;
     private @Nullable IndexCopy call;
     private boolean hasComparedSeed;
     private boolean peersDiffer;
     private long notBeforeNs;
+    private long calledNs;
     private int failures;
 
     IndexCopies(MatcherParts parts) {
@@ -28,6 +32,7 @@ final class IndexCopies {
                 && parts.sequencer().standing().hasCaughtUp()
                 && !parts.sequencer().isDiverged()) {
             notBeforeNs = nowNs + parts.timeouts().takeoverNs();
+            calledNs = nowNs;
             call = nextCall();
         }
         if (call == null) {
@@ -61,10 +66,11 @@ final class IndexCopies {
             notBeforeNs = nowNs;
         } else if (ended.isContradicted()) {
             peersDiffer = true;
-            parts.loop().log("its peers' ID indexes differ, so one is wrong. It makes its own from the log");
+            parts.loop().log(IndexExchange.PEERS_DIFFER);
         } else {
             failures++;
-            notBeforeNs = nowNs + parts.timeouts().deadLinkNs();
+            long wastedNs = ended.lacksSecondOpinion() ? nowNs - calledNs : 0;
+            notBeforeNs = nowNs + parts.timeouts().deadLinkNs() + REST_AFTER_WASTED_COPY * wastedNs;
         }
     }
 }

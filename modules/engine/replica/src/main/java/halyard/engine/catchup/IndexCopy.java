@@ -9,7 +9,7 @@ import halyard.shardprotocol.sbe.FilePartDecoder;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Fetches one file of the ID index from a peer. A slice or table is refused if the other peer's index differs. */
+/** Fetches one file of the ID index from a peer. It is used only if the other peer's index bears it out. */
 final class IndexCopy extends IndexCall {
     final IndexWish wish;
 
@@ -40,6 +40,10 @@ final class IndexCopy extends IndexCall {
         return secondOpinion != null && secondOpinion.differs();
     }
 
+    boolean lacksSecondOpinion() {
+        return secondOpinion != null && secondOpinion.answer() == null;
+    }
+
     @Override
     boolean isOver() {
         if (super.isOver() && secondOpinion != null) {
@@ -62,7 +66,7 @@ final class IndexCopy extends IndexCall {
 
     private void judge(long nowNs) {
         if (!hasReadDraft
-                && wish.isForLevels()
+                && !wish.equals(IndexWish.SEED)
                 && parts.matcher().state().featureLevel() >= FeatureLevel.INDEX_DIGESTS) {
             hasReadDraft = true;
             isReadingDraft = true;
@@ -73,11 +77,11 @@ final class IndexCopy extends IndexCall {
             });
         } else if (secondOpinion != null && !secondOpinion.isOver()) {
             secondOpinion.work(nowNs);
-        } else if (isContradicted()) {
+        } else if (isContradicted() || lacksSecondOpinion()) {
             end();
         } else if (!isReadingDraft) {
             hasFetched = true;
-            exchange.take(wish);
+            exchange.take(wish, secondOpinion == null ? null : secondOpinion.answer());
             end();
         }
     }

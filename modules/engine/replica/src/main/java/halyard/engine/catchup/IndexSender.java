@@ -2,6 +2,7 @@ package halyard.engine.catchup;
 
 import halyard.engine.Replies;
 import halyard.engine.matcher.MatcherParts;
+import halyard.history.DigestAt;
 import halyard.history.IndexExchange;
 import halyard.history.IndexWish;
 import halyard.orders.ByteReader;
@@ -45,9 +46,10 @@ public final class IndexSender {
         file.sendUpTo(request.upTo());
     }
 
-    private void sendDigest(long digest) {
-        byte[] bytes = new byte[Long.BYTES];
-        new UnsafeBuffer(bytes).putLong(0, digest);
+    private void sendDigest(DigestAt found) {
+        byte[] bytes = new byte[IndexOpinion.LENGTH];
+        new UnsafeBuffer(bytes).putLong(0, found.digest());
+        new UnsafeBuffer(bytes).putLong(Long.BYTES, found.offset());
         replies.filePart(bytes.length, bytes, bytes.length);
     }
 
