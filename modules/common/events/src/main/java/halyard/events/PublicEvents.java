@@ -3,6 +3,7 @@ package halyard.events;
 import halyard.orders.BookChange;
 import halyard.orders.FeedNotice;
 import halyard.orders.Fill;
+import halyard.orders.KeptPrice;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.OpenOrder;
@@ -55,7 +56,7 @@ public final class PublicEvents {
         }
     }
 
-    /** Null unless the event is a bust or a public notice. */
+    /** Null unless the event is a bust, a correction of the last price or a public notice. */
     public static @Nullable FeedNotice noticeOf(EventReader event) {
         if (event.kind == EventKind.BUST) {
             MarketControl.Bust bust = event.bust();
@@ -65,6 +66,11 @@ public final class PublicEvents {
                     bust.instrument(),
                     event.result.sequence,
                     new FeedNotice.Bust(trade, bust.price(), bust.quantity()));
+        }
+        if (event.kind == EventKind.CONTROL
+                && event.control instanceof MarketControl.CorrectPrice price
+                && price.kept() == KeptPrice.LAST) {
+            return notice(event, price.instrument(), 0, new FeedNotice.CorrectedLastPrice(price.right()));
         }
         if (event.kind != EventKind.CONTROL || !(event.control instanceof Notice told)) {
             return null;

@@ -18,6 +18,13 @@ public record FeedNotice(long position, int epoch, long timeMicros, int instrume
     /** An operator has undone a trade. */
     public record Bust(TradeId trade, long price, long quantity) implements News {}
 
+    /** The last price that busts have left, or 0. It is for the nodes' tickers: it has no sequence number, and no client gets it. */
+    public record CorrectedLastPrice(long price) implements News {}
+
+    public boolean isForClients() {
+        return !(news instanceof CorrectedLastPrice);
+    }
+
     /** The instrument is halted for good. */
     public record Delisting() implements News {}
 }

@@ -7,6 +7,12 @@ import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
 import halyard.orders.CallKind;
 import halyard.orders.MarketControl;
+import halyard.gateway.core.trades.InstrumentTrades;
+import halyard.orders.ClientId;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
+import halyard.orders.Site;
+import java.util.stream.IntStream;
 import halyard.orders.TradingState;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -27,6 +33,31 @@ class BustedAuctionTest extends VenueTest {
 
         assertHas(tickerAfterBust(5, 5), "{'opening_price':'90','last_price':'10'}");
         assertHas(tickerAfterBust(5, 7), "{'opening_price':'90','last_price':'90'}");
+    }
+
+    @Test
+    void theLastPriceGoesBackPastAllTheTradesThatANodeKeeps() {
+        int fills = InstrumentTrades.TRADES_KEPT;
+        cross(7, "earlier", "90");
+        for (int i = 0; i < fills; i++) {
+            north.place(101, "I7", "b" + i, "buy", "1", "100");
+        }
+        north.place(102, "I7", "sweep", "sell", Integer.toString(fills), "100");
+        var operator = new VenueOperator(venue.venue());
+        Caller late = new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-1"); // It trims the past as it reads it.
+        late.get("/v1/ticker?instrument=I7").ok();
+
+        long sweep = fills + 3;
+        operator.journal(IntStream.range(1, fills)
+                .mapToObj(i -> new MarketControl.Bust(7, sweep, i, 1, 1, 100, 1, Side.SELL, party(101, "b" + i, i + 3), party(102, "sweep", sweep)))
+                .toList());
+        new MarketDesk(operator).bust(7, sweep, 0);
+
+        assertHas(late.get("/v1/ticker?instrument=I7").ok(), "{'last_price':'90'}");
+    }
+
+    private static MarketControl.Party party(int account, String id, long orderId) {
+        return new MarketControl.Party(account, SessionKey.of(1, 1), ClientId.of(id), orderId);
     }
 
     private void open(int instrument) {

@@ -14,6 +14,7 @@ final class RelayedNotices {
     private static final int OFFICIAL_PRICE = 1;
     private static final int BUST = 2;
     private static final int DELISTING = 3;
+    private static final int CORRECTED_LAST_PRICE = 4;
 
     private RelayedNotices() {}
 
@@ -55,6 +56,7 @@ final class RelayedNotices {
                                 new TradeId(instrument, in.readVarLong(), in.readVarInt()),
                                 in.readVarLong(),
                                 in.readVarLong());
+                    case CORRECTED_LAST_PRICE -> new FeedNotice.CorrectedLastPrice(in.readVarLong());
                     case DELISTING -> new FeedNotice.Delisting();
                     default -> throw new MalformedDataException("a notice is of an unknown kind");
                 });
@@ -66,6 +68,9 @@ final class RelayedNotices {
         }
         if (news instanceof FeedNotice.OfficialPrice official) {
             return LongStream.of(OFFICIAL_PRICE, official.kind().ordinal(), official.price(), official.volume());
+        }
+        if (news instanceof FeedNotice.CorrectedLastPrice last) {
+            return LongStream.of(CORRECTED_LAST_PRICE, last.price());
         }
         return news instanceof FeedNotice.Bust bust
                 ? LongStream.of(BUST, bust.trade().sequence(), bust.trade().fillIndex(), bust.price(), bust.quantity())

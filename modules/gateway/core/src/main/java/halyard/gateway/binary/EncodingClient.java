@@ -155,7 +155,7 @@ abstract class EncodingClient implements Client {
 
     @Override
     public void onFeedNotice(FeedNotice notice) {
-        if (version.knowsShards()) {
+        if (version.knowsShards() && notice.isForClients()) {
             server.feed.notice(link, notice);
         }
     }

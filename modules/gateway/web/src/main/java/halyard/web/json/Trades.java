@@ -30,9 +30,8 @@ public final class Trades {
 
     public static JsonOut ticker(JsonOut out, Instrument instrument, TradeSummary summary, long sinceMicros) {
         Candle day = summary.day();
-        List<TapeEntry> last = summary.latestTrades(1);
         out.wide("since_micros", sinceMicros)
-                .text("last_price", Notices.price(instrument, last.isEmpty() ? 0 : last.get(0).price));
+                .text("last_price", Notices.price(instrument, summary.lastPrice()));
         for (CallKind kind : CallKind.values()) {
             out.text(
                     Names.of(kind) + "_price",

@@ -306,7 +306,7 @@ final class SocketSession implements Client {
 
     @Override
     public void onFeedNotice(FeedNotice notice) {
-        Instrument instrument = requests.askedForStatus() ? listed(notice.instrument()) : null;
+        Instrument instrument = requests.askedForStatus() && notice.isForClients() ? listed(notice.instrument()) : null;
         if (instrument != null) {
             connection.send(Notices.of(notice, instrument, shardOf(instrument)));
         }

@@ -27,6 +27,7 @@ public final class InstrumentTrades {
     private List<Candle> earlierMinutes = List.of();
     private @Nullable Candle minute;
     private @Nullable Candle day;
+    private long bookPrice;
     private Map<CallKind, Long> officialPrices = Map.of();
     private volatile TradeSummary summary = TradeSummary.empty();
 
@@ -47,12 +48,14 @@ public final class InstrumentTrades {
         earlierMinutes = earlier.earlierMinutes();
         minute = earlier.minute();
         day = earlier.day();
+        bookPrice = earlier.bookPrice();
         officialPrices = earlier.officialPrices();
         summary = earlier;
     }
 
     void addTrade(TapeEntry trade, int maxMinutes) {
         link(trade);
+        bookPrice = trade.price;
         Candle own = Candle.of(trade);
         List<Candle> minutes = Candle.join(minute == null ? List.of(own) : List.of(minute, own), Candle.MINUTE_MICROS);
         minute = minutes.get(minutes.size() - 1);
@@ -95,6 +98,10 @@ public final class InstrumentTrades {
         }
     }
 
+    void correctLastPrice(long price) {
+        bookPrice = price;
+    }
+
     void setOfficialPrice(CallKind kind, long price) {
         var prices = new HashMap<>(officialPrices);
         prices.compute(kind, (unused, last) -> price == 0 ? null : price);
@@ -103,7 +110,7 @@ public final class InstrumentTrades {
 
     void publish(long position) {
         summary = new TradeSummary(
-                position, tape.peekLast(), earlierMinutes, minute, day, officialPrices, new Renderings());
+                position, tape.peekLast(), earlierMinutes, minute, day, bookPrice, officialPrices, new Renderings());
     }
 
     /** Counts a round, and lets go of the whole sequence numbers that are no longer fresh. */

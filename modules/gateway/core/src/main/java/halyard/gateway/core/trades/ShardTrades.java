@@ -128,6 +128,10 @@ public final class ShardTrades {
         if (notice.news() instanceof FeedNotice.OfficialPrice official) {
             trades.setOfficialPrice(official.kind(), official.price());
             trades.publish(seen);
+        } else if (notice.news() instanceof FeedNotice.CorrectedLastPrice last
+                && seen > trades.summary().position()) {
+            trades.correctLastPrice(last.price());
+            trades.publish(seen);
         } else if (notice.news() instanceof FeedNotice.Bust bust
                 && notice.sequence() > trades.summary().sequence()) {
             trades.addBust(new TapeEntry(

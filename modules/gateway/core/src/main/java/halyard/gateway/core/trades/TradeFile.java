@@ -51,6 +51,9 @@ public record TradeFile(Path path, long venueId) {
                 }
                 shards.add(new ShardTrades.Saved(cursor, origin, summaries));
             }
+            if (in.available() > Long.BYTES) {
+                readBookPrices(in, shards);
+            }
             return shards;
         }
     }
@@ -67,6 +70,7 @@ public record TradeFile(Path path, long venueId) {
             for (ShardTrades.Saved shard : shards) {
                 writeShard(out, shard);
             }
+            writeBookPrices(out, shards);
             out.flush();
             out.writeLong(checksum.getValue());
             out.flush();
@@ -99,6 +103,25 @@ public record TradeFile(Path path, long venueId) {
         for (var entry : shard.summaries().entrySet()) {
             out.writeInt(entry.getKey());
             writeSummary(out, entry.getValue());
+        }
+    }
+
+    /** They come last, where release 0.3.0 has only the checksum and reads no further. */
+    private static void writeBookPrices(DataOutputStream out, List<ShardTrades.Saved> shards) throws IOException {
+        for (ShardTrades.Saved shard : shards) {
+            for (var entry : shard.summaries().entrySet()) {
+                writeLongs(out, entry.getKey(), entry.getValue().bookPrice());
+            }
+        }
+    }
+
+    private static void readBookPrices(DataInputStream in, List<ShardTrades.Saved> shards) throws IOException {
+        for (ShardTrades.Saved shard : shards) {
+            for (int left = shard.summaries().size(); left > 0; left--) {
+                int instrument = (int) in.readLong();
+                long price = in.readLong();
+                shard.summaries().computeIfPresent(instrument, (id, summary) -> summary.withBookPrice(price));
+            }
         }
     }
 
@@ -180,7 +203,7 @@ public record TradeFile(Path path, long venueId) {
             officialPrices.put(kind, in.readLong());
         }
         officialPrices.values().removeIf(price -> price == 0);
-        return new TradeSummary(0, newest, List.copyOf(candles), minute, day, officialPrices, new Renderings());
+        return new TradeSummary(0, newest, List.copyOf(candles), minute, day, 0, officialPrices, new Renderings());
     }
 
     private static @Nullable Side sideOf(long code) {

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param earlierMinutes those with trades, oldest first
  * @param minute that of the last trade
  * @param day likewise, from midnight UTC
+ * @param bookPrice the last trade's, or what the desk has since put in its place, or 0
  */
 public record TradeSummary(
         long position,
@@ -26,6 +27,7 @@ public record TradeSummary(
         List<Candle> earlierMinutes,
         @Nullable Candle minute,
         @Nullable Candle day,
+        long bookPrice,
         Map<CallKind, Long> officialPrices,
         Renderings renderings) {
 
@@ -43,7 +45,11 @@ public record TradeSummary(
     }
 
     static TradeSummary empty() {
-        return new TradeSummary(0, null, List.of(), null, null, Map.of(), new Renderings());
+        return new TradeSummary(0, null, List.of(), null, null, 0, Map.of(), new Renderings());
+    }
+
+    TradeSummary withBookPrice(long price) {
+        return new TradeSummary(position, newest, earlierMinutes, minute, day, price, officialPrices, new Renderings());
     }
 
     /** Of the last trade or bust, or 0. */
@@ -85,6 +91,15 @@ public record TradeSummary(
             }
         }
         return trades;
+    }
+
+    /** That of the latest trade that stands, even if it is no longer held, or 0. */
+    public long lastPrice() {
+        List<TapeEntry> last = latestTrades(1);
+        if (!last.isEmpty()) {
+            return last.get(0).price;
+        }
+        return newest == null || newestFirst().anyMatch(entry -> entry.olderSequence == 0) ? 0 : bookPrice;
     }
 
     /** It still holds every trade after this position, if it was given every one after {@code origin}. */

@@ -190,6 +190,7 @@ class ShardTradesTest {
         trades = new ShardTrades(hub, loop, 0);
         trades.restore(file.read().get(0));
         assertThat(trades.begin(9_000_000, 0)).isEqualTo(new Cursor(0, 2, 0));
+        assertThat(summary().bookPrice()).isEqualTo(12);
         trade(3, MINUTE, true, 11);
         assertThat(summary().minutes())
                 .containsExactly(
