@@ -8,6 +8,6 @@
 
 **Fix.** [One machine's clock no longer reaches the stamps](fast-clock-expires-orders.md). In case two sites are wrong together, a stamp over 5 s before the last candle begins a new one, and its day takes up that day's earlier minutes.
 
-**Cost.** After such an error, candles are in the order of their trades, and not of their times.
+**Cost.** After such an error, [a minute could have two candles](minute-has-two-candles.md).
 
 **Test.** `ShardTradesTest.aTradeUnderAFastClockSwallowsNoLaterCandle`.

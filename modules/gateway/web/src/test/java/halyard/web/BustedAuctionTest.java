@@ -5,16 +5,16 @@ import static halyard.web.Caller.assertHas;
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
 import halyard.admin.VenueOperator;
-import halyard.orders.CallKind;
-import halyard.orders.MarketControl;
 import halyard.gateway.core.trades.InstrumentTrades;
+import halyard.orders.CallKind;
 import halyard.orders.ClientId;
+import halyard.orders.MarketControl;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.orders.Site;
-import java.util.stream.IntStream;
 import halyard.orders.TradingState;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BustedAuctionTest extends VenueTest {
@@ -49,7 +49,8 @@ class BustedAuctionTest extends VenueTest {
 
         long sweep = fills + 3;
         operator.journal(IntStream.range(1, fills)
-                .mapToObj(i -> new MarketControl.Bust(7, sweep, i, 1, 1, 100, 1, Side.SELL, party(101, "b" + i, i + 3), party(102, "sweep", sweep)))
+                .mapToObj(i -> new MarketControl.Bust(
+                        7, sweep, i, 1, 1, 100, 1, Side.SELL, party(101, "b" + i, i + 3), party(102, "sweep", sweep)))
                 .toList());
         new MarketDesk(operator).bust(7, sweep, 0);
 

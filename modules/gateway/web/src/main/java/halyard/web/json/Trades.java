@@ -30,8 +30,7 @@ public final class Trades {
 
     public static JsonOut ticker(JsonOut out, Instrument instrument, TradeSummary summary, long sinceMicros) {
         Candle day = summary.day();
-        out.wide("since_micros", sinceMicros)
-                .text("last_price", Notices.price(instrument, summary.lastPrice()));
+        out.wide("since_micros", sinceMicros).text("last_price", Notices.price(instrument, summary.lastPrice()));
         for (CallKind kind : CallKind.values()) {
             out.text(
                     Names.of(kind) + "_price",

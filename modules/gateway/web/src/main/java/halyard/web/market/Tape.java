@@ -47,7 +47,7 @@ final class Tape extends FeedView {
         return Trades.candles(
                 head("candles", instrument, summary),
                 instrument,
-                Candle.join(summary.minutes(), minutes * Candle.MINUTE_MICROS),
+                summary.candles(minutes * Candle.MINUTE_MICROS),
                 board.sinceMicros(shard, summary),
                 limit);
     }

@@ -145,7 +145,9 @@ final class InstrumentView {
         long first = advance(
                 channel,
                 summary.sequence(),
-                channel == Channel.TICKER ? List.of(summary.sequence(), summary.lastPrice(), summary.officialPrices()) : null);
+                channel == Channel.TICKER
+                        ? List.of(summary.sequence(), summary.lastPrice(), summary.officialPrices())
+                        : null);
         if (first == 0) {
             return null;
         }

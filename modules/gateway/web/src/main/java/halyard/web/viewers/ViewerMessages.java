@@ -56,7 +56,7 @@ final class ViewerMessages {
     /** Those that have changed from the sequence number on, or the latest {@code limit} of them. */
     static byte[] candles(
             Instrument instrument, long firstSequence, TradeSummary summary, long sinceMicros, int limit) {
-        List<Candle> changed = summary.minutes().stream()
+        List<Candle> changed = summary.candles(Candle.MINUTE_MICROS).stream()
                 .filter(candle -> candle.lastSequence() >= firstSequence)
                 .toList();
         return Trades.candles(

@@ -78,7 +78,7 @@ public record Candle(
         return new Candle(micros, firstSequence, lastSequence, open, high, low, close, volume, trades);
     }
 
-    private Candle followedBy(Candle next) {
+    Candle followedBy(Candle next) {
         long sum = volume + next.volume;
         return new Candle(
                 startMicros,

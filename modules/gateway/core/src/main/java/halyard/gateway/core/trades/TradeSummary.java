@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,14 @@ public record TradeSummary(
 
     public List<Candle> minutes() {
         return Stream.concat(earlierMinutes.stream(), Stream.ofNullable(minute)).toList();
+    }
+
+    /** In the order of time, and each start once, though a clock that was set back makes minutes come again. */
+    public List<Candle> candles(long lengthMicros) {
+        var byStart = new TreeMap<Long, Candle>();
+        Candle.join(minutes(), lengthMicros)
+                .forEach(candle -> byStart.merge(candle.startMicros(), candle, Candle::followedBy));
+        return List.copyOf(byStart.values());
     }
 
     /** What came after a sequence number, as far back as that is still held. Only after 0 can it begin inside one. */

@@ -178,6 +178,20 @@ class ShardTradesTest {
     }
 
     @Test
+    void aMinuteThatComesAgainAfterAClockIsSetBackHasOneCandle() {
+        trade(1, MINUTE, true, 10);
+        trade(2, 7 * MINUTE, true, 20);
+        trade(3, MINUTE, true, 12);
+
+        assertThat(summary().candles(MINUTE))
+                .containsExactly(
+                        new Candle(MINUTE, 1, 3, 10, 12, 10, 12, 4, 2),
+                        new Candle(7 * MINUTE, 2, 2, 20, 20, 20, 20, 2, 1));
+        trade(4, 6 * MINUTE, true, 13);
+        assertThat(summary().candles(5 * MINUTE)).map(Candle::trades).containsExactly(2L, 2L);
+    }
+
+    @Test
     void candlesGoOnAfterARestartAndADamagedFileIsRefused(@TempDir Path folder) throws IOException {
         var file = new TradeFile(folder.resolve("node/candles"), 7);
         trade(1, 0, true, 10);
