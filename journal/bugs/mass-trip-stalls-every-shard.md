@@ -8,6 +8,6 @@
 
 **Fix.** `QuotedBooks` says where an account has quotes. From feature level 7, one core of each gateway [carries stored trips](unseen-trip-leaves-quotes.md), 256 at a time, and the primary journals each once.
 
-**Cost.** Each side of a quote takes an entry in a table on the heap, which is updated as it enters and leaves.
+**Cost.** Each side of a quote takes an entry in [a table](quote-index-outside-budget.md), which is updated as it enters and leaves.
 
 **Test.** `MassTripTest`, whose order took 40 s before.

@@ -20,7 +20,7 @@ final class OrderIndex {
     private final OrderTable orders;
     private final long seed;
     private final ClientId name = new ClientId();
-    private final QuotedBooks quotedBooks = new QuotedBooks();
+    private final QuotedBooks quotedBooks;
     // Two buckets to a word. One-word records have consecutive numbers.
     private final Slab buckets;
     private final int firstWord;
@@ -41,6 +41,7 @@ final class OrderIndex {
     OrderIndex(OrderTable orders, long seed, Pages pages) {
         this.orders = orders;
         this.seed = seed;
+        quotedBooks = new QuotedBooks(seed, pages);
         buckets = new Slab(pages);
         firstWord = buckets.allocate(1);
     }

@@ -9,8 +9,18 @@ final class QuotedBooks {
     /** Where a ring starts and ends. No instrument has the ID 0. */
     private static final int HEAD = 0;
 
-    /** From an account and a place to the places before and after it. A head that is alone has no entry. */
-    private final Long2LongHashMap links = new Long2LongHashMap(-1);
+    /** A row's key is an account and a place, and this word has the places before and after it. A head that is alone has no row. */
+    private static final int LINKS = 2;
+
+    private static final int WORDS = 3;
+
+    private final Slab rows;
+    private final RowChains chains;
+
+    QuotedBooks(long seed, Pages pages) {
+        rows = new Slab(pages);
+        chains = new RowChains(rows, seed, pages);
+    }
 
     void add(long quote) {
         int account = Order.account(quote);
@@ -25,9 +35,9 @@ final class QuotedBooks {
         int account = Order.account(quote);
         int place = placeOf(quote);
         join(account, before(account, place), after(account, place));
-        links.remove(pair(account, place));
+        unlink(account, place);
         if (after(account, HEAD) == HEAD) {
-            links.remove(pair(account, HEAD));
+            unlink(account, HEAD);
         }
     }
 
@@ -48,15 +58,37 @@ final class QuotedBooks {
     }
 
     private void link(int account, int place, int before, int after) {
-        links.put(pair(account, place), pair(before, after));
+        int row = find(account, place);
+        if (row == Slab.NONE) {
+            row = rows.allocate(WORDS);
+            rows.set(row, RowChains.KEY, pair(account, place));
+            chains.add(row);
+        }
+        rows.set(row, LINKS, pair(before, after));
+    }
+
+    private void unlink(int account, int place) {
+        int row = find(account, place);
+        chains.remove(row);
+        rows.free(row, WORDS);
+    }
+
+    /** {@link Slab#NONE} reads as a row that links to the head. */
+    private int find(int account, int place) {
+        long key = pair(account, place);
+        int row = chains.first(key);
+        while (row != Slab.NONE && rows.get(row, RowChains.KEY) != key) {
+            row = chains.next(row);
+        }
+        return row;
     }
 
     private int before(int account, int place) {
-        return (int) (links.getOrDefault(pair(account, place), HEAD) >>> Integer.SIZE);
+        return (int) (rows.get(find(account, place), LINKS) >>> Integer.SIZE);
     }
 
     private int after(int account, int place) {
-        return (int) links.getOrDefault(pair(account, place), HEAD);
+        return (int) rows.get(find(account, place), LINKS);
     }
 
     private static int placeOf(long quote) {

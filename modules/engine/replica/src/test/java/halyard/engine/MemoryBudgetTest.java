@@ -135,6 +135,21 @@ class MemoryBudgetTest {
                 .isEqualTo(7);
     }
 
+    @Test
+    void quotesTakeNextToNoHeap() {
+        long before = heapBytes();
+        var books = new Books(1);
+        for (int account = 1; account <= 300_000; account++) {
+            Action quote = TestShard.order(account, "quote", Side.BUY, 1, 1);
+            quote.setQuote(90, 1, 100, 1);
+            books.apply(quote, new Result(), fill -> {});
+        }
+        KEPT.add(books);
+
+        assertThat(books.openOrderCount()).isEqualTo(600_000);
+        assertThat(heapBytes() - before).isLessThan(8 * MB);
+    }
+
     private static long heapBytes() {
         ManagementFactory.getMemoryMXBean().gc();
         return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
