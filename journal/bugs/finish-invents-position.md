@@ -6,10 +6,10 @@
 
 **Cause.** [The fix that counts every firm](first-limit-ignores-position.md) began its count at the raise, and a first limit took that half of the day for the whole.
 
-**Fix.** A shard that has had an order begins the count at its next end of day. Until then a firm is counted from its first limit, as in 0.3.0. A new shard counts at once.
+**Fix.** A shard that has had an order begins the count once `--finish` has [rebuilt the day](first-limit-ignores-position.md), or the day ends. Until then a firm is counted from its first limit, as in 0.3.0. A new shard counts at once.
 
-**Not built.** Refusing first limits until the day ends would leave firms without limits that 0.3.0 gave them. Rebuilding the day from the history has not been tried.
+**Not built.** Refusing first limits until the day ends would leave firms without limits that 0.3.0 gave them.
 
-**Cost.** An upgraded venue gets that earlier fix only from its next `end-of-day`.
+**Cost.** None.
 
 **Test.** `RaisedPositionsTest`, with checkpoints between its steps.

@@ -106,6 +106,41 @@ class ReleasedVenueTest {
         assertThat(run("auction show I0001").succeeds())
                 .containsPattern("continuous +none +" + prices.get(prices.size() - 1));
         assertThat(run("auction show I0007").succeeds()).containsPattern("continuous +none +none");
+        assertThat(JournalCommandTest.journal("controls", "--dir", folder).succeeds())
+                .as("a price that a run which died would leave")
+                .contains("price_corrected,I0001")
+                .doesNotContain("price_corrected,I0007");
+    }
+
+    @Test
+    void finishingAnUpgradeCountsTheDaysPositions() throws IOException, InterruptedException {
+        unzip(Path.of("src/test/releases/0.3.0.zip"), folder);
+        moveToFreePorts();
+        run("up").succeeds();
+        run("instrument list NEW --tick 1 --lot 1").succeeds();
+        try (HalyardClient client =
+                new StoredVenue(folder, Site.NORTH).builder(1).connect()) {
+            trade(client, 1000);
+            run("end-of-day").succeeds();
+            trade(client, 100);
+            trade(client, 20);
+            run("desk bust NEW --sequence 6 --fill 1").succeeds();
+            run("upgrade --finish").succeeds();
+            trade(client, 3);
+            run("upgrade --finish").succeeds();
+        }
+
+        run("risk limit firm-1 --long 50 --short 50").succeeds();
+
+        assertThat(run("risk show 1 NEW").succeeds()).containsPattern("use +103 +-103");
+        assertThat(run("risk show 2 NEW").succeeds()).containsPattern("use +-103 +103");
+    }
+
+    private static void trade(HalyardClient client, long quantity) {
+        client.submit(Request.limit(2, "NEW", "sell-" + quantity, Side.SELL, quantity, 1))
+                .join();
+        client.submit(Request.limit(1, "NEW", "buy-" + quantity, Side.BUY, quantity, 1))
+                .join();
     }
 
     private List<String> column(String name, String symbol) {

@@ -256,6 +256,33 @@ public sealed interface MarketControl extends Control {
         }
     }
 
+    /**
+     * Gives the books the day's trades from before {@link FeatureLevel#COUNTED_POSITIONS}. They count aside from the first step, and take
+     * that count for the positions at the last. Each step is declined once the day is known, or a later recount has begun.
+     */
+    sealed interface Recount extends MarketControl {
+        /** Above 0, and the same in each step. */
+        long id();
+    }
+
+    /** The day began at this position. */
+    record BeginRecount(long id, long dayStart) implements Recount {
+        public BeginRecount {
+            require(id > 0 && dayStart >= 0, "there is no such recount");
+        }
+    }
+
+    /** A part of what an account bought less sold before the recount began. */
+    record AddToRecount(long id, int firm, int account, int instrument, long bought) implements Recount {
+        public AddToRecount {
+            requireFirm(firm);
+            requireAccount(account);
+            requireInstrument(instrument);
+        }
+    }
+
+    record EndRecount(long id) implements Recount {}
+
     /** The shard's clock was set forward, so timers keep what they had left. It needs {@link FeatureLevel#SHIFTED_TIMERS}. */
     record ClockStep(long micros) implements ByPrimary {
         public ClockStep {

@@ -28,6 +28,9 @@ final class MarketControlCodec {
     private static final int UNCROSS_FOR_VENUE = 24;
     private static final int CORRECT_PRICE = 25;
     private static final int CLOCK_STEP = 26;
+    private static final int BEGIN_RECOUNT = 40;
+    private static final int ADD_TO_RECOUNT = 41;
+    private static final int END_RECOUNT = 42;
     private static final int FINISH_COMMAND = 27;
 
     private MarketControlCodec() {}
@@ -37,6 +40,13 @@ final class MarketControlCodec {
             ControlCodec.write(out, TICK, tick.instrument());
         } else if (control instanceof MarketControl.ClockStep step) {
             ControlCodec.write(out, CLOCK_STEP, step.micros());
+        } else if (control instanceof MarketControl.BeginRecount begin) {
+            ControlCodec.write(out, BEGIN_RECOUNT, begin.id(), begin.dayStart());
+        } else if (control instanceof MarketControl.AddToRecount part) {
+            ControlCodec.write(out, ADD_TO_RECOUNT, part.id(), part.firm(), part.account(), part.instrument());
+            out.writeWord(part.bought(), Long.BYTES);
+        } else if (control instanceof MarketControl.EndRecount end) {
+            ControlCodec.write(out, END_RECOUNT, end.id());
         } else if (control instanceof MarketControl.DrawEnd draw) {
             ControlCodec.write(out, DRAW_END, draw.instrument(), draw.draw(), draw.extraMicros());
         } else if (control instanceof MarketControl.AnnounceState announce) {
@@ -122,6 +132,11 @@ final class MarketControlCodec {
         int kind = in.readByte();
         return switch (kind) {
             case CLOCK_STEP -> new MarketControl.ClockStep(in.readVarLong());
+            case BEGIN_RECOUNT -> new MarketControl.BeginRecount(in.readVarLong(), in.readVarLong());
+            case ADD_TO_RECOUNT ->
+                new MarketControl.AddToRecount(
+                        in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readWord(Long.BYTES));
+            case END_RECOUNT -> new MarketControl.EndRecount(in.readVarLong());
             case TICK -> new MarketControl.Tick(in.readVarInt());
             case DRAW_END -> new MarketControl.DrawEnd(in.readVarInt(), in.readVarLong(), in.readVarLong());
             case ANNOUNCE_STATE -> new MarketControl.AnnounceState(in.readVarInt());

@@ -48,6 +48,8 @@ public sealed interface Notice extends Control {
         /** The shard has all the risk limits or protections that it takes. */
         TOO_MANY,
         /** The same call has already opened or closed the instrument. */
-        REPEATED_CALL
+        REPEATED_CALL,
+        /** The day's positions are known, or another recount has taken this one's place. */
+        NO_RECOUNT
     }
 }

@@ -97,9 +97,7 @@ final class Busts {
             trail.value.subtract(bust.price(), bust.quantity());
             resting.trails().extend(at, trail.latestId, trail.value);
         }
-        if (resting.exposures().counts(party.session(), bust.position())) {
-            resting.exposures().addTrade(party.session(), party.account(), bust.instrument(), side, -bust.quantity());
-        }
+        resting.exposures().undoTrade(bust, party, side);
     }
 
     private @Nullable OpenOrder describe(Bust bust, MarketControl.Party party) {

@@ -3,6 +3,7 @@ package halyard.book;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.FeatureLevel;
+import halyard.orders.MarketControl;
 import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import java.util.BitSet;
@@ -21,6 +22,10 @@ final class CountedFirms {
     // In a checkpoint, these lie among the firms with limits.
     private static final int LAPSED_KEYS = SessionKey.MAX_FIRM + 1;
     private static final int EVERY_FIRM_KEY = 2 * LAPSED_KEYS;
+    private static final int RECOUNT_KEY = EVERY_FIRM_KEY + 1;
+    private static final int RECOUNT_FROM_KEY = EVERY_FIRM_KEY + 2;
+
+    private static final long NO_RECOUNT = 0;
 
     private final Rules rules;
     /** For each firm that has had a limit: trades from this position on count. */
@@ -30,6 +35,8 @@ final class CountedFirms {
     private final BitSet lapsed = new BitSet();
     private final Quota rowsWithoutLimits = new Quota(ROWS_WITHOUT_LIMITS);
     private long everyFirmFrom;
+    private long recount = NO_RECOUNT;
+    private long recountFrom;
 
     CountedFirms(Rules rules) {
         this.rules = rules;
@@ -41,6 +48,39 @@ final class CountedFirms {
 
     void countEveryFirmFrom(long position) {
         everyFirmFrom = Math.max(everyFirmFrom, position);
+    }
+
+    boolean lacksTheDay() {
+        return everyFirmFrom == NEXT_DAY;
+    }
+
+    void beginRecount(MarketControl.BeginRecount begin) {
+        recount = begin.id();
+        recountFrom = begin.dayStart();
+    }
+
+    boolean isRecounting() {
+        return recount != NO_RECOUNT;
+    }
+
+    boolean isRecounting(long id) {
+        return isRecounting() && id == recount;
+    }
+
+    boolean recountsTradeAt(long position) {
+        return isRecounting() && position >= recountFrom;
+    }
+
+    /** Only its rows can have made a firm lapse. */
+    void dropRecount() {
+        recount = NO_RECOUNT;
+        lapsed.clear();
+    }
+
+    void adoptRecount() {
+        recount = NO_RECOUNT;
+        everyFirmFrom = recountFrom;
+        limitedFrom.replaceAll((firm, later) -> recountFrom);
     }
 
     boolean isLimited(int firm) {
@@ -86,6 +126,7 @@ final class CountedFirms {
     }
 
     void endDay(long position) {
+        recount = NO_RECOUNT;
         limitedFrom.replaceAll((firm, earlier) -> position);
         lapsed.clear();
         if (hasLevelToCountEveryFirm()) {
@@ -94,7 +135,8 @@ final class CountedFirms {
     }
 
     long hash() {
-        return limited.stream().mapToLong(Hashing::hash).sum()
+        return recount
+                + limited.stream().mapToLong(Hashing::hash).sum()
                 + lapsed.stream()
                         .mapToLong(firm -> Hashing.hash((long) LAPSED_KEYS + firm))
                         .sum();
@@ -105,6 +147,10 @@ final class CountedFirms {
         lapsed.stream().forEach(firm -> entries.put(LAPSED_KEYS + firm, 0L));
         if (everyFirmFrom != 0) {
             entries.put(EVERY_FIRM_KEY, everyFirmFrom);
+        }
+        if (isRecounting()) {
+            entries.put(RECOUNT_KEY, recount);
+            entries.put(RECOUNT_FROM_KEY, recountFrom);
         }
         out.writeVarLong(entries.size());
         entries.forEach((key, position) -> {
@@ -120,6 +166,10 @@ final class CountedFirms {
             int firm = key & SessionKey.MAX_FIRM;
             if (key == EVERY_FIRM_KEY) {
                 everyFirmFrom = position;
+            } else if (key == RECOUNT_KEY) {
+                recount = position;
+            } else if (key == RECOUNT_FROM_KEY) {
+                recountFrom = position;
             } else if (key != firm) {
                 lapsed.set(firm);
             } else {

@@ -49,6 +49,10 @@ final class Desk {
             resting.markets().all().forEach(market -> market.unfinished.finish(finish.fingerprint()));
         } else if (control instanceof MarketControl.ClockStep step) {
             shiftClock(step.micros());
+        } else if (control instanceof MarketControl.Recount step) {
+            if (!resting.exposures().recount(step)) {
+                steps.decline(0, Notice.Reason.NO_RECOUNT);
+            }
         } else if (control instanceof MarketControl.PullQuotes pull) {
             if (consequences.trips.obey(pull)) {
                 consequences.fences.raise(pull.account(), QuoteFence.ON_ANOTHER_SHARD);

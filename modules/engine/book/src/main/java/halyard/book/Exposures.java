@@ -12,7 +12,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 
 /**
  * What each account has open in each instrument, and has bought less sold there today. Open orders are summed only for firms with
@@ -26,6 +26,9 @@ final class Exposures {
 
     /** The account and the instrument. In a free row it is 0. */
     private static final int KEY = RowChains.KEY;
+
+    /** In a key, above every instrument: the row is that of a {@link MarketControl.Recount}, and no limit reads it. */
+    private static final long ASIDE = 1 << 30;
 
     private static final int FIRM_HALF = 1;
 
@@ -82,7 +85,8 @@ final class Exposures {
 
     void onLimit(int firm, long position) {
         if (firms.hasLapsed(firm)) {
-            clearPositions(owner -> owner == firm);
+            dropRecount();
+            clearPositions(at -> Memory.getHalf(at, FIRM_HALF) == firm);
         }
         if (!firms.isLimited(firm)) {
             firms.onFirstLimit(firm, position);
@@ -92,11 +96,6 @@ final class Exposures {
 
     boolean isLimited(int session) {
         return firms.isLimited(SessionKey.firm(session));
-    }
-
-    /** Whether a firm's trade at this position is in its accounts' positions. */
-    boolean counts(int session, long position) {
-        return firms.countedTradeAt(SessionKey.firm(session), position);
     }
 
     void addOpen(long order, long change) {
@@ -112,9 +111,69 @@ final class Exposures {
 
     void addTrade(int session, int account, int instrument, Side side, long quantity) {
         int firm = SessionKey.firm(session);
-        if (firms.countsNow(firm) && (find(session, key(account, instrument)) != NONE || firms.admitsRowOf(firm))) {
-            long bought = side == Side.BUY ? quantity : -quantity;
-            add(session, key(account, instrument), POSITION, bought >> (Long.SIZE - 1), bought);
+        long bought = side == Side.BUY ? quantity : -quantity;
+        if (firms.countsNow(firm)) {
+            addBought(firm, key(account, instrument), bought);
+        }
+        if (firms.isRecounting()) {
+            addBought(firm, key(account, instrument) | ASIDE, bought);
+        }
+    }
+
+    void undoTrade(MarketControl.Bust bust, MarketControl.Party party, Side side) {
+        int firm = SessionKey.firm(party.session());
+        long key = key(party.account(), bust.instrument());
+        long sold = side == Side.BUY ? -bust.quantity() : bust.quantity();
+        if (firms.countedTradeAt(firm, bust.position())) {
+            addBought(firm, key, sold);
+        }
+        if (firms.recountsTradeAt(bust.position())) {
+            addBought(firm, key | ASIDE, sold);
+        }
+    }
+
+    /** Returns false if it declines the step. */
+    boolean recount(MarketControl.Recount step) {
+        if (step instanceof MarketControl.BeginRecount begin && firms.lacksTheDay()) {
+            dropRecount();
+            firms.beginRecount(begin);
+        } else if (!firms.isRecounting(step.id())) {
+            return false;
+        } else if (step instanceof MarketControl.AddToRecount part) {
+            addBought(part.firm(), key(part.account(), part.instrument()) | ASIDE, part.bought());
+        } else {
+            adoptRecount();
+        }
+        return true;
+    }
+
+    private void dropRecount() {
+        if (firms.isRecounting()) {
+            firms.dropRecount();
+            clearPositions(Exposures::isAside);
+        }
+    }
+
+    private void adoptRecount() {
+        firms.adoptRecount();
+        clearPositions(at -> !isAside(at));
+        for (int row = rows.after(NONE, WORDS); row != NONE; row = rows.after(row, WORDS)) {
+            long at = rows.at(row);
+            if (isAside(at)) {
+                int session = sessionOf(at);
+                long key = Memory.get(at, KEY) & ~ASIDE;
+                long high = read(at, POSITION).high;
+                long low = sum.low;
+                clearPosition(at);
+                add(session, key, POSITION, high, low);
+            }
+        }
+    }
+
+    private void addBought(int firm, long key, long bought) {
+        int session = SessionKey.of(firm, 0);
+        if (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm))) {
+            add(session, key, POSITION, bought >> (Long.SIZE - 1), bought);
         }
     }
 
@@ -154,17 +213,21 @@ final class Exposures {
 
     void endDay(long position) {
         firms.endDay(position);
-        clearPositions(firm -> true);
+        clearPositions(at -> true);
     }
 
-    private void clearPositions(IntPredicate ofFirm) {
+    private void clearPositions(LongPredicate takesRowAt) {
         for (int row = rows.after(NONE, WORDS); row != NONE; row = rows.after(row, WORDS)) {
             long at = rows.at(row);
-            if (hasPosition(at) && ofFirm.test(Memory.getHalf(at, FIRM_HALF))) {
-                read(at, POSITION).set(~sum.high, ~sum.low).add(1);
-                add(sessionOf(at), Memory.get(at, KEY), POSITION, sum.high, sum.low);
+            if (hasPosition(at) && takesRowAt.test(at)) {
+                clearPosition(at);
             }
         }
+    }
+
+    private void clearPosition(long at) {
+        read(at, POSITION).set(~sum.high, ~sum.low).add(1);
+        add(sessionOf(at), Memory.get(at, KEY), POSITION, sum.high, sum.low);
     }
 
     /** Covers the firms and the positions. */
@@ -264,6 +327,10 @@ final class Exposures {
 
     private WideSum read(long at, int which) {
         return sum.set(Memory.getHalf(at, HIGH_HALVES + which), Memory.get(at, LOW_WORDS + which));
+    }
+
+    private static boolean isAside(long at) {
+        return (Memory.get(at, KEY) & ASIDE) != 0;
     }
 
     private static boolean hasPosition(long at) {

@@ -2,7 +2,6 @@ package halyard.book;
 
 import java.util.Arrays;
 import org.agrona.collections.IntArrayList;
-import org.agrona.collections.Long2LongHashMap;
 
 /** Where each account has quotes, so that a pull costs only what it takes. An account's sides form a ring in one table. */
 final class QuotedBooks {

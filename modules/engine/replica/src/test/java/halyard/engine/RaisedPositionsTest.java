@@ -9,10 +9,12 @@ import halyard.engine.matcher.MatchedState;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
+import halyard.orders.ClientId;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
+import halyard.orders.MarketControl.BeginRecount;
+import halyard.orders.MarketControl.EndRecount;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
@@ -40,10 +42,41 @@ class RaisedPositionsTest {
     }
 
     @Test
-    @KnownBug("first-limit-ignores-position")
+    void aRecountThatIsGivenUpChangesNothing() {
+        trade(Side.BUY, 100);
+        raise();
+        apply(new BeginRecount(1, 0));
+        trade(Side.SELL, 100);
+
+        assertThat(longUseUnderAFirstLimit()).isZero();
+    }
+
+    @Test
+    void recountsThatOverlapWithTradesBustsAndALimitCountEachTradeOnce() {
+        trade(Side.BUY, 1000);
+        MarketControl ofYesterday = bustOfTheLastBuy(1000);
+        long dayStart = ++state.position;
+        state.books.endDay(dayStart);
+        trade(Side.BUY, 100);
+        trade(Side.BUY, 20);
+        MarketControl ofToday = bustOfTheLastBuy(20);
+        raise();
+        apply(new BeginRecount(1, dayStart), bought(1, 120));
+        trade(Side.BUY, 3);
+        apply(new BeginRecount(2, dayStart), ofToday, new EndRecount(1));
+        assertThat(longUseUnderAFirstLimit()).isZero();
+        trade(Side.BUY, 4);
+        apply(bought(2, 123), new EndRecount(2), ofYesterday);
+        apply(new BeginRecount(3, dayStart), bought(3, 1), new EndRecount(3));
+
+        assertThat(longUseUnderAFirstLimit()).isEqualTo(107);
+    }
+
+    @Test
     void theDayOfTheRaiseIsCountedWhole() {
         trade(Side.BUY, 100);
         raise();
+        apply(new BeginRecount(1, 0), bought(1, 100), new EndRecount(1));
 
         assertThat(longUseUnderAFirstLimit()).isEqualTo(100);
     }
@@ -72,6 +105,24 @@ class RaisedPositionsTest {
     private void raise() {
         state.raiseFeatureLevel(FeatureLevel.COUNTED_POSITIONS);
         reload();
+    }
+
+    private void apply(MarketControl... controls) {
+        for (MarketControl control : controls) {
+            state.books.apply(control, ++state.position, fill -> {});
+            reload();
+        }
+    }
+
+    private static MarketControl bought(long recount, long quantity) {
+        return new MarketControl.AddToRecount(recount, FIRM, FIRM, 1, quantity);
+    }
+
+    private MarketControl bustOfTheLastBuy(long quantity) {
+        long sequence = state.books.sequence(1);
+        var buyer = new MarketControl.Party(FIRM, SessionKey.of(FIRM, 1), ClientId.of("buy"), sequence);
+        var seller = new MarketControl.Party(OTHER, SessionKey.of(OTHER, 1), ClientId.of("sell"), sequence - 1);
+        return new MarketControl.Bust(1, sequence, 0, state.position, 1, 100, quantity, Side.BUY, buyer, seller);
     }
 
     private void reload() {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.agrona.collections.MutableInteger;
 
 /** Puts a shard's prices right from its history, since the books keep no trades. Each method is safe to repeat. */
 record LastPrices(ShardHistory history) {
@@ -26,32 +28,43 @@ record LastPrices(ShardHistory history) {
         List<Integer> listed = history.shard().read().definitions().listings().stream()
                 .map(Setting::subject)
                 .toList();
-        var lacking = new TreeMap<Integer, Long>();
-        history.shard().markets(listed).stream()
+        Set<Integer> lacking = history.shard().markets(listed).stream()
                 .filter(market -> market.lastPrice() == 0 && market.indicative().sequence() > 0)
-                .forEach(market -> lacking.put(market.instrument(), 0L));
-        if (lacking.isEmpty()) {
-            return;
-        }
+                .map(MarketStatus::instrument)
+                .collect(Collectors.toSet());
+        var busted = new HashSet<TradeId>();
+        Map<Integer, Long> traded = lacking.isEmpty() ? Map.of() : earlyPrices(lacking, busted);
+        history.forEach(1, traded.isEmpty() ? 0 : history.end(), event -> {
+            if (event.kind == EventKind.BUST && traded.containsKey(event.bust().instrument())) {
+                busted.add(new TradeId(
+                        event.bust().instrument(),
+                        event.bust().sequence(),
+                        event.bust().index()));
+            }
+        });
+        // Each book gets its final price at once, since a later run would pass over one that has any.
+        Map<Integer, Long> standing = busted.isEmpty() ? traded : earlyPrices(lacking, busted);
+        history.shard()
+                .journal(standing.entrySet().stream()
+                        .map(last -> new CorrectPrice(last.getKey(), KeptPrice.LAST, 0, last.getValue()))
+                        .toList());
+    }
+
+    private Map<Integer, Long> earlyPrices(Set<Integer> instruments, Set<TradeId> busted) {
+        var prices = new TreeMap<Integer, Long>();
+        var fillIndex = new MutableInteger();
         history.find(1, history.end(), event -> {
-            if (event.kind == EventKind.FILL) {
-                lacking.replace(event.action.instrument, event.fill.price);
+            int instrument = event.action.instrument;
+            if (event.kind == EventKind.ACTION) {
+                fillIndex.set(0);
+            } else if (event.kind == EventKind.FILL
+                    && instruments.contains(instrument)
+                    && !busted.contains(new TradeId(instrument, event.result.sequence, fillIndex.getAndIncrement()))) {
+                prices.put(instrument, event.fill.price);
             }
             return event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange first ? first : null;
         });
-        lacking.values().removeIf(price -> price == 0);
-        history.shard()
-                .journal(lacking.entrySet().stream()
-                        .map(last -> new CorrectPrice(last.getKey(), KeptPrice.LAST, 0, last.getValue()))
-                        .toList());
-
-        var withBusts = new HashSet<Integer>();
-        history.forEach(1, lacking.isEmpty() ? 0 : history.end(), event -> {
-            if (event.kind == EventKind.BUST && lacking.containsKey(event.bust().instrument())) {
-                withBusts.add(event.bust().instrument());
-            }
-        });
-        withBusts.forEach(instrument -> correctSince(instrument, Long.MAX_VALUE));
+        return prices;
     }
 
     /** Replaces the prices that only busted trades gave. Later trades leave a static reference or an official price in place. */

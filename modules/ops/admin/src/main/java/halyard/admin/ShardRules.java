@@ -145,7 +145,7 @@ record ShardRules(Venue venue, int shard, Effects effects) {
         return awaitDayEnd(next.day());
     }
 
-    private Setting.DayEnd awaitDayEnd(int day) {
+    Setting.DayEnd awaitDayEnd(int day) {
         Predicate<Setting.DayEnd> over = end -> end.finished() && end.day() >= day;
         Setting.DayEnd end = Wait.poll(SWEEP_LIMIT, () -> read().lastDayEnd(), over);
         if (!over.test(end)) {

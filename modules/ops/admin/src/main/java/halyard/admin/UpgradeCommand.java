@@ -77,14 +77,17 @@ public final class UpgradeCommand extends RulesCommand {
             new ShardRules(venue, shard, operator.effects())
                     .change(rules -> List.of(new LevelRaise(FeatureLevel.CURRENT)));
         }
-        operator.changeShards(
-                operator.shards(), shard -> new LastPrices(new ShardHistory(operator.shard(shard))).restore());
+        operator.changeShards(operator.shards(), shard -> {
+            var history = new ShardHistory(operator.shard(shard));
+            new LastPrices(history).restore();
+            new DayPositions(history).restore();
+        });
         out.println("Every shard has " + level + ".");
     }
 
     @Override
     String adviceInDoubt() {
-        return "'halyard upgrade' tells, and --finish can be given again";
+        return "give --finish again until it succeeds, since it also restores prices and positions";
     }
 
     private static void noteObstacles(String engine, ReplicaLink.Levels levels, Set<String> obstacles) {

@@ -91,8 +91,10 @@ public final class ControlExport {
             operator = signature.operator();
             signedSettings = signature.settings();
             lastOfCommand = null;
-        } else if (control instanceof CommandStep || control instanceof MarketControl.FinishCommand) {
-            takeSignature(); // Neither a step that was sent again nor a command's end changes a market.
+        } else if (control instanceof CommandStep
+                || control instanceof MarketControl.FinishCommand
+                || control instanceof MarketControl.Recount) {
+            takeSignature(); // A step that was sent again, a command's end and a recount change no rule.
         } else if (control instanceof MarketControl market && !(market instanceof MarketControl.ByPrimary)) {
             String who = takeSignature() ? operator : "";
             // One command cancels twice, for the two sides of a quote.

@@ -65,8 +65,7 @@ public final class MatchedState {
     public void raiseFeatureLevel(int level) {
         FeatureLevel.requireKnown(level);
         if (featureLevel < FeatureLevel.COUNTED_POSITIONS && level >= FeatureLevel.COUNTED_POSITIONS) {
-            // Half a day's trades would give a flat account a position, so books in use wait for a day's end to name
-            // the place.
+            // Half a day's trades would give a flat account a position, so books in use wait for a recount.
             // A checkpoint is loaded at position 0, and its books already know the place.
             books.countEveryFirmFrom(position == 0 || sequences().isEmpty() ? position : Long.MAX_VALUE);
         }
