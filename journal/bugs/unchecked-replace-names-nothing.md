@@ -9,6 +9,9 @@
 **Fix.** The port keeps those amendments' chains by their key's digest (`UncheckedAmendments`). A later request with that key is read as if it had given the chain in `earlier_ids`.
 Noting them once the key is known would date them too late, so that an ID which was reused meanwhile could lead to another order.
 
+The first version did just that to a chain's oldest ID, which it dated by the later request. The simulator's text clients then replaced a wrong order, which had taken that ID meanwhile.
+A chain now keeps the time at which it began.
+
 **Cost.** Anyone can send such requests, so only the latest 4,096 are kept, and another key of the firm doesn't find them. After the first, each action at that port takes a shared lock.
 
-**Test.** `ListingTest.aReplaceThatANewGatewayRejectedStillNamesItsOrder`.
+**Test.** `ListingTest.aReplaceThatANewGatewayRejectedStillNamesItsOrder`, and the case after it.

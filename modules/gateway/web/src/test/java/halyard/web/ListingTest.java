@@ -67,6 +67,25 @@ class ListingTest extends VenueTest {
     }
 
     @Test
+    void butNotAnOrderThatHasSinceTakenTheIdWhichItNamed() {
+        north.place(103, "I4", "other", "buy", "5", "1");
+        String ids = "{'account':103,'instrument':'I4','client_id':'%s','ref_id':'%s'";
+        String replace = ids + ",'quantity':5,'price':2}";
+        venue.freeze(Site.values());
+        var fresh = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");
+        try {
+            assertThat(fresh.post("/v1/orders/replace", replace.formatted("b", "lost")).status()).isEqualTo(503);
+        } finally {
+            venue.thaw();
+            venue.awaitPrimaries();
+        }
+        TestVenue.await(() -> fresh.get("/v1/orders?account=103").status() == 200);
+        fresh.post("/v1/orders/replace", replace.formatted("lost", "other")).ok();
+
+        fresh.post("/v1/orders/cancel", ids.formatted("c", "b") + "}").refuses(400, "ambiguous");
+    }
+
+    @Test
     void aGatewayThatIsOutOfTouchDoesNotSayThatNothingIsListed() {
         north.get("/v1/instruments").ok();
         venue.freeze(Site.values());

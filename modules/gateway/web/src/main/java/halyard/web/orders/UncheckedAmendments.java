@@ -2,11 +2,11 @@ package halyard.web.orders;
 
 import halyard.gateway.core.names.SpelledId;
 import halyard.gateway.core.names.ToldChain;
-import halyard.orders.ClientId;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +26,19 @@ public final class UncheckedAmendments {
         }
     }
 
-    private final Map<Name, List<ClientId>> chains = new LinkedHashMap<>();
+    private final Map<Name, ToldChain> chains = new LinkedHashMap<>();
     /** Spares most ports the lock. */
     private volatile boolean hasHadAny;
 
-    synchronized void add(String keyDigest, SpelledId own, SpelledId named) {
+    synchronized void add(String keyDigest, SpelledId own, SpelledId named, long nowNs) {
+        ToldChain earlier = chains.get(new Name(keyDigest, named));
         var chain = new ArrayList<>(List.of(own.id()));
-        chain.addAll(chains.getOrDefault(new Name(keyDigest, named), List.of(named.id())));
+        chain.addAll(earlier == null ? List.of(named.id()) : earlier.ids());
         if (chain.size() > MAX_CHAIN_IDS) {
             chain.remove(chain.size() - 2);
         }
-        chains.put(new Name(keyDigest, own), chain);
+        OptionalLong beganNs = earlier == null ? OptionalLong.of(nowNs) : earlier.beganNs();
+        chains.put(new Name(keyDigest, own), new ToldChain(chain, false, beganNs));
         if (chains.size() > MAX_AMENDMENTS) {
             chains.remove(chains.keySet().iterator().next());
         }
@@ -58,8 +60,7 @@ public final class UncheckedAmendments {
             return null;
         }
         synchronized (this) {
-            List<ClientId> chain = chains.get(new Name(keyDigest, named));
-            return chain == null ? null : new ToldChain(chain, false);
+            return chains.get(new Name(keyDigest, named));
         }
     }
 }

@@ -151,8 +151,8 @@ public final class Notebook {
         RequestNote via = null;
         for (int i = chain.endsInNew() ? last : last - 1; i >= 0; i--) {
             SpelledId own = naming.own.withId(chain.ids().get(i));
-            long position = via == null ? naming.camePosition : 0;
-            long datedNs = via == null ? nowNs(core) : NameList.UNDATED;
+            long position = via == null && chain.beganNs().isEmpty() ? naming.camePosition : 0;
+            long datedNs = via == null ? chain.beganNs().orElse(nowNs(core)) : NameList.UNDATED;
             var note = new RequestNote(own, naming.instrument, naming.serial, position, datedNs, nowNs(core));
             if (i < last) {
                 note.name(chain.ids().get(i + 1), via);
