@@ -61,3 +61,4 @@ One more round trip for such a replace or refusal, and for the shard's reports b
 ## Test
 
 `OrderStateTest.anotherSessionsOrderHasItsTermsComparedAndItsEndLookedUp` and `theRepeatOfAReplaceHasItsFirstAveragePrice`. `anotherSessionsReplaceLeavesTheAveragePriceAndTheClOrdIdRight` and `TrailsTest` cover the trails. `EarlierOrderTest` and `StoredFormatsTest` cover earlier orders.
+`EarlierEventsTest.soHasOneFromBeforeTrails` shows that replayed events still lack the value, and is expected to fail.

@@ -22,7 +22,7 @@ The amendment reached the other order.
 4. An unheard ID gets a stand-in, which later amendments with that ID wait for.
 5. The order is noted for its own client. Only that seed tests it.
 
-**Cost.** That moment is early by a one-way trip. So a request gets Invalid if the ID that it names has two orders, and was sequenced less than a trip before. A client that has waited for that ack would have to outrun the sites' own link.
+**Cost.** That moment is early by a one-way trip. So a request [gets Invalid](id-of-two-orders-at-once.md) if the ID that it names has two orders, and was sequenced less than a trip before. A client that has waited for that ack would have to outrun the sites' own link.
 An estimate, which assumes an even link, still counts for a name that leads to no order, and for a chain that begins with an ID which its gateway has never read, if no name leads to another order. If that ID had failed at another gateway, the client must [tell its chain](../../docs/http.md#chains-that-failed-elsewhere), or it names whatever takes the ID.
 A status query has only what its gateway has seen to go by.
 A deep pipeline whose root has left the sequencer's ring asks the matcher about each replace. Nothing was timed.
@@ -32,8 +32,10 @@ A deep pipeline whose root has left the sequencer's ring asks the matcher about 
 Proof alone refused sound chains in 4 of 100 seeds, where a client had just moved to West. None of those had two orders, so the estimate stays for them, and a copy that met no order is passed over.
 That at first trusted the last name of a list which its gateway had ended early, and so reached a rival (seed 197).
 
-**What remains.** A first name that leads to its chain's root is taken without a look at the others. In one text seed of about 1,000, a middle ID had just gone to a new order, and a rival gave the first name to the root's order.
-The request reached the order that its own connection had chained it to, where the oracle wants Invalid. A few status queries have broken `NO_RIVAL_ORDER` too, and were not traced.
+A first name that led to its chain's root was also taken without a look at the others. In one text seed of about 1,000, a middle ID had just gone to a new order, and a rival gave the first name to the root's order.
+It now counts only if no name behind it had gone to another order first. That costs a pipelined amendment up to seven more looks at the ring, and a question to the matcher if one is not there.
+
+A status query that reached a rival was traced to a new order and its cancel that had both lost their IDs to one other order. Fix 3 covers that. Two more such seeds no longer replay, and were not traced.
 
 **Test.** In `LongChainTest`: `aGatewayWhoseClockIsAheadFollowsNoLaterReuse`, `norDoesAPrimaryWhoseClockIsSetBackWhileTheCancelWaits`, `aCancelThatTakesAnUnheardIdWaitsForTheReplaceThatNamedIt`, `aChainThatGivesOneIdTwiceFollowsNoLaterReuse` and `aReplaceDeepInAPipelineFollowsNoLaterReuse`, with the cases beside them.
-`OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime` and `aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink` have a real primary. The simulator always checks `NO_RIVAL_ORDER`.
+`OrderNamesTest.theGatewaysMonotonicClockDecidesWhetherAUseWasInTime`, `aFirstNameThatLeadsToTheRootIsARivalsIfTheChainHadLedElsewhere` and `aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink` have a real primary. The simulator always checks `NO_RIVAL_ORDER`.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.client.ScriptedGateway.Attempt;
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
@@ -391,6 +392,22 @@ class SubmissionTest {
         scene.run(1);
 
         assertThat(scene.answers).containsExactly("1 own acked", "2 used repeat");
+    }
+
+    @Test
+    @KnownBug("attempt-tags-collide")
+    void soItIsIfThatAttemptHadDrawnTheSameTag() {
+        scene.start().order("used");
+        scene.run(1);
+        Attempt lost = north.last();
+        north.unknown(lost);
+        scene.run(100);
+
+        north.sequencedTag = lost.tag();
+        north.ack(north.last(), 0, true);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 used repeat");
     }
 
     @Test

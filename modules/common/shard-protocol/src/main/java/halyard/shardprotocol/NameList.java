@@ -93,7 +93,7 @@ public final class NameList {
     /** That order had yet to come, so nothing was checked. It is sent from feature level 7. */
     public boolean expectsNoOrder;
 
-    /** The ID that the chain began with, or empty. A first name that leads there needs no look at the others. */
+    /** The ID that the chain began with, or empty. A first name that leads there needs no date. */
     public final ClientId root = new ClientId();
 
     private final List<Name> names = new ArrayList<>();

@@ -16,7 +16,7 @@ public final class NameResolver {
     private final ClientId named = new ClientId();
     private final ClientId naming = new ClientId();
     private final ClientId lateFirstId = new ClientId();
-    private final ClientId rootsFirstId = new ClientId();
+    private final ClientId othersFirstId = new ClientId();
 
     /** The list must have a name. */
     public Resolution resolve(NameList names, IdUses uses, ClientId firstId) {
@@ -67,13 +67,19 @@ public final class NameResolver {
             boolean isSure = (isLast && (isAmendment ? isSentAgain : isRoot)) || (i == 0 && firstId.equals(names.root));
             if (!isSure && i == 0 && names.isCut && !names.root.isEmpty()) {
                 // A long pipeline has no last name to agree with, so its root stands in.
-                Resolution ofRoot = follow(names.root, uses, rootsFirstId);
+                Resolution ofRoot = follow(names.root, uses, othersFirstId);
                 if (ofRoot == Resolution.PENDING) {
                     return ofRoot;
                 }
-                isSure = ofRoot.hasFirstId() && rootsFirstId.equals(firstId);
+                isSure = ofRoot.hasFirstId() && othersFirstId.equals(firstId);
             }
-            Resolution verdict = isSure ? found : ifInTime(name, name.proven, isAmendment, uses, found);
+            Resolution verdict = isSure ? ifUnbroken(names, i, uses, firstId, found) : Resolution.UNDECIDED;
+            if (verdict == Resolution.PENDING) {
+                return verdict;
+            }
+            if (verdict == Resolution.UNDECIDED) {
+                verdict = ifInTime(name, name.proven, isAmendment, uses, found);
+            }
             if (verdict.hasFirstId()) {
                 return verdict;
             }
@@ -92,6 +98,34 @@ public final class NameResolver {
             return likely;
         }
         return names.isCut && ifAtOdds != Resolution.PENDING ? Resolution.UNDECIDED : ifAtOdds;
+    }
+
+    /** A name is a rival's if one behind it had gone to another order first, since the chain's own request would have met that. */
+    private Resolution ifUnbroken(NameList names, int from, IdUses uses, ClientId firstId, Resolution found) {
+        ClientId agreeing = names.idAt(from);
+        for (int i = from + 1; i < names.size(); i++) {
+            Name name = names.get(i);
+            if (!name.hasLimits || name.id.equals(firstId)) {
+                continue;
+            }
+            Resolution behind = follow(name.id, uses, othersFirstId);
+            if (behind == Resolution.PENDING) {
+                return behind;
+            }
+            if (behind.hasFirstId() && othersFirstId.equals(firstId)) {
+                agreeing = name.id;
+            } else if (behind == Resolution.SEQUENCED) {
+                Place taken = uses.placeOf(name.id);
+                Place agreed = uses.placeOf(agreeing);
+                if (taken == null || agreed == null) {
+                    return Resolution.PENDING;
+                }
+                if (taken.position() < agreed.position()) {
+                    return Resolution.UNDECIDED;
+                }
+            }
+        }
+        return found;
     }
 
     /** An estimate may lead to no order, or to the only one of a chain whose beginning its gateway doesn't know. */

@@ -196,6 +196,30 @@ class OrderNamesTest {
         assertThat(openAfterCancel(names)).containsExactly("a", "z");
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aFirstNameThatLeadsToTheRootIsARivalsIfTheChainHadLedElsewhere(Age age) {
+        link.submit(replace("c", "a"), names("a"));
+        reach(age);
+        NameList names = namedAt(0, NameList.UNDATED, "c", "z", "a");
+        names.root.setText("a");
+
+        assertThat(openAfterCancel(names)).containsExactly("a", "z");
+        assertThat(link.ambiguous).isOne();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void butNotIfTheMiddleIdWasTakenAfterwards(Age age) {
+        link.submit(replace("c", "a"), names("a"));
+        link.submit(order("b"));
+        reach(age);
+        NameList names = namedAt(0, NameList.UNDATED, "c", "b", "a");
+        names.root.setText("a");
+
+        assertThat(openAfterCancel(names)).containsExactlyInAnyOrder("b", "z");
+    }
+
     @Test
     void ringsAreAnswered() {
         link.submit(replace("x", "y"));

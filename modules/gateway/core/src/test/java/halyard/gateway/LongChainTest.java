@@ -507,6 +507,12 @@ class LongChainTest {
         assertThat(client.answers).contains("cancel invalid");
     }
 
+    @Test
+    @KnownBug("id-of-two-orders-at-once")
+    void soDoesOneThatWasUsedWithinATrip() {
+        assertThat(endedByCancelOfAnIdThatWasTaken(5)).containsExactly("live");
+    }
+
     private List<String> endedByCancelOfAnIdThatWasTaken(int agoMs) {
         venue.shard.in(WEST).holdingEvents = true;
         sequenceUnheard(order("live"));

@@ -74,7 +74,9 @@ class ListingTest extends VenueTest {
         venue.freeze(Site.values());
         var fresh = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");
         try {
-            assertThat(fresh.post("/v1/orders/replace", replace.formatted("b", "lost")).status()).isEqualTo(503);
+            assertThat(fresh.post("/v1/orders/replace", replace.formatted("b", "lost"))
+                            .status())
+                    .isEqualTo(503);
         } finally {
             venue.thaw();
             venue.awaitPrimaries();

@@ -103,7 +103,8 @@ public final class Chains {
             if (!action.hasRef()) {
                 unchecked.forget(keyDigest, own);
             } else if (symbol.length() <= MAX_SYMBOL_LENGTH && !action.refId.equals(action.clientId)) {
-                unchecked.add(keyDigest, own, new SpelledId(action.account, symbol, action.refId), loop.recentNanoTime());
+                unchecked.add(
+                        keyDigest, own, new SpelledId(action.account, symbol, action.refId), loop.recentNanoTime());
             }
         } catch (BadRequest e) {
             // It has no IDs to name.

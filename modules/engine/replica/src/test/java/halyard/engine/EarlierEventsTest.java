@@ -1,0 +1,68 @@
+package halyard.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.events.EventKind;
+import halyard.events.EventReader;
+import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
+import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
+import halyard.orders.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replayed event is all that FIX has for an order that its session hasn't followed. */
+class EarlierEventsTest {
+    private static final Predicate<EventReader> HAS_PRICE = event -> event.result.orderPrice > 0;
+    private static final Predicate<EventReader> HAS_AVERAGE_PRICE =
+            event -> event.result.filledQuantity == 0 || event.result.trail.value.isKnown();
+
+    @Test
+    void aCancelHasItsOrdersPrice(@TempDir Path folder) throws IOException {
+        assertThat(testCancels(FeatureLevel.DESCRIBED_ORDERS, folder, HAS_PRICE))
+                .containsOnly(true);
+    }
+
+    @Test
+    @KnownBug("old-cancels-lack-fields")
+    void soHasOneOfAnEarlierRelease(@TempDir Path folder) throws IOException {
+        assertThat(testCancels(FeatureLevel.TRAILS, folder, HAS_PRICE)).doesNotContain(false);
+    }
+
+    @Test
+    void aCancelHasItsOrdersAveragePrice(@TempDir Path folder) throws IOException {
+        assertThat(testCancels(FeatureLevel.TRAILS, folder, HAS_AVERAGE_PRICE)).containsOnly(true);
+    }
+
+    @Test
+    @KnownBug("known-07-reports-lack-history")
+    void soHasOneFromBeforeTrails(@TempDir Path folder) throws IOException {
+        assertThat(testCancels(FeatureLevel.FIRST, folder, HAS_AVERAGE_PRICE)).doesNotContain(false);
+    }
+
+    private static List<Boolean> testCancels(int format, Path folder, Predicate<EventReader> test) throws IOException {
+        var world = new FakeWorld(1);
+        StoredFormatsTest.unpack(format, folder);
+        TestShard shard = StoredFormatsTest.open(world, folder);
+        shard.trade(List.of());
+        world.runFor(1000 * TestShard.MS); // The primary restores the trails of formats that had none.
+        var results = new ArrayList<Boolean>();
+        ShardLink link = shard.connect(shard.primary());
+        link.listener = event -> {
+            if (event.kind == EventKind.ACTION
+                    && event.action.kind == ActionKind.CANCEL
+                    && event.result.outcome == Outcome.CANCELLED) {
+                results.add(test.test(event));
+            }
+        };
+        link.readHistory();
+        world.runFor(100 * TestShard.MS);
+        return results;
+    }
+}
