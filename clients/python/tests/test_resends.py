@@ -106,36 +106,6 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(self.chains()[-1].split(), ids[::-1])
 
-    @unittest.expectedFailure  # python-first-id-names-another-order
-    async def test_a_long_run_of_failed_actions_is_told_whole(self) -> None:
-        ids = [f"a{number}" for number in range(35)]
-        for ref_id, client_id in zip(ids, ids[1:]):
-            await self.refused(self.replace(ref_id, client_id), "invalid")
-
-        await self.refused(self.client.cancel(1, "X", ids[-1], client_id="c"), "invalid")
-
-        self.assertEqual(self.chains()[-1].split(), ids[::-1])
-
-    @unittest.expectedFailure  # python-first-id-names-another-order
-    async def test_a_long_run_of_failed_actions_is_told_whole(self) -> None:
-        ids = [f"a{number}" for number in range(35)]
-        for ref_id, client_id in zip(ids, ids[1:]):
-            await self.refused(self.replace(ref_id, client_id), "invalid")
-
-        await self.refused(self.client.cancel(1, "X", ids[-1], client_id="c"), "invalid")
-
-        self.assertEqual(self.chains()[-1].split(), ids[::-1])
-
-    @unittest.expectedFailure  # python-first-id-names-another-order
-    async def test_a_long_run_of_failed_actions_is_told_whole(self) -> None:
-        ids = [f"a{number}" for number in range(35)]
-        for ref_id, client_id in zip(ids, ids[1:]):
-            await self.refused(self.replace(ref_id, client_id), "invalid")
-
-        await self.refused(self.client.cancel(1, "X", ids[-1], client_id="c"), "invalid")
-
-        self.assertEqual(self.chains()[-1].split(), ids[::-1])
-
     async def test_the_id_of_a_rejected_replace_may_name_another_order(self) -> None:
         rejected = await self.send(self.replace("a", "b"))
         request = self.gateway.requests[-1]["request"]
