@@ -8,6 +8,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeChannelLoop;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.gateway.GatewaySettings;
 import halyard.gateway.binary.BinaryServer;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
@@ -41,6 +42,10 @@ public final class SimulatedPort {
     final List<FakeLoop> engines = new ArrayList<>();
 
     SimulatedPort() {
+        this(GatewaySettings.DEFAULT);
+    }
+
+    SimulatedPort(GatewaySettings settings) {
         Venue venue = plan();
         for (Site site : Site.values()) {
             engines.add(world.newLoop(site.toString(), site.ordinal()));
@@ -49,7 +54,7 @@ public final class SimulatedPort {
                 return crew.start(List.of(crew.open(0, world.newDisk(), ReplicaSettings.tiny())));
             });
         }
-        var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {});
+        var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {}).withSettings(settings);
         gateway.start(loop -> {
             GatewayCore core = host.newCore(loop, new Meters());
             return new BinaryServer(PoolThread.alone(loop, new Meters()), core, null);

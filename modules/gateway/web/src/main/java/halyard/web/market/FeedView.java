@@ -175,6 +175,11 @@ abstract class FeedView extends QuietClient {
         }
 
         @Override
+        public int payer(Session asker) {
+            return firm;
+        }
+
+        @Override
         public void onConfirmed(long position) {
             freshPosition = position;
             answerWaiting();

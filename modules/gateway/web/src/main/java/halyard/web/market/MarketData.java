@@ -28,7 +28,6 @@ import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Answers for instruments, depth and recent trades, from views that follow the public feed while they are in demand. */
 public final class MarketData {
@@ -55,7 +54,7 @@ public final class MarketData {
     private final SharedBudget.Part budget;
     private final Allowance strangersBooks = new Allowance(STRANGERS_BOOKS_PER_SECOND);
     private final Allowance strangersStatuses = new Allowance(STRANGERS_STATUSES_PER_SECOND);
-    private @Nullable StatusDesk statuses;
+    private final Map<Integer, StatusDesk> desksByFirm = new HashMap<>();
     private final Set<FeedView> asked = new LinkedHashSet<>();
     /** The latest for each core. */
     private final Map<GatewayCore, Listing> listings = new WeakHashMap<>();
@@ -141,15 +140,16 @@ public final class MarketData {
         onCore(fields, reply, core -> {
             int instrument =
                     symbol == null ? 0 : Requests.instrument(symbol, core).id();
-            if ((statuses == null && core.isFullFor(Login.PUBLIC))
+            Login login = reply.peer().loginOrPublic();
+            int firm = login.firm().id();
+            if ((!desksByFirm.containsKey(firm) && core.isFullFor(login))
                     || (forStranger && !strangersStatuses.take(loop.nanoTime()))) {
                 FeedView.rejectForRoom(reply);
                 return;
             }
-            if (statuses == null) {
-                statuses = new StatusDesk(core, () -> statuses = null);
-            }
-            statuses.ask(instrument, reply);
+            desksByFirm
+                    .computeIfAbsent(firm, absent -> new StatusDesk(core, login, () -> desksByFirm.remove(firm)))
+                    .ask(instrument, reply);
         });
     }
 

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One session of the core for all questions about trading status. It ends once none is waiting. */
+/** One session of the core for one firm's questions about trading status. It ends once none is waiting. */
 final class StatusDesk extends QuietClient {
     private static final int RETRY_MS = 100;
 
@@ -26,10 +26,10 @@ final class StatusDesk extends QuietClient {
     private final Runnable onClosed;
     private final Set<Question> waiting = new LinkedHashSet<>();
 
-    StatusDesk(GatewayCore core, Runnable onClosed) {
+    StatusDesk(GatewayCore core, Login login, Runnable onClosed) {
         this.core = core;
         this.onClosed = onClosed;
-        session = core.open(Login.PUBLIC, 0, List.of(), this);
+        session = core.open(login, 0, List.of(), this);
     }
 
     /** Instrument 0 means all. */

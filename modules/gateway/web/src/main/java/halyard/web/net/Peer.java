@@ -122,6 +122,10 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         return login == null ? 0 : login.firm().id();
     }
 
+    public Login loginOrPublic() {
+        return login == null ? Login.PUBLIC : login;
+    }
+
     /** Counts it as a firm's connection. Returns false if that firm, or the gateway, has too many. */
     public boolean admit(Login shown) {
         if (login == null && peers.admit(this, shown)) {

@@ -30,7 +30,7 @@ final class FreshQuery extends Query {
 
     @Override
     public int firm() {
-        return session.firmId();
+        return listener.payer(session);
     }
 
     /** An answer from before its session's reports start would leave a gap between the two. */

@@ -74,7 +74,7 @@ public final class SessionQueries {
     }
 
     public void fresh(Shard shard, long answerByNs, Freshness listener) {
-        if (shard.queries.admits(session.firmId())) {
+        if (shard.queries.admits(listener.payer(session))) {
             FreshQuery.start(session, shard, core.context.busyNsAt(answerByNs), listener);
         } else {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
