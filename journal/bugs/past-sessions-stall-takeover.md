@@ -22,4 +22,4 @@ One more read for each attempt with a generation; not measured.
 
 ## Test
 
-`PastSessionsTest.aTakeoverDoesNoWorkForThem`.
+`PastSessionsTest.aTakeoverDoesNoWorkForThem`. Its first version passed without the fix, since its baseline included all that a first takeover allocates.

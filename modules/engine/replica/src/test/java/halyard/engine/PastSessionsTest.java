@@ -28,8 +28,8 @@ class PastSessionsTest {
         var shard =
                 new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.of(new Tuning(120, 0, 16, 16, 0)));
         world.runFor(100 * TestShard.MS); // Until the primary has heard that its backups serve.
-        long withNone = bytesToHandOver(shard);
-        world.runFor(60_000 * TestShard.MS);
+        bytesToHandOverAndBack(shard); // A site's first term allocates much that later ones reuse.
+        long withNone = bytesToHandOverAndBack(shard);
         ShardLink link = shard.connect(shard.primary());
         for (int first = 1; first < SESSIONS; first += 2000) {
             link.set(IntStream.range(first, first + 2000)
@@ -38,7 +38,7 @@ class PastSessionsTest {
         }
         world.runFor(1000 * TestShard.MS);
 
-        assertThat(bytesToHandOver(shard) - withNone).isLessThan(16L * SESSIONS);
+        assertThat(bytesToHandOverAndBack(shard) - withNone).isBetween(-16L * SESSIONS, 16L * SESSIONS);
     }
 
     @Test
@@ -70,6 +70,10 @@ class PastSessionsTest {
         assertThat(records.of(session, 0).values()).containsExactly(stored);
     }
 
+    private static long bytesToHandOverAndBack(TestShard shard) {
+        return bytesToHandOver(shard) + bytesToHandOver(shard);
+    }
+
     private static long bytesToHandOver(TestShard shard) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         Site former = shard.primary();
@@ -78,6 +82,7 @@ class PastSessionsTest {
         shard.world.runFor(300 * TestShard.MS);
         long bytes = threads.getCurrentThreadAllocatedBytes() - before;
         assertThat(shard.primary()).isNotEqualTo(former);
+        shard.world.runFor(1000 * TestShard.MS);
         return bytes;
     }
 }

@@ -157,11 +157,12 @@ final class GracePeriodTest extends PlainScenario {
     @ParameterizedTest
     @ValueSource(longs = {0, 5, 10, 15, 20, 25})
     void soDoASilentOnes(long laterMs) {
+        // Each worker's lease lapses by itself. This fills the first, so two have the rest, and that takes two sweeps either way.
+        logOn(Site.SOUTH, 99);
         run(laterMs);
 
-        // Each of its three threads has a lease, which may lapse by itself.
         assertThat(entriesBesidesCancelsAfter(venue.gateway(Site.SOUTH).loop()::pause))
-                .isIn(4L, 6L);
+                .isEqualTo(4);
     }
 
     private long entriesBesidesCancelsAfter(Runnable fault) {
