@@ -73,7 +73,8 @@ class ScriptedGateway:
 
     def accept(self, peer: Peer) -> None:
         clock_ns = str(time.monotonic_ns() - self.stale_ns)
-        venue = {"venue_id": "1", "shard_count": max(2, len(self.reachable)), "first_logon": "first", "clock_ns": clock_ns}
+        shard_count = max(2, len(self.reachable))
+        venue = {"venue_id": "1", "shard_count": shard_count, "first_logon": "first", "clock_ns": clock_ns}
         peer.send({"type": "logon_accepted", "site": self.site, **venue})
         peer.accepted = True
         if not peer.is_probe:

@@ -5,12 +5,12 @@ import static halyard.web.SimulatedPort.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
+import halyard.gateway.GatewaySettings;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.agrona.DirectBuffer;
-import halyard.gateway.GatewaySettings;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,7 +49,10 @@ class MarketSharesTest {
         port.world.runFor(300 * MS);
 
         port.engines.forEach(FakeLoop::pause);
-        send(flooder.socket, RawSocket.framed("{'type':'%s','instrument':'A'}".formatted(type)).repeat(100));
+        send(
+                flooder.socket,
+                RawSocket.framed("{'type':'%s','instrument':'A'}".formatted(type))
+                        .repeat(100));
         port.world.runFor(20 * MS);
         send(other.socket, "GET /v1/" + path + "?instrument=A HTTP/1.1\r\n\r\n");
         port.world.runFor(5 * MS);

@@ -157,7 +157,8 @@ final class GracePeriodTest extends PlainScenario {
     @ParameterizedTest
     @ValueSource(longs = {0, 5, 10, 15, 20, 25})
     void soDoASilentOnes(long laterMs) {
-        // Each worker's lease lapses by itself. This fills the first, so two have the rest, and that takes two sweeps either way.
+        // Each worker's lease lapses by itself. This fills the first, so two have the rest, and that takes two sweeps
+        // either way.
         logOn(Site.SOUTH, 99);
         run(laterMs);
 
