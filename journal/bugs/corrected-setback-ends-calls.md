@@ -8,6 +8,6 @@
 
 **Fix.** The primary knows when its agreed clock steps forward by over a second. From level 7 it journals a `ClockStep` before any stamp follows that step, and every timer keeps what it had left. The guess is gone.
 
-**Cost.** One entry for each such step. A step that no primary sees, as while every engine is down, still counts as time that has passed. For its sake a step back moves no timer that stays within its length, so such a timer can end late.
+**Cost.** One entry for each such step. A step that no primary sees, as while every engine is down, still counts as time that has passed. For its sake, a timer that a step back leaves within its length [can end late](small-clock-error-prolongs-calls.md).
 
 **Test.** `AuctionTimingTest.settingSlowClocksRightEndsNoCall`, and `CorrectedClockTest`.

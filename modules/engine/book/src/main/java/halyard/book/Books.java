@@ -207,6 +207,7 @@ public final class Books {
     public void endDay(long position) {
         resting.exposures().endDay(position);
         parts.phases().endDay();
+        markets.clockGainMicros = 0;
         for (int instrument = 1; instrument < resting.instrumentLimit(); instrument++) {
             long book = resting.existingBook(instrument);
             if (Book.lastPrice(book) != 0) {
@@ -214,6 +215,10 @@ public final class Books {
             }
         }
         Reference.reachabilityFence(resting);
+    }
+
+    public long clockGainMicros() {
+        return markets.clockGainMicros;
     }
 
     /** Whether time alone could make anything due. */

@@ -42,6 +42,10 @@ public final class BooksLoader {
         books.readMarkets(in);
     }
 
+    public void clockGain(long micros) {
+        resting.markets().clockGainMicros = micros;
+    }
+
     public void position(AccountPosition position) {
         if (position.account() < 1 || position.firm() < 0 || position.firm() > SessionKey.MAX_FIRM) {
             throw new MalformedDataException("a position has no firm or account");

@@ -24,6 +24,9 @@ final class Markets {
     private Market[] byInstrument = {};
     private long nowMicros;
 
+    /** How much of the day's journaled steps forward no step back has undone. */
+    long clockGainMicros;
+
     Market of(int instrument) {
         return instrument < byInstrument.length ? byInstrument[instrument] : plain;
     }
@@ -82,16 +85,22 @@ final class Markets {
                     shiftedEnd(market.endMicros, market.minimumMicros + DueEntries.maxExtraMicros(market), micros);
         }
         nowMicros += micros;
+        clockGainMicros = Math.max(0, clockGainMicros + micros);
     }
 
-    /** Call it before the shift. A timer that a step back leaves within its length may be from before a step that nobody saw. */
+    /**
+     * Call it before the shift. A timer that a step back leaves within its length may be from before a step that nobody
+     * saw, so it follows only as far as the journaled ones went.
+     */
     long shiftedEnd(long endMicros, long lengthMicros, long shiftMicros) {
         if (endMicros <= nowMicros) {
             return 0;
         }
-        boolean stays =
-                endMicros == Long.MAX_VALUE || (shiftMicros < 0 && endMicros <= nowMicros + shiftMicros + lengthMicros);
-        return stays ? endMicros : endMicros + shiftMicros;
+        if (endMicros == Long.MAX_VALUE) {
+            return endMicros;
+        }
+        boolean mayPredateTheError = endMicros <= nowMicros + shiftMicros + lengthMicros;
+        return endMicros + (mayPredateTheError ? Math.max(shiftMicros, -clockGainMicros) : shiftMicros);
     }
 
     static void write(Market market, ByteWriter out) {
@@ -101,7 +110,7 @@ final class Markets {
 
     /** 0 when there are none. */
     long hash() {
-        long hash = 0;
+        long hash = clockGainMicros;
         for (Market market : all()) {
             hash += market.hash();
         }

@@ -2,6 +2,7 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
 import halyard.orders.FeatureLevel;
@@ -43,6 +44,34 @@ class CorrectedClockTest {
         books.setClock(NOW);
 
         assertThat(phaseAt(NOW + 2 * SECOND)).isEqualTo(TradingPhase.CALL);
+    }
+
+    @Test
+    void aSmallErrorThatThePrimarySawProlongsNothing() {
+        books.setClock(NOW);
+        protect(32 * SECOND);
+        fillAQuote(6);
+        startCall(32 * SECOND);
+
+        setForward(20 * SECOND, NOW + 21 * SECOND);
+        books.setClock(NOW + 21 * SECOND);
+
+        assertThat(isFrozenAt(NOW + 32 * SECOND - 1)).isTrue();
+        assertThat(phaseAt(NOW + 32 * SECOND - 1)).isEqualTo(TradingPhase.CALL);
+        assertThat(phaseAt(NOW + 32 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
+        assertThat(isFrozenAt(NOW + 32 * SECOND)).isFalse();
+    }
+
+    @Test
+    @KnownBug("small-clock-error-prolongs-calls")
+    void norDoesOneThatNoPrimarySaw() {
+        books.setClock(NOW + 20 * SECOND);
+        startCall(32 * SECOND);
+
+        books.setClock(NOW + 41 * SECOND);
+        books.setClock(NOW + 21 * SECOND);
+
+        assertThat(phaseAt(NOW + 32 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
     }
 
     @Test

@@ -21,6 +21,7 @@ public final class ReferenceBooks {
     private final OrderTerms noTerms = new OrderTerms();
     private final ShardState shard = new ShardState();
     private final Map<Integer, Market> markets = new HashMap<>();
+    private long clockGainMicros;
 
     /** Takes the journal's next entry with its stamp, and gives all that it makes happen, in order. */
     public List<Step> apply(long timeMicros, Input input) {
@@ -68,7 +69,8 @@ public final class ReferenceBooks {
 
     /** The clock was set, and no time passed. */
     public void shift(long micros) {
-        var shift = new ClockShift(shard.nowMicros, micros);
+        var shift = new ClockShift(shard.nowMicros, micros, clockGainMicros);
+        clockGainMicros = Math.max(0, clockGainMicros + micros);
         shard.nowMicros += micros;
         for (Market market : markets.values()) {
             market.calls.timer.onClockSet(shift);
@@ -135,6 +137,7 @@ public final class ReferenceBooks {
     }
 
     private void endDay() {
+        clockGainMicros = 0;
         for (Market market : markets.values()) {
             market.trades.endDay(market.sequence());
             market.prices.endDay();

@@ -51,6 +51,7 @@ public final class CheckpointFile {
     private static final int FEATURE_LEVEL = 22;
     private static final int HAS_ALL_TRAILS = 29;
     private static final int TIME = 40;
+    private static final int CLOCK_GAIN = 41;
     private static final int MARKETS = 44;
     private static final int POSITION = 45;
 
@@ -102,6 +103,10 @@ public final class CheckpointFile {
         if (state.featureLevel() >= FeatureLevel.MARKETS) {
             out.writeByte(MARKETS);
             state.books.writeMarkets(out);
+        }
+        if (state.books.clockGainMicros() != 0) {
+            out.writeByte(CLOCK_GAIN);
+            out.writeVarLong(state.books.clockGainMicros());
         }
         Rules rules = state.books.rules();
         Stream.concat(rules.forOperators().stream(), rules.guards().stream()).forEach(setting -> {
@@ -209,6 +214,7 @@ public final class CheckpointFile {
                     load(order);
                 }
                 case MARKETS -> books.markets(in);
+                case CLOCK_GAIN -> books.clockGain(in.readVarLong());
                 case POSITION -> load(AccountPosition.read(in));
                 case SETTING -> settings.add(Setting.read(in));
                 case SWEEP -> sweeps.add(Sweep.read(in));
