@@ -4,19 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
-import halyard.venue.Service;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A FIX session cancels its own live order under the wrong symbol, while its gateway doesn't follow that order. */
-final class WrongSymbolTest extends PlainScenario {
-    private static final String TERMS = "|1=1|55=I1|54=1|38=1|40=2|44=5";
-
-    @Override
-    int shardCount() {
-        return 2;
-    }
-
+final class WrongSymbolTest extends FixScenario {
     @Test
     void anOrderThatTheGatewayHadNoRoomForIsNotCalledRejected() {
         venue.gateway(Site.NORTH).limits().placesOf("open FIX orders", 1);
@@ -59,22 +51,5 @@ final class WrongSymbolTest extends PlainScenario {
 
     private String cancelUnderTheWrongSymbol(TextCaller client, String id) {
         return ask(client, "F", "11=cancel-" + id + "|41=" + id + "|1=1|55=I2");
-    }
-
-    private String ask(TextCaller client, String type, String fields) {
-        client.heard.setLength(0);
-        client.sendFix(1, type, fields);
-        run(500);
-        return client.heard.toString();
-    }
-
-    private TextCaller logOnByFix(Site site, int session) {
-        venue.gateway(site).serveText();
-        run(500);
-        var client = new TextCaller(venue, site, Service.FIX);
-        run(5);
-        client.sendFix(session, "A", "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY);
-        venue.await("the logon", 5 * SimulatedVenue.SECOND, () -> client.heard.indexOf("|35=A|") >= 0);
-        return client;
     }
 }

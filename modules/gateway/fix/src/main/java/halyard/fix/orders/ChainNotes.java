@@ -43,6 +43,12 @@ final class ChainNotes {
 
     /** For any request but a mass cancel. */
     RequestNote note(Request request) {
+        RequestNote note = write(request);
+        failedIds.onNoted(note);
+        return note;
+    }
+
+    private RequestNote write(Request request) {
         Action action = request.action;
         var own = new SpelledId(
                 action.account, context.instrument(action.instrument).symbol(), action.clientId);
@@ -76,9 +82,11 @@ final class ChainNotes {
         if (named == null || named.isEmpty()) {
             notebook.onIdTaken(core, own);
         } else if (awaitsListing) {
-            notebook.note(core, own, named, null).onUnsent(core);
+            RequestNote note = notebook.note(core, own, named, null);
+            note.onUnsent(core);
+            failedIds.onFailedUnlisted(note);
         } else {
-            notebook.noteForItself(core, own, named, reportedFirstId(own, named));
+            failedIds.onNoted(notebook.noteForItself(core, own, named, reportedFirstId(own, named)));
         }
     }
 

@@ -176,6 +176,7 @@ public final class OrderEntry extends QuietClient {
 
     public void close() {
         marks.finishWithdrawals();
+        marks.failedIds.onClosed();
         session.close();
         orders.clear();
         heldReports.clear();

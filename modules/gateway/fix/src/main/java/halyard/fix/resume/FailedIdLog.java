@@ -13,6 +13,8 @@ import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A session's {@link FailedId}s on one shard. They are written a page at a time, and the shard keeps the latest pages. */
 final class FailedIdLog {
     private static final int MAX_WAITING = 256;
+    private static final int MAX_EARLY = 1024;
     private static final long RETRY_NS = 50_000_000;
 
     /** A request whose ID may mean something else than the pages say. */
@@ -40,6 +43,7 @@ final class FailedIdLog {
     private record Page(String text, MessageRange numbers) {}
 
     private final SessionContext context;
+    private final int shard;
     private final FailedIds all;
     private final SessionRecords records;
     private final Map<SpelledId, Use> waiting = new LinkedHashMap<>();
@@ -47,6 +51,10 @@ final class FailedIdLog {
     /** Latest first. */
     private final ArrayDeque<Page> pages = new ArrayDeque<>();
 
+    /** Of requests that came before it was read. */
+    private final List<RequestNote> earlyNotes = new ArrayList<>();
+
+    private boolean isClosed;
     private boolean isRead;
     private boolean isWritable;
     private boolean isAsking;
@@ -59,12 +67,14 @@ final class FailedIdLog {
 
     FailedIdLog(SessionContext context, int shard, FailedIds all) {
         this.context = context;
+        this.shard = shard;
         this.all = all;
         records = context.core().shards[shard].records;
     }
 
     /** Notes at this port what earlier connections have stored. Returns whether that is done. */
     boolean read(SessionRecord atLogon, long markPosition) {
+        all.placeUnlisted();
         isRead |= context.logon().dropCopy() || atLogon.in(FAILED_IDS) == null;
         if (!isRead && mayAsk()) {
             isAsking = true;
@@ -77,6 +87,9 @@ final class FailedIdLog {
                 }
                 context.stir().run();
             });
+        }
+        if (isRead) {
+            earlyNotes.clear();
         }
         return isRead;
     }
@@ -110,6 +123,17 @@ final class FailedIdLog {
         context.stir().run();
     }
 
+    void onNoted(RequestNote note) {
+        if (!isRead && earlyNotes.size() < MAX_EARLY) {
+            earlyNotes.add(note);
+        }
+    }
+
+    void onClosed() {
+        isClosed = true;
+        lookNs = Long.MIN_VALUE;
+    }
+
     LongStream waitingNumbers() {
         return waiting.values().stream().mapToLong(Use::number);
     }
@@ -121,7 +145,7 @@ final class FailedIdLog {
     }
 
     boolean isSettled() {
-        return !isAsking && !hasWork();
+        return !isAsking && !(isRead && isWritable && (owesLatestPage || !waiting.isEmpty()));
     }
 
     void onFullDisk() {
@@ -130,7 +154,7 @@ final class FailedIdLog {
         }
     }
 
-    /** While writes succeed, it goes on by itself, even after the connection has closed. */
+    /** While writes succeed, it goes on by itself. */
     void write() {
         if (!hasWork()) {
             return;
@@ -155,6 +179,7 @@ final class FailedIdLog {
             version = record.versionOf(FAILED_IDS);
             owesLatestPage =
                     !value.equals(Objects.requireNonNull(record.in(FAILED_IDS)).value());
+            isWritable &= !(isClosed && owesLatestPage); // It must not overrule a later connection's page.
         }
         write();
         context.stir().run();
@@ -171,6 +196,8 @@ final class FailedIdLog {
                 each.remove(); // A sequenced use counts before any entry.
                 continue;
             }
+            boolean isAwaited =
+                    use.note != null && use.note.isAmendment() && awaitsOrderOf(use.note, use.instrument, nowNs);
             ClientId firstId = use.note != null && use.note.isAmendment() ? use.note.firstId(nowNs) : new ClientId();
             var entry = new FailedId(
                     use.own.account(), use.instrument, use.own.id(), firstId == null ? new ClientId() : firstId);
@@ -180,8 +207,11 @@ final class FailedIdLog {
                 }
                 text.append(entry.text());
                 numbers = numbers.with(new MessageRange(use.number, use.number));
-            } else if (firstId != null) {
+            } else if (!isAwaited) {
                 each.remove();
+                if (firstId == null) {
+                    all.onUnstored(new MessageRange(use.number, use.number));
+                }
             }
         }
         owesLatestPage = !numbers.equals(MessageRange.NONE);
@@ -190,6 +220,12 @@ final class FailedIdLog {
         } else {
             lookNs = context.core().awakeNs() + RETRY_NS;
         }
+    }
+
+    private boolean awaitsOrderOf(RequestNote note, int instrument, long nowNs) {
+        return note.firstId(nowNs) == null
+                && (!context.core().canReach(shard)
+                        || context.core().shards[shard].names.checkAgain(note, instrument));
     }
 
     private void addPage(Page page) {
@@ -224,6 +260,7 @@ final class FailedIdLog {
                 .notebookOf(context.login().firm().id());
         List<SessionRecord.Stored> stored = record.allIn(FAILED_IDS);
         var seen = new HashSet<String>();
+        var firstIds = new HashMap<SpelledId, ClientId>();
         var beforeLogon = new MessageRange(1, context.logon().number() - 1);
         for (int i = stored.size() - 1; i >= 0; i--) {
             SessionRecord.Stored page = stored.get(i);
@@ -237,9 +274,13 @@ final class FailedIdLog {
                     var own = new SpelledId(entry.account(), instrument.symbol(), entry.id());
                     ClientId firstId = entry.firstId().isEmpty() ? null : entry.firstId();
                     notebook.noteFromElsewhere(context.core(), own, firstId, page.position());
+                    if (firstId != null) {
+                        firstIds.put(own, firstId);
+                    }
                 }
             }
         }
+        notebook.bindToStored(context.core(), earlyNotes, firstIds);
     }
 
     private boolean mayAsk() {

@@ -6,6 +6,7 @@ import halyard.gateway.core.names.SpelledId;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.venue.Instrument;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,16 @@ public final class FailedIds {
     /** How many answered messages a client may be asked for again. Its new requests wait behind them. */
     public static final int MAX_REREAD = 1000;
 
+    /** A closed connection stays in memory meanwhile, and the session may give its IDs to other orders. */
+    private static final long AFTER_CLOSE_NS = 60_000_000_000L;
+
+    private static final int MAX_UNLISTED = 256;
+
     private final SessionContext context;
     private final List<FailedIdLog> logs;
+
+    /** Failures whose symbols a late shard may have. */
+    private final List<RequestNote> unlisted = new ArrayList<>();
 
     /** Covers the failures that no log has room for. */
     private MessageRange unstored = MessageRange.NONE;
@@ -35,14 +44,65 @@ public final class FailedIds {
         logOf(context.shardOf(instrument)).add(note.own, instrument, number, note);
     }
 
+    /** For an amendment that was rejected because its symbol may be listed. */
+    public void onFailedUnlisted(RequestNote note) {
+        if (unlisted.size() == MAX_UNLISTED) {
+            unlisted.remove(0);
+        }
+        unlisted.add(note);
+    }
+
+    void placeUnlisted() {
+        unlisted.removeIf(note -> {
+            Instrument instrument = context.core().instruments().bySymbol(note.own.symbol());
+            if (instrument != null) {
+                logOf(context.shardOf(instrument.id())).onNoted(note);
+                onFailed(note, instrument.id(), 0);
+            }
+            return instrument != null;
+        });
+        if (!unlisted.isEmpty() && logs.stream().allMatch(FailedIdLog::isRead)) {
+            unlisted.clear();
+        }
+    }
+
     /** A later request has the ID, and decides what it means. It has no note if it was unreadable. */
     public void onIdUsed(SpelledId own, long number, @Nullable RequestNote note) {
+        if (!unlisted.isEmpty()) {
+            unlisted.removeIf(earlier -> earlier.own.equals(own));
+            placeUnlisted();
+        }
         Instrument instrument = context.core().instruments().bySymbol(own.symbol());
         if (instrument != null) {
             FailedIdLog log = logOf(context.shardOf(instrument.id()));
             if (log.has(own, instrument.id())) {
                 log.add(own, instrument.id(), number, note);
             }
+        }
+    }
+
+    /** It may name an ID that a late shard has yet to tell of. */
+    public void onNoted(RequestNote note) {
+        Instrument instrument = note.isAmendment() && !note.namesFirstId()
+                ? context.core().instruments().bySymbol(note.own.symbol())
+                : null;
+        if (instrument != null) {
+            logOf(context.shardOf(instrument.id())).onNoted(note);
+        }
+    }
+
+    /** The logs go on for a while without their connection. */
+    public void onClosed() {
+        logs.forEach(FailedIdLog::onClosed);
+        finishBy(context.server().loop.nanoTime() + AFTER_CLOSE_NS);
+    }
+
+    private void finishBy(long limitNs) {
+        if (!areSettled() && context.server().loop.recentNanoTime() < limitNs) {
+            context.server().atNextTick(() -> {
+                advance();
+                finishBy(limitNs);
+            });
         }
     }
 

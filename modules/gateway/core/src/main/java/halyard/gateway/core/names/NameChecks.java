@@ -17,7 +17,7 @@ import java.util.List;
  * proves that the request meant the note. The ID is then left out of its lists, so they stay short, and no later use of the
  * ID can touch them.
  *
- * <p>A check that fails is made again only when a list is too long. Without it a list is longer, and never wrong.
+ * <p>A check that fails is made again only for a list that is too long, or an ID that is to be stored. Without it a list is longer, and never wrong.
  */
 public final class NameChecks {
     private static final int MAX_ASKED = 32;
@@ -48,7 +48,7 @@ public final class NameChecks {
             return;
         }
         if (pending < MAX_UNDEMANDED && note.needsCheck(loop.recentNanoTime())) {
-            add(note, note);
+            add(note, note.own.account(), note.instrument);
             beginRound();
         } else {
             note.release();
@@ -70,21 +70,40 @@ public final class NameChecks {
         return !names.isCut;
     }
 
+    /** Makes the checks that a failed request's chain still lacks. Returns whether its order may yet become known. */
+    public boolean checkAgain(RequestNote failed, int instrument) {
+        long nowNs = loop.recentNanoTime();
+        boolean isOpen = false;
+        for (RequestNote note = failed; note != null; note = note.next(nowNs)) {
+            // Half of the room is left to first checks.
+            if (note.isUnanswered(nowNs) || note.isBeingChecked(nowNs) || pending >= MAX_UNDEMANDED / 2) {
+                isOpen = true;
+                break;
+            }
+            if (note.needsCheck(nowNs)) {
+                isOpen = true;
+                add(note, failed.own.account(), instrument);
+            }
+        }
+        beginRound();
+        return isOpen;
+    }
+
     private void demand(RequestNote waiting) {
         long nowNs = loop.recentNanoTime();
         for (RequestNote note = waiting.next(nowNs);
                 note != null && !note.isBeingChecked(nowNs) && pending < MAX_PENDING;
                 note = note.next(nowNs)) {
             if (note.needsCheck(nowNs)) {
-                add(note, waiting);
+                add(note, waiting.own.account(), waiting.instrument);
             }
         }
         beginRound();
     }
 
-    private void add(RequestNote note, RequestNote scope) {
+    private void add(RequestNote note, int account, int instrument) {
         note.onCheckBegun(loop.recentNanoTime());
-        awaitingRound.add(new Check(note, scope.own.account(), scope.instrument));
+        awaitingRound.add(new Check(note, account, instrument));
         pending++;
     }
 

@@ -10,6 +10,7 @@ import halyard.shardprotocol.NameList;
 import halyard.venue.Instrument;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,15 @@ public final class Notebook {
                         && !here.beganWith(firstId == null ? own.id() : firstId);
         if (isNews) {
             note(core, own, firstId, firstId).onUnsent(core);
+        }
+    }
+
+    /** Binds requests, oldest first, that came before their session's stored IDs were read. The map has those IDs' orders. */
+    public void bindToStored(GatewayCore core, List<RequestNote> early, Map<SpelledId, ClientId> firstIds) {
+        for (RequestNote note : early) {
+            SpelledId named = note.own.withId(note.named());
+            ClientId firstId = firstIds.get(named);
+            note.bindAgain(firstId == null ? null : question(core, named, firstId, firstId));
         }
     }
 

@@ -222,6 +222,16 @@ public final class RequestNote {
         isRootFirstId = meaning != null && meaning.isRootFirstId;
     }
 
+    /** Its chain may have a new beginning. {@code stored} is what the ID that it names had meant at another gateway. */
+    void bindAgain(@Nullable RequestNote stored) {
+        if (via != null) {
+            root = via.root;
+            isRootFirstId = via.isRootFirstId;
+        } else if (stored != null && namesUnheardId() && state != State.ACKED && checkedFirstId == null) {
+            name(named(), stored);
+        }
+    }
+
     /** Call it once it names its order. {@code replaced} is the note that its own ID had. */
     void begin(@Nullable RequestNote replaced) {
         if (via != null && via.isUnanswered(cameNs)) {
