@@ -1,11 +1,16 @@
-# Open: a risk change that is called invalid holds on some shards
+# A risk change that was called invalid held on some shards
 
 **Found by** a model that reviewed changes to the manual. It has shown only in the simulator.
 
 **How it showed.** A firm had its 75,000 limits on one shard, and set another for every instrument. The answer was `invalid`, but the other shard then refused an order under that limit.
 
-**Cause.** Each shard decides for itself, and the gateway says `invalid` if any had no room. Only the answer's text says that the others have obeyed.
+**Cause.** Each shard decided for itself, and the gateway said `invalid` if any had no room.
 
-**Tried.** Nothing yet. The gateway can't simply undo the change, since it doesn't know what that replaced. Every shard could reserve the room first.
+**Fix.** For a block, or a limit for every instrument, the gateway first asks each primary for room (`RiskChangeCall`). If one has none, it sends nothing, unless another has obeyed an earlier copy.
+From feature level 7, each table has 10,000 spare rows for changes whose room was taken after they asked. If shards still disagree, the answer is `unknown`, and a resend completes the change once there is room.
 
-**Test.** `PartialRiskChangeTest` is expected to fail.
+**Rejected.** Undoing the change, since an order may have met it by then. Reserving the room would need a second journal entry, and a timeout for a gateway that dies.
+
+**Cost.** Those changes take one more round trip to the primaries, and 0.25 s more if one is silent. The shard protocol has a new message, `QueryVerdict`.
+
+**Test.** `PartialRiskChangeTest`.

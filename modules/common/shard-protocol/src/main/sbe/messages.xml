@@ -163,6 +163,11 @@
     <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
     <data name="firmRequest" id="3" type="Bytes" description="FirmRequest.write"/>
   </sbe:message>
+  <sbe:message name="QueryVerdict" id="294" description="Like ChangeRisk, but it journals nothing. From feature level 7.">
+    <field name="request" id="1" type="int64"/>
+    <field name="epoch" id="2" type="int32"/>
+    <data name="firmRequest" id="3" type="Bytes" description="FirmRequest.write"/>
+  </sbe:message>
   <sbe:message name="RiskVerdict" id="291">
     <field name="request" id="1" type="int64"/>
     <field name="verdict" id="2" type="uint8" description="The ordinal of FirmRequest.Verdict"/>

@@ -25,6 +25,12 @@ public final class FeatureLevel {
     /** A shard numbers its protections' trips, and stores which of other shards' it has obeyed. */
     public static final int STORED_TRIPS = 7;
 
+    /** The ID index has a {@link RiskReceipt} for each of a firm's requests. */
+    public static final int RISK_RECEIPTS = 7;
+
+    /** A primary can be asked whether it has room for a firm's request, and keeps spare rows so that its answer holds. */
+    public static final int PROMISED_ROOM = 7;
+
     /** An operator's command has an identity, and a call has one way to end. */
     public static final int IDENTIFIED_CALLS = 7;
 

@@ -30,6 +30,14 @@ public record FirmRequest(int firm, ClientId id, MarketControl control) implemen
         return accountOf(firm, control);
     }
 
+    /** If so, a gateway sends it only after it has asked every shard for room. */
+    public static boolean needsRoomEverywhere(MarketControl control) {
+        var own = MarketControl.Authority.FIRM;
+        return control instanceof MarketControl.LimitRisk row
+                ? row.by() == own && row.limit() != null && row.instrument() == MarketControl.EVERY
+                : control instanceof MarketControl.BlockAccount block && block.by() == own && block.blocked();
+    }
+
     private static int accountOf(int firm, MarketControl control) {
         var own = MarketControl.Authority.FIRM;
         if (control instanceof MarketControl.LimitRisk row && row.by() == own && row.firm() == firm) {

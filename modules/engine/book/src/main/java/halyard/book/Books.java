@@ -258,6 +258,14 @@ public final class Books {
         return risk;
     }
 
+    /** Like {@link #verdictOn}, but it promises none of the spare room. */
+    public FirmRequest.Verdict forecastOn(FirmRequest request) {
+        FirmRequest.Verdict verdict = verdictOn(request);
+        return verdict == FirmRequest.Verdict.DONE && !parts.refusals().hasRoomFor(request.control(), 0)
+                ? FirmRequest.Verdict.NO_ROOM
+                : verdict;
+    }
+
     /** What would become of a firm's request now. */
     public FirmRequest.Verdict verdictOn(FirmRequest request) {
         if (obeyed.contains(request)) {

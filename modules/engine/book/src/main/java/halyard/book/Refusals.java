@@ -3,6 +3,8 @@ package halyard.book;
 import halyard.orders.AccountRisk;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
+import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
 import halyard.orders.OrderTerms;
 import halyard.orders.Outcome;
@@ -49,10 +51,16 @@ final class Refusals {
     }
 
     boolean hasRoomFor(MarketControl control) {
+        boolean wasPromised =
+                rules.featureLevel() >= FeatureLevel.PROMISED_ROOM && FirmRequest.needsRoomEverywhere(control);
+        return hasRoomFor(control, wasPromised ? RiskLimits.SPARE_ROWS : 0);
+    }
+
+    boolean hasRoomFor(MarketControl control, int spareRows) {
         return control instanceof MarketControl.LimitRisk row
-                ? setBy(row.by()).hasRoomFor(row) && exposures.canEnforce(row)
+                ? setBy(row.by()).hasRoomFor(row, spareRows) && exposures.canEnforce(row)
                 : !(control instanceof MarketControl.BlockAccount block)
-                        || setBy(block.by()).hasRoomFor(block);
+                        || setBy(block.by()).hasRoomFor(block, spareRows);
     }
 
     /** Takes a risk limit or an account's block. */

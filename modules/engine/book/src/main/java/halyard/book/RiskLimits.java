@@ -19,20 +19,25 @@ final class RiskLimits {
     /** Of limits, and of blocks. */
     static final int MAX_ROWS = 100_000;
 
+    /** For changes that every shard had room for when it was asked, though others have taken that since. */
+    static final int SPARE_ROWS = 10_000;
+
     private final Long2ObjectHashMap<LimitRisk> limits = new Long2ObjectHashMap<>();
     private final Int2ObjectHashMap<BlockAccount> blocks = new Int2ObjectHashMap<>();
     private final Quota limitQuota = new Quota(MAX_ROWS);
     private final Quota blockQuota = new Quota(MAX_ROWS);
     private long hash;
 
-    boolean hasRoomFor(LimitRisk row) {
+    boolean hasRoomFor(LimitRisk row, int spareRows) {
         return row.limit() == null
                 || limits.containsKey(key(row.firm(), row.account(), row.instrument()))
-                || !limitQuota.isUsedUpBy(SessionKey.of(row.firm(), 0));
+                || !limitQuota.isUsedUpBy(SessionKey.of(row.firm(), 0), -spareRows);
     }
 
-    boolean hasRoomFor(BlockAccount block) {
-        return !block.blocked() || blocks(block.account()) || !blockQuota.isUsedUpBy(SessionKey.of(block.firm(), 0));
+    boolean hasRoomFor(BlockAccount block, int spareRows) {
+        return !block.blocked()
+                || blocks(block.account())
+                || !blockQuota.isUsedUpBy(SessionKey.of(block.firm(), 0), -spareRows);
     }
 
     void set(LimitRisk row) {

@@ -60,7 +60,7 @@ final class ControlMatcher {
                 && state.books.verdictOn(request) == FirmRequest.Verdict.DONE) {
             state.books.obeyedRequests().add(request);
             apply(request.control(), state, epoch, timeMicros);
-            if (state.featureLevel() >= FeatureLevel.STORED_TRIPS) {
+            if (state.featureLevel() >= FeatureLevel.RISK_RECEIPTS) {
                 RiskReceipt receipt = RiskReceipt.of(request);
                 sink.note(receipt.toStandIn(new Action()), NO_RESULT, events.control(receipt));
             }

@@ -35,7 +35,7 @@ public final class RiskForecast extends DiskWait {
 
     @Override
     public boolean getAsBoolean() {
-        Verdict verdict = parts.matcher().state().books.verdictOn(request);
+        Verdict verdict = parts.matcher().state().books.forecastOn(request);
         IdState receipt = verdict == Verdict.REPEATED
                 ? IdState.SEQUENCED
                 : parts.history().lookUp(standIn.account, standIn.instrument, standIn.clientId);

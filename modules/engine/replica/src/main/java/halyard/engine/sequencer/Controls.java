@@ -130,6 +130,14 @@ public final class Controls {
         return commands.stream().allMatch(command -> command.lastBatch == 0 || command.left.isEmpty());
     }
 
+    void forecast(long number, int inEpoch, FirmRequest request, Replies replies) {
+        if (isOpen() && inEpoch == epoch) {
+            firmRequests.forecast(number, request, replies);
+        } else {
+            replies.queryFailed(number);
+        }
+    }
+
     void onFirmRequest(long number, int inEpoch, FirmRequest request, Replies replies, long nowNs) {
         if (isOpen() && inEpoch == epoch) {
             firmRequests.add(number, request, replies, nowNs);

@@ -66,6 +66,13 @@ final class FirmRequests {
         });
     }
 
+    void forecast(long number, FirmRequest request, Replies replies) {
+        matcher.forecast(
+                request,
+                found -> found.ifPresentOrElse(
+                        verdict -> replies.firmVerdict(number, verdict), () -> replies.queryFailed(number)));
+    }
+
     void abandon() {
         byFirm.values().forEach(calls -> calls.forEach(call -> call.replies.queryFailed(call.number)));
         byFirm.clear();

@@ -29,6 +29,7 @@ import halyard.shardprotocol.sbe.HeedsDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
+import halyard.shardprotocol.sbe.QueryVerdictDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
 import java.util.List;
@@ -176,6 +177,11 @@ final class InboundChannel {
                 }
             }
             case ChangeRiskDecoder.TEMPLATE_ID -> onFirmRequest(request.as(new ChangeRiskDecoder()), request, nowNs);
+            case QueryVerdictDecoder.TEMPLATE_ID -> {
+                QueryVerdictDecoder query = request.as(new QueryVerdictDecoder());
+                FirmRequest asked = Control.read(request.rest(), FirmRequest.class);
+                desk.controls().forecast(query.request(), query.epoch(), asked, replies);
+            }
             case PresenceDecoder.TEMPLATE_ID -> onPresence(request.as(new PresenceDecoder()), request, nowNs);
             case CarryTripsDecoder.TEMPLATE_ID ->
                 onTrips(request.as(new CarryTripsDecoder()).epoch(), request.rest());

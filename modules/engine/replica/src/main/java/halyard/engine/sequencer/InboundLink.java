@@ -306,6 +306,7 @@ public final class InboundLink implements LinkHandler {
         boolean isNew = control instanceof CommandStep
                 || control instanceof MarketControl.FinishCommand
                 || control instanceof MarketControl.CorrectPrice
+                || control instanceof MarketControl.Recount
                 || (control instanceof MarketControl.Uncross uncross && uncross.forVenue());
         return isNew && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
                 ? "the command needs feature level " + FeatureLevel.IDENTIFIED_CALLS

@@ -17,6 +17,7 @@ import halyard.shardprotocol.sbe.HandoverDecoder;
 import halyard.shardprotocol.sbe.HeedsDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryOverrideDecoder;
+import halyard.shardprotocol.sbe.QueryVerdictDecoder;
 import halyard.shardprotocol.sbe.ResumeDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
@@ -57,6 +58,7 @@ final class Rights {
                     SubmitMassCancelDecoder.TEMPLATE_ID,
                     ChangeSessionsDecoder.TEMPLATE_ID,
                     ChangeRiskDecoder.TEMPLATE_ID,
+                    QueryVerdictDecoder.TEMPLATE_ID,
                     CarryTripsDecoder.TEMPLATE_ID,
                     PresenceDecoder.TEMPLATE_ID,
                     DefineDecoder.TEMPLATE_ID -> WRITERS;

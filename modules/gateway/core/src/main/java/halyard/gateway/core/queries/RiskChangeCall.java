@@ -3,108 +3,106 @@ package halyard.gateway.core.queries;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
-import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
-import halyard.orders.RejectCause;
-import java.util.EnumSet;
+import halyard.orders.FirmRequest.Verdict;
+import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Gives one of a firm's risk controls to the primary of each shard that it concerns, and answers once. */
-final class RiskChangeCall {
+/**
+ * Gives one of a firm's risk controls to the primary of each shard that it concerns, and answers once. It first asks for any room that
+ * the change needs on every shard, since it couldn't undo what some had obeyed.
+ */
+public final class RiskChangeCall {
+    /** A shard that is silent for longer must not keep a block from the others. */
+    private static final long PATIENCE_NS = 250_000_000;
+
     private final Session session;
     private final long request;
     private final FirmRequest change;
+    private final List<Shard> shards;
+    private final long answerByNs;
     private final RiskRequests.Confirmation listener;
-    private final Set<FirmRequest.Verdict> verdicts = EnumSet.noneOf(FirmRequest.Verdict.class);
-    private int unanswered;
-    private boolean wasSent;
-    private @Nullable Replicas failed;
+    private final VerdictRound forecast;
+    private final VerdictRound outcome;
 
-    RiskChangeCall(Session session, long request, FirmRequest change, RiskRequests.Confirmation listener) {
+    RiskChangeCall(
+            Session session,
+            long request,
+            FirmRequest change,
+            List<Shard> shards,
+            long answerByNs,
+            RiskRequests.Confirmation listener) {
         this.session = session;
         this.request = request;
         this.change = change;
+        this.shards = shards;
+        this.answerByNs = answerByNs;
         this.listener = listener;
+        forecast = new VerdictRound(
+                session, (primary, id) -> primary.requests.queryVerdict(id, primary.epoch, change), this::sendInOrder);
+        outcome = new VerdictRound(
+                session, (primary, id) -> primary.requests.changeRisk(id, primary.epoch, change), this::onOutcome);
     }
 
-    void start(List<Shard> shards, long answerByNs) {
-        unanswered = shards.size();
-        shards.forEach(shard -> shard.queries.start(new Part(shard), answerByNs));
-    }
-
-    private void onPartEnded() {
-        if (--unanswered > 0) {
-            return;
+    void start() {
+        session.unsentRiskChanges.add(this);
+        if (FirmRequest.needsRoomEverywhere(change.control())
+                && shards.stream().noneMatch(RiskChangeCall::hasOlderPrimary)) {
+            forecast.start(shards, Math.min(answerByNs, shards.get(0).queries.busyNs() + PATIENCE_NS));
+        } else {
+            sendInOrder();
         }
+    }
+
+    private static boolean hasOlderPrimary(Shard shard) {
+        ReplicaLink primary = shard.replicas.primary();
+        return primary != null && !primary.requests.replicaKnows(FeatureLevel.PROMISED_ROOM);
+    }
+
+    private void sendInOrder() {
+        ArrayDeque<RiskChangeCall> unsent = session.unsentRiskChanges;
+        while (session.isOpen()
+                && !unsent.isEmpty()
+                && !unsent.getFirst().forecast.isUnderWay()) {
+            unsent.removeFirst().send();
+        }
+    }
+
+    /** If any shard has obeyed an earlier copy, the others must follow. */
+    private void send() {
+        if (forecast.verdicts.contains(Verdict.NO_ROOM) && !forecast.verdicts.contains(Verdict.REPEATED)) {
+            session.pendingQueries--;
+            refuse(forecast.failed);
+        } else {
+            outcome.start(shards, answerByNs);
+        }
+    }
+
+    private void onOutcome() {
         session.pendingQueries--;
         if (!session.isOpen()) {
             return;
         }
-        if (verdicts.contains(FirmRequest.Verdict.NO_ROOM)) {
-            session.client.onInvalid(
-                    request,
-                    "a shard has all the limits, blocks, protections or positions that it takes; any others have obeyed");
-        } else if (failed == null) {
-            listener.onChanged(!verdicts.contains(FirmRequest.Verdict.DONE));
-        } else if (wasSent) {
-            session.unknown(request);
+        if (outcome.failed == null && !outcome.verdicts.contains(Verdict.NO_ROOM)) {
+            listener.onChanged(!outcome.verdicts.contains(Verdict.DONE));
+        } else if (!outcome.wasSent || (outcome.failed == null && outcome.verdicts.equals(Set.of(Verdict.NO_ROOM)))) {
+            refuse(outcome.failed);
         } else {
-            session.reject(request, failed.absenceCause(), failed.trySite());
+            session.unknown(request);
         }
     }
 
-    private final class Part extends Query {
-        private final Replicas replicas;
-
-        Part(Shard shard) {
-            replicas = shard.replicas;
-        }
-
-        @Override
-        public int firm() {
-            return change.firm();
-        }
-
-        @Override
-        public boolean isPatient() {
-            return false;
-        }
-
-        @Override
-        public boolean isAbandoned() {
-            return !session.isOpen();
-        }
-
-        @Override
-        public @Nullable ReplicaLink addressee(Replicas all) {
-            return all.primary();
-        }
-
-        @Override
-        public void ask(ReplicaRequests to, long id) {
-            wasSent = true;
-            to.changeRisk(id, Objects.requireNonNull(replica).epoch, change);
-        }
-
-        @Override
-        public void onVerdict(FirmRequest.Verdict verdict) {
-            finish();
-            verdicts.add(verdict);
-            if (verdict == FirmRequest.Verdict.NOT_OWNED) {
-                failed = replicas; // One of the two copies of the directory is about to catch up.
-            }
-            onPartEnded();
-        }
-
-        @Override
-        public void onFailed(RejectCause cause) {
-            finish();
-            failed = replicas;
-            onPartEnded();
+    /** A shard that has not answered may have an earlier copy, so only a reject would then be true. */
+    private void refuse(@Nullable Replicas absent) {
+        if (absent == null) {
+            session.client.onInvalid(
+                    request, "a shard has all the limits, blocks, protections or positions that it takes");
+        } else {
+            session.reject(request, absent.absenceCause(), absent.trySite());
         }
     }
 }

@@ -35,7 +35,8 @@ public record RiskRequests(GatewayCore core, Session session) {
             List<Shard> shards = core.shardsOf(change.instrument());
             if (admit(request, shards.get(0))) {
                 var asked = new FirmRequest(session.firmId(), id.copy(), change.toControl(session.firmId()));
-                new RiskChangeCall(session, request, asked, listener).start(shards, core.context.answerByNs(deadline));
+                new RiskChangeCall(session, request, asked, shards, core.context.answerByNs(deadline), listener)
+                        .start();
             }
         }
     }

@@ -15,6 +15,7 @@ import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.orders.MassCancelCall;
 import halyard.gateway.core.queries.Freshness;
+import halyard.gateway.core.queries.RiskChangeCall;
 import halyard.gateway.core.queries.SessionQueries;
 import halyard.gateway.core.queries.StatusListener;
 import halyard.gateway.core.streams.Cursor;
@@ -33,6 +34,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.venue.Firm;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,6 +68,9 @@ public final class Session {
     public final SessionTicks.Timer timer;
     public final SessionStart start;
     public final Set<StatusWatch> watches = new LinkedHashSet<>();
+
+    /** They go to the shards in the order that they came. */
+    public final ArrayDeque<RiskChangeCall> unsentRiskChanges = new ArrayDeque<>(1);
 
     public int pendingQueries;
     public int pendingMassCancels;

@@ -31,6 +31,7 @@ import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRiskEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.QueryTripsEncoder;
+import halyard.shardprotocol.sbe.QueryVerdictEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelEncoder;
@@ -295,6 +296,16 @@ public final class ReplicaRequests extends LinkRequests {
         tellHeeded();
         byte[] bytes = EncodedLists.encode(List.of(change), FirmRequest::write);
         commit(new ChangeRiskEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .epoch(epoch)
+                .putFirmRequest(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void queryVerdict(long request, int epoch, FirmRequest change) {
+        byte[] bytes = EncodedLists.encode(List.of(change), FirmRequest::write);
+        commit(new QueryVerdictEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .request(request)
                 .epoch(epoch)
