@@ -1,6 +1,7 @@
 package halyard.history;
 
 import halyard.orders.ClientId;
+import halyard.events.EventBlock;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,10 @@ final class Indexer {
     private final BatchIndexer batches;
     private final JobLane lane;
 
+    /** Where ranges that have outlived the runs end, or 0. Once the log after that is indexed, they can clear new IDs. */
+    private final long latestFrom;
+
+
     private RunScreen own;
     private long stalledAtRepairs = -1;
     private long jobsEnded;
@@ -39,6 +44,8 @@ final class Indexer {
         runs.reach(segments.missing().end());
         rangesFile = new RangesFile(storage, stemSeed, log.tail.end());
         ranges = rangesFile.ranges;
+        latestFrom = ranges.end() > runs.end() && startsGroup(storage, ranges.end()) ? ranges.end() : 0;
+        runs.reach(latestFrom);
         ownReader = ranges.new Reader();
         screensReader = ranges.new Reader();
         rangesCatchUp = new RangesCatchUp(storage, log, hasher, ranges);
@@ -47,6 +54,19 @@ final class Indexer {
         batches = new BatchIndexer(storage, log.segments, runs, filter, ranges);
         lane = new JobLane(storage, "index", REST_NS, this::nextJob, this::afterJob);
         own = screenFor(ownReader);
+    }
+
+    /** Only there can a run begin without the one before it. */
+    private boolean startsGroup(Storage storage, long offset) {
+        var reader = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
+        try {
+            int block = reader.load(offset);
+            return !EventBlock.continuesGroup(reader.buffer(), block);
+        } catch (DamageException e) {
+            return false;
+        } finally {
+            reader.close();
+        }
     }
 
     long jobsEnded() {
@@ -133,8 +153,12 @@ final class Indexer {
         // The latest events go first, since matching waits for them.
         Missing missing = segments.missing();
         Runs.Hole hole = runs.afterLast(recent.indexTarget());
+        long limit = Math.max(runs.end(), recent.indexTarget());
+        if (hole == null && latestFrom > missing.end()) {
+            hole = runs.firstHole(latestFrom, limit);
+        }
         if (hole == null) {
-            hole = runs.firstHole(missing.end(), Math.max(runs.end(), recent.indexTarget()));
+            hole = runs.firstHole(missing.end(), limit);
         }
         if (hole == null) {
             hole = runs.firstHole(0, missing.start());

@@ -15,11 +15,14 @@ import org.junit.jupiter.api.Test;
 /** A replica that is rebuilding its ID index leads only if no other can. */
 final class UnfitReplicaTest extends Scenario {
     private final Action oldest = order();
+    private final Action midway = order();
 
     @BeforeEach
     void makeHistory() {
         ack(north, oldest);
-        trade(north, 600);
+        trade(north, 300);
+        ack(north, midway);
+        trade(north, 300);
         world.runFor(3 * SECOND);
     }
 
@@ -84,6 +87,21 @@ final class UnfitReplicaTest extends Scenario {
 
         runUntil("South's lead", 8 * SECOND, () -> south.isIn(Phase.PRIMARY));
         trade(south, 5);
+    }
+
+    @Test
+    void ordersWhoseIdsRiseAreTakenMeanwhile() {
+        venue.replicas.forEach(this::restartWithoutIndex);
+        venue.replicas.forEach(replica -> replica.loop().setWorkerLatency("index", SECOND, SECOND));
+        runUntil("a primary", 120 * SECOND, () -> venue.primaryOf(0).isPresent());
+
+        Action rising = order();
+        rising.clientId.setText("order-1");
+        ack(south, rising);
+
+        long resubmission = clientAt(south).submit(midway, true);
+        world.runFor(SECOND);
+        assertThat(clientAt(south).answerTo(resubmission)).as("an answer that needs the rebuild").isNull();
     }
 
     @Test
