@@ -57,7 +57,7 @@ final class IdIndex {
         scrub = new IndexScrub(storage, runs, segments.stubs);
         startFilesScrub = new StartFilesScrub(storage, runs, indexer.rangesFile);
         probes = new Probes(storage, log, runs);
-        exchange = new IndexExchange(storage, this, indexer.rangesFile, log.writer);
+        exchange = new IndexExchange(storage, this, indexer.rangesFile, log);
         screen = indexer.screen(hasher);
     }
 

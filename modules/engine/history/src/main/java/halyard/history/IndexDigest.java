@@ -2,7 +2,9 @@ package halyard.history;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.PriorityQueue;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
@@ -13,6 +15,9 @@ import org.agrona.collections.LongArrayList;
  */
 final class IndexDigest {
     private static final int PAGES_A_READ = 32;
+
+    /** What it has come upon in the partial stretches at both ends: each entry's digest, or each first block's offset. */
+    final Set<Long> edges = new HashSet<>();
 
     private final Folder folder;
     private final List<RunCursor> kept;
@@ -54,7 +59,9 @@ final class IndexDigest {
             long stretch = Place.blockOffset(cursor.place) >>> stretchBits;
             if (covers(stretch) && !stretchesOfHash.containsLong(stretch)) {
                 stretchesOfHash.addLong(stretch);
-                sum += mix(mix(hash) + stretch);
+                sum += ofEntry(hash, stretch);
+            } else if (isEdge(stretch)) {
+                edges.add(ofEntry(hash, stretch));
             }
             if (cursor.next()) {
                 cursors.add(cursor);
@@ -63,15 +70,35 @@ final class IndexDigest {
         return sum;
     }
 
+    static long ofEntry(long hash, long stretch) {
+        return mix(mix(hash) + stretch);
+    }
+
     /** Of what a table has: each stretch's first block with an entry. */
     long ofFirstBlocks(List<Run> files) {
+        long digest = 0;
+        for (char start : startsIn(files)) {
+            digest = mix(digest + start + 1);
+        }
+        return digest;
+    }
+
+    /** The offsets of those blocks, with -1 for a stretch that has none. */
+    long[] firstBlocks(List<Run> files) {
+        char[] starts = startsIn(files);
+        long[] offsets = new long[starts.length];
+        Arrays.setAll(offsets, i -> starts[i] == ThinFormat.NO_BLOCK ? -1 : ((firstStretch + i) << stretchBits) + starts[i]);
+        return offsets;
+    }
+
+    private char[] startsIn(List<Run> files) {
         char[] starts = new char[Math.toIntExact(endStretch - firstStretch)];
         Arrays.fill(starts, ThinFormat.NO_BLOCK);
         RunCursor cursor = nextCursor();
         for (Run run : files) {
             if (run.kind == Run.Kind.SLICE
-                    || run.end >>> stretchBits < firstStretch
-                    || run.start >>> stretchBits >= endStretch) {
+                    || run.end >>> stretchBits < firstStretch - 1
+                    || run.start >>> stretchBits > endStretch) {
                 continue;
             }
             if (run.thin != null) {
@@ -85,11 +112,7 @@ final class IndexDigest {
                 }
             }
         }
-        long digest = 0;
-        for (char start : starts) {
-            digest = mix(digest + start + 1);
-        }
-        return digest;
+        return starts;
     }
 
     /** Goes on from a digest. */
@@ -106,7 +129,13 @@ final class IndexDigest {
         if (covers(stretch)) {
             int at = (int) (stretch - firstStretch);
             starts[at] = (char) Math.min(starts[at], offset - (stretch << stretchBits));
+        } else if (isEdge(stretch)) {
+            edges.add(offset);
         }
+    }
+
+    private boolean isEdge(long stretch) {
+        return stretch == firstStretch - 1 || stretch == endStretch;
     }
 
     private boolean covers(long stretch) {

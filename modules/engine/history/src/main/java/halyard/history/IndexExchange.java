@@ -6,6 +6,7 @@ import halyard.runtime.Worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -23,11 +24,14 @@ public final class IndexExchange {
             "its peers' ID indexes differ, so one is wrong. It makes its own from the log";
 
     /** What any replica's index must answer if a copied file is right. Ranges can be judged only after {@link #take}. */
-    public record Claim(IndexWish question, long digest) {
-        public boolean isRefutedBy(DigestAt answer) {
-            return question.kind() != IndexWish.Kind.RANGES_DIGEST && answer.digest() != digest;
+    public record Claim(IndexWish question, long digest, Set<Long> edges) {
+        public boolean isRefutedBy(Opinion answer) {
+            return question.kind() != IndexWish.Kind.RANGES_DIGEST && (answer.summary.digest() != digest || !edges.containsAll(answer.edges));
         }
     }
+
+    /** The answer to a claim's question. A file may have more at its {@link FileEdges edges}, from just before its start. */
+    public record Opinion(DigestAt summary, List<Long> edges) {}
 
     private final Storage storage;
     private final IdIndex index;
@@ -38,6 +42,8 @@ public final class IndexExchange {
     /** The worker's own. */
     private final List<RunCursor> digestCursors = new ArrayList<>();
 
+    private final LogReader edgeReader;
+
     private @Nullable Worker worker;
     private IndexWish wish = IndexWish.SEED;
 
@@ -46,11 +52,12 @@ public final class IndexExchange {
     private @Nullable RunCursor cursor;
     private long seed;
 
-    IndexExchange(Storage storage, IdIndex index, RangesFile rangesFile, LogWriter writer) {
+    IndexExchange(Storage storage, IdIndex index, RangesFile rangesFile, EventLog log) {
         this.storage = storage;
         this.index = index;
         this.rangesFile = rangesFile;
-        this.writer = writer;
+        writer = log.writer;
+        edgeReader = LogReader.withArchive(storage, log.segments, storage.settings.chunkBytes());
         runs = index.runs;
         lane = new Lane(storage, "copy-check", this::check, damage -> putToUse());
     }
@@ -115,9 +122,9 @@ public final class IndexExchange {
     }
 
     /** Answers a peer's wish for a digest, with none if this index is damaged there or doesn't have all that is asked. */
-    public void findDigest(IndexWish question, Consumer<Optional<DigestAt>> then) {
+    public void findDigest(IndexWish question, Consumer<Optional<Opinion>> then) {
         if (question.kind() == IndexWish.Kind.RANGES_DIGEST) {
-            compute(() -> RangesFile.storedDigest(storage, question.layout()), then);
+            this.<DigestAt>compute(() -> RangesFile.storedDigest(storage, question.layout()), stored -> then.accept(stored.map(digest -> new Opinion(digest, List.of()))));
             return;
         }
         if (runs.hasFormer()
@@ -127,17 +134,24 @@ public final class IndexExchange {
             return;
         }
         List<Run> files = runs.hold(runs.inUse());
-        this.<DigestAt>compute(() -> new DigestAt(question.limit(), digestOf(question, files)), digest -> {
+        IdHasher hasher = runs.hasher();
+        this.<Opinion>compute(() -> opinionOn(question, files, hasher), opinion -> {
             runs.release(files);
-            then.accept(digest);
+            then.accept(opinion);
         });
+    }
+
+    private Opinion opinionOn(IndexWish question, List<Run> files, IdHasher hasher) {
+        return new Opinion(
+                new DigestAt(question.limit(), claimOf(question, files).digest),
+                new FileEdges(storage, edgeReader, digestCursors, files, hasher).of(question));
     }
 
     /** Two replicas that have lost different files must be able to vouch for each other's copies. */
     private long levelsEndFor(IndexWish question) {
         return question.kind() == IndexWish.Kind.TABLE_DIGEST
                 ? runs.levels().tables.end()
-                : runs.levels().slicesEnd(HashRange.around(question.hash()));
+                : Math.min(runs.levels().tables.end(), runs.levels().slicesEnd(HashRange.around(question.hash())));
     }
 
     /** Finds the claim of the durable {@link #DRAFT}. It has none if {@link #take} would refuse it anyway. */
@@ -146,10 +160,10 @@ public final class IndexExchange {
     }
 
     /** Puts the durable {@link #DRAFT} to use, unless it is damaged or doesn't meet the wish. */
-    public void take(IndexWish granted, @Nullable DigestAt secondOpinion) {
+    public void take(IndexWish granted, @Nullable Opinion secondOpinion) {
         wish = granted;
         if (granted.kind() == IndexWish.Kind.RANGES) {
-            rangesFile.offerDraft(granted, secondOpinion);
+            rangesFile.offerDraft(granted, secondOpinion == null ? null : secondOpinion.summary);
             index.onRangesDoubted();
             storage.loop.wake();
         } else {
@@ -191,23 +205,23 @@ public final class IndexExchange {
 
     private @Nullable Claim claimOfDraft(IndexWish granted) {
         if (granted.kind() == IndexWish.Kind.RANGES) {
-            return new Claim(new IndexWish(IndexWish.Kind.RANGES_DIGEST, granted.layout(), 0, 0, 0), 0);
+            return new Claim(new IndexWish(IndexWish.Kind.RANGES_DIGEST, granted.layout(), 0, 0, 0), 0, Set.of());
         }
         try (DiskFile file = storage.disk.open(DRAFT)) {
             Run run = Run.in(file, DRAFT);
             if (run == null || !granted.isMetBy(run)) {
                 return null;
             }
-            IndexWish question = IndexWish.forDigestOf(run);
-            return new Claim(question, digestOf(question, List.of(run)));
+            return claimOf(IndexWish.forDigestOf(run), List.of(run));
         }
     }
 
-    private long digestOf(IndexWish question, List<Run> files) {
+    private Claim claimOf(IndexWish question, List<Run> files) {
         var digest = new IndexDigest(storage, digestCursors, question.offset(), question.limit());
-        return question.kind() == IndexWish.Kind.TABLE_DIGEST
+        long ofWholeStretches = question.kind() == IndexWish.Kind.TABLE_DIGEST
                 ? digest.ofFirstBlocks(files)
                 : digest.ofEntries(files, HashRange.around(question.hash()));
+        return new Claim(question, ofWholeStretches, digest.edges);
     }
 
     private void check() {

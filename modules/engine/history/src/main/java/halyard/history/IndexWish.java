@@ -13,7 +13,7 @@ public record IndexWish(Kind kind, long layout, long hash, long offset, long lim
         RANGES,
         TABLE,
         SLICE,
-        // These are for an IndexDigest from the offset to the limit. The answer is a DigestAt, sent as a file.
+        // These are for an IndexDigest from the offset to the limit. The answer is sent as a file.
         TABLE_DIGEST,
         SLICE_DIGEST,
         /** For the digest of the stored ranges, wherever they end. */

@@ -60,8 +60,7 @@ final class Indexer {
     private boolean startsGroup(Storage storage, long offset) {
         var reader = new LogReader(storage, segments, EventBlock.MAX_LENGTH);
         try {
-            int block = reader.load(offset);
-            return !EventBlock.continuesGroup(reader.buffer(), block);
+            return reader.startsGroup(offset);
         } catch (DamageException e) {
             return false;
         } finally {

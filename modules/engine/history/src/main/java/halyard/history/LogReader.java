@@ -81,6 +81,11 @@ final class LogReader implements BlockSource {
         return 0;
     }
 
+    boolean startsGroup(long offset) {
+        int block = load(offset);
+        return !EventBlock.continuesGroup(buffer(), block);
+    }
+
     private int readArchive(Stub stub, long offset) {
         if (format == null) {
             format = new PackedFile();

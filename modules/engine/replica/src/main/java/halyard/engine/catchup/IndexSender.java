@@ -46,10 +46,8 @@ public final class IndexSender {
         file.sendUpTo(request.upTo());
     }
 
-    private void sendDigest(DigestAt found) {
-        byte[] bytes = new byte[IndexOpinion.LENGTH];
-        new UnsafeBuffer(bytes).putLong(0, found.digest());
-        new UnsafeBuffer(bytes).putLong(Long.BYTES, found.offset());
+    private void sendDigest(IndexExchange.Opinion opinion) {
+        byte[] bytes = IndexOpinion.encode(opinion);
         replies.filePart(bytes.length, bytes, bytes.length);
     }
 
