@@ -7,6 +7,7 @@ import halyard.history.StoredIndex;
 import halyard.journal.StoredJournal;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
+import halyard.runtime.FolderTree;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -87,9 +88,13 @@ public final class Backup {
         try (var draft =
                 DraftFolder.named(target, replicas.stream().map(Replica::folder).toList())) {
             for (Replica replica : replicas) {
-                try (var from = new ReadOnlyDisk(replica.folder())) {
-                    saved.add(new Backup(replica, from, draft, after).save(id, asIs));
-                }
+                saved.add(Replay.retrying(() -> {
+                    try (var from = new ReadOnlyDisk(replica.folder())) {
+                        return new Backup(replica, from, draft, after).save(id, asIs);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                }));
             }
             if (venueFile != null) {
                 draft.addVenueFile(venueFile);
@@ -123,6 +128,10 @@ public final class Backup {
         Set<String> indexPaths = copyHistory(end.historyOffset(), indexSource == null);
         Verifier.Report report = Verifier.verifyAfter(
                 copy, known, inherited.stream().collect(Collectors.toMap(Manifest.Entry::path, Manifest.Entry::bytes)));
+        if (!report.findings().isEmpty() && hasLeftEpoch(end.anchor().epoch())) {
+            FolderTree.delete(copy.folder());
+            throw new Replay.OvertakenException(original);
+        }
         if (!report.findings().isEmpty()) {
             throw original.damage(report.findings().get(0));
         }
@@ -142,6 +151,13 @@ public final class Backup {
         }
         long indexSavedAt = indexSource == null ? end.historyOffset() : indexSource.indexSavedAt();
         return new Saved(report, new Manifest.Shard(original.owner(), report.verified(), files, indexSavedAt, index));
+    }
+
+    /** A takeover may have replaced the journal's unconfirmed end, between its copy and the history's. */
+    private boolean hasLeftEpoch(int epoch) {
+        try (var replay = new Replay(original)) {
+            return Math.max(replay.state.anchor().epoch(), replay.lastEpoch()) > epoch;
+        }
     }
 
     /** A replica matches what is final elsewhere before its own disk has it, so its history may be ahead. */

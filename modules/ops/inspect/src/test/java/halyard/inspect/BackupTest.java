@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.agrona.IoUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +46,25 @@ class BackupTest {
         }
         trading.join();
         assertThat(copies).isPositive();
+    }
+
+    @Test
+    void anUnconfirmedEndThatATakeoverReplacesMeanwhileIsNoDamage() throws Exception {
+        List<Action> flow = Flow.random(6, 11);
+        var shard = new TradingShard(root).trade(flow.subList(0, 10));
+        shard.strandInNorth(flow.get(10));
+        var backup = new FutureTask<>(() -> Backup.make(List.of(shard.replica(Site.NORTH)), null, root.resolve("backup")));
+        var thread = new Thread(backup);
+        thread.start();
+
+        // Once it has copied the journal, it waits for the history to get as far.
+        while (thread.isAlive() && thread.getState() != Thread.State.TIMED_WAITING) {
+            thread.join(1);
+        }
+        shard.world.network().heal();
+        shard.rest();
+
+        assertThat(backup.get().get(0).actions()).isEqualTo(10);
     }
 
     @Test

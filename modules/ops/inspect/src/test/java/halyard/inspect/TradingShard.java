@@ -172,6 +172,14 @@ final class TradingShard implements LinkHandler {
         rest();
     }
 
+    /** Cuts North off, with an action on its disk that no other site gets. */
+    void strandInNorth(Action action) {
+        Link open = link();
+        world.network().isolate(Site.NORTH.ordinal());
+        submit(open, action, replicas.get(0).epoch());
+        world.runFor(1000 * MS);
+    }
+
     /** As an operator would. */
     TradingShard change(Control setting) {
         trade(List.of());
