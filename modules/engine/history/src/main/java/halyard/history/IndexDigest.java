@@ -4,8 +4,8 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.PriorityQueue;
+import java.util.Set;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.LongArrayList;
 
@@ -87,7 +87,8 @@ final class IndexDigest {
     long[] firstBlocks(List<Run> files) {
         char[] starts = startsIn(files);
         long[] offsets = new long[starts.length];
-        Arrays.setAll(offsets, i -> starts[i] == ThinFormat.NO_BLOCK ? -1 : ((firstStretch + i) << stretchBits) + starts[i]);
+        Arrays.setAll(
+                offsets, i -> starts[i] == ThinFormat.NO_BLOCK ? -1 : ((firstStretch + i) << stretchBits) + starts[i]);
         return offsets;
     }
 

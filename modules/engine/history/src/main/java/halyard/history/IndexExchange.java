@@ -26,7 +26,8 @@ public final class IndexExchange {
     /** What any replica's index must answer if a copied file is right. Ranges can be judged only after {@link #take}. */
     public record Claim(IndexWish question, long digest, Set<Long> edges) {
         public boolean isRefutedBy(Opinion answer) {
-            return question.kind() != IndexWish.Kind.RANGES_DIGEST && (answer.summary.digest() != digest || !edges.containsAll(answer.edges));
+            return question.kind() != IndexWish.Kind.RANGES_DIGEST
+                    && (answer.summary.digest() != digest || !edges.containsAll(answer.edges));
         }
     }
 
@@ -124,7 +125,9 @@ public final class IndexExchange {
     /** Answers a peer's wish for a digest, with none if this index is damaged there or doesn't have all that is asked. */
     public void findDigest(IndexWish question, Consumer<Optional<Opinion>> then) {
         if (question.kind() == IndexWish.Kind.RANGES_DIGEST) {
-            this.<DigestAt>compute(() -> RangesFile.storedDigest(storage, question.layout()), stored -> then.accept(stored.map(digest -> new Opinion(digest, List.of()))));
+            this.<DigestAt>compute(
+                    () -> RangesFile.storedDigest(storage, question.layout()),
+                    stored -> then.accept(stored.map(digest -> new Opinion(digest, List.of()))));
             return;
         }
         if (runs.hasFormer()

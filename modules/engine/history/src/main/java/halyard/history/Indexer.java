@@ -1,7 +1,7 @@
 package halyard.history;
 
-import halyard.orders.ClientId;
 import halyard.events.EventBlock;
+import halyard.orders.ClientId;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,6 @@ final class Indexer {
 
     /** Where ranges that have outlived the runs end, or 0. Once the log after that is indexed, they can clear new IDs. */
     private final long latestFrom;
-
 
     private RunScreen own;
     private long stalledAtRepairs = -1;

@@ -36,10 +36,13 @@ class IndexOpinionTest {
 
         assertThat(claims).filteredOn(claim -> !claim.edges().isEmpty()).hasSizeGreaterThan(6);
         for (Claim claim : claims) {
-            Opinion opinion = await(replica, then -> replica.history.indexExchange().findDigest(claim.question(), then));
+            Opinion opinion =
+                    await(replica, then -> replica.history.indexExchange().findDigest(claim.question(), then));
             var withoutEdges = new Claim(claim.question(), claim.digest(), Set.of());
             assertThat(claim.isRefutedBy(opinion)).as("%s", claim.question()).isFalse();
-            assertThat(withoutEdges.isRefutedBy(opinion)).as("%s", claim.question()).isEqualTo(!claim.edges().isEmpty());
+            assertThat(withoutEdges.isRefutedBy(opinion))
+                    .as("%s", claim.question())
+                    .isEqualTo(!claim.edges().isEmpty());
             assertThat(opinion.edges()).containsAll(claim.edges());
         }
     }

@@ -101,7 +101,9 @@ final class UnfitReplicaTest extends Scenario {
 
         long resubmission = clientAt(south).submit(midway, true);
         world.runFor(SECOND);
-        assertThat(clientAt(south).answerTo(resubmission)).as("an answer that needs the rebuild").isNull();
+        assertThat(clientAt(south).answerTo(resubmission))
+                .as("an answer that needs the rebuild")
+                .isNull();
     }
 
     @Test

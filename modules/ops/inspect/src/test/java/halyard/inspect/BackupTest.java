@@ -53,7 +53,8 @@ class BackupTest {
         List<Action> flow = Flow.random(6, 11);
         var shard = new TradingShard(root).trade(flow.subList(0, 10));
         shard.strandInNorth(flow.get(10));
-        var backup = new FutureTask<>(() -> Backup.make(List.of(shard.replica(Site.NORTH)), null, root.resolve("backup")));
+        var backup =
+                new FutureTask<>(() -> Backup.make(List.of(shard.replica(Site.NORTH)), null, root.resolve("backup")));
         var thread = new Thread(backup);
         thread.start();
 

@@ -3,14 +3,13 @@ package halyard.engine.catchup;
 import halyard.engine.matcher.MatcherParts;
 import halyard.history.DigestAt;
 import halyard.history.IndexExchange;
+import halyard.history.IndexExchange.Opinion;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.FilePartDecoder;
-import halyard.history.IndexExchange.Opinion;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
 import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the third replica whether its index says the same as a file that was copied. No checksum shows bad memory. */
@@ -38,7 +37,11 @@ final class IndexOpinion extends IndexCall {
         LongBuffer words = ByteBuffer.wrap(bytes).asLongBuffer();
         long digest = words.get();
         var summary = new DigestAt(words.get(), digest);
-        return new Opinion(summary, IntStream.range(words.position(), words.limit()).mapToObj(words::get).toList());
+        return new Opinion(
+                summary,
+                IntStream.range(words.position(), words.limit())
+                        .mapToObj(words::get)
+                        .toList());
     }
 
     /** Null if the peer couldn't tell. */

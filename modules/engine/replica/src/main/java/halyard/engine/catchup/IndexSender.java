@@ -2,12 +2,10 @@ package halyard.engine.catchup;
 
 import halyard.engine.Replies;
 import halyard.engine.matcher.MatcherParts;
-import halyard.history.DigestAt;
 import halyard.history.IndexExchange;
 import halyard.history.IndexWish;
 import halyard.orders.ByteReader;
 import halyard.shardprotocol.sbe.CopyIndexDecoder;
-import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a peer's {@link IndexCopy}. */
