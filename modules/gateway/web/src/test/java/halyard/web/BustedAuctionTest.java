@@ -47,7 +47,7 @@ class BustedAuctionTest extends VenueTest {
         Caller late = new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-1"); // It trims the past as it reads it.
         late.get("/v1/ticker?instrument=I7").ok();
 
-        long sweep = fills + 3;
+        long sweep = fills + 3L;
         operator.journal(IntStream.range(1, fills)
                 .mapToObj(i -> new MarketControl.Bust(
                         7, sweep, i, 1, 1, 100, 1, Side.SELL, party(101, "b" + i, i + 3), party(102, "sweep", sweep)))
