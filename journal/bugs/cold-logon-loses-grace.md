@@ -6,11 +6,13 @@
 
 **Cause.** A logon waited up to 1 s for a new core to hear every shard, and no primary is told of a session before it opens.
 
-**Fix.** A logon with a grace period waits 0.35 s at most, as over FIX.
+**Fix.** [Shortening the wait to 250 ms](starting-gateway-outlasts-grace.md) was not enough, since a primary allows 150 ms. Now such a session opens at most 50 ms after the gateway has heard its first shard.
+A WebSocket's requests still wait for the others, and so does the answer to a binary logon that lacks the instruments.
 
-**Cost.** Its first requests may get retryable rejects on a slow host.
+A new Java program asked for the option only once its logon was answered, which takes 200 ms while a shard is away. It now also asks right behind the logon, as a WebSocket does in it.
 
-**Still open.** The wait is [now 250 ms](starting-gateway-outlasts-grace.md), and the primary allows 150 ms. So a logon in the period's last 100 ms, at a gateway that has just started while a shard is away, is too late.
-Naming the session to the other shards during that wait would close that gap, and has not been tried. Nothing helps on a slower host: a primary can't tell an unread logon from none, and must cancel on time.
+**Cost.** On a slow host, a binary client's requests may get retryable rejects in a gateway's first 250 ms.
 
-**Test.** `GuardedLogonAtStartTest`, whose `oneThatIsSentAtTheLastMomentKeepsItsOrders` is expected to fail.
+Nothing helps if a gateway is too slow to read the logon or to reach the primary. That can't tell an unread logon from none, and must cancel on time.
+
+**Test.** `GuardedLogonAtStartTest`, on each interface.

@@ -6,5 +6,6 @@
 
 **Fix.** Two connections of one program are never compared. The bound is now from before a WebSocket's handshake is answered, or from when a binary socket was last empty.
 That doesn't cover the network, so a binary client gives an age in `Generation` only once its logon is answered, as the library does.
+The gateway ignores one that comes with the logon, or before the answer has left. If the network holds the two up by different times, nothing shows that the client has broken that rule.
 
-**Test.** Two cases of `RankedProgramsTest`. The WebSocket's bound has none.
+**Test.** Four cases of `RankedProgramsTest`.

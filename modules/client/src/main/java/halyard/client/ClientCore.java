@@ -146,7 +146,7 @@ public final class ClientCore implements Duty {
         this.graceMs = (int) graceMs;
         reports.stakes.startCounting();
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
-        requestGuard();
+        requestGuard(connection);
     }
 
     /** Sends no generations, so that other connections of the session may be in use too. Call it before the first turn. */
@@ -314,11 +314,11 @@ public final class ClientCore implements Duty {
         generations.onActed(listing.shardOf(instrument));
     }
 
-    private void requestGuard() {
-        if (graceMs != 0 && connection != null) {
-            var out = new CancelOnDisconnectEncoder().wrapAndApplyHeader(connection.claim(0), 0, connection.header);
-            connection.commit(out.graceMs(graceMs).limit());
-            connection.flush(); // The period is running, and a replay may keep this turn from ending.
+    private void requestGuard(@Nullable Connection on) {
+        if (graceMs != 0 && on != null) {
+            var out = new CancelOnDisconnectEncoder().wrapAndApplyHeader(on.claim(0), 0, on.header);
+            on.commit(out.graceMs(graceMs).limit());
+            on.flush(); // The period is running, and a replay may keep this turn from ending.
         }
     }
 
@@ -424,6 +424,14 @@ public final class ClientCore implements Duty {
             stopAlone(cause);
         }
 
+        /** A new program's answer may wait for a shard for longer than the others wait for its session. */
+        @Override
+        public void onOpen(Connection dial) {
+            if (wantsGeneration()) {
+                requestGuard(dial);
+            }
+        }
+
         @Override
         public void onAccepted(Connection accepted) {
             boolean isDeferred = defersStart();
@@ -448,7 +456,7 @@ public final class ClientCore implements Duty {
                 reports.startUnheardShards(accepted);
             }
             sendGeneration(accepted);
-            requestGuard();
+            requestGuard(accepted);
             submissions.onConnected(accepted);
             queries.onConnected(accepted);
             feed.request();

@@ -163,6 +163,7 @@ final class GatewayFinder implements Connection.Owner {
 
     @Override
     public void onOpen(Connection dial) {
+        session.onOpen(dial);
         if (wantsGeneration()) {
             nextDialNs = Math.max(nextDialNs, loop.nanoTime() + OFFER_NS);
         }

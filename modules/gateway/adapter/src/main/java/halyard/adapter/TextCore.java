@@ -20,6 +20,7 @@ public final class TextCore implements Duty {
     private final ChannelLoop loop;
     private final AtomicInteger startingCores;
     private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private final Queue<Runnable> hurried = new ArrayDeque<>();
     private boolean hasStarted;
     private boolean hasHeardAShard;
     private long limitNs = KEYS_LIMIT_NS;
@@ -32,15 +33,19 @@ public final class TextCore implements Duty {
         host.venue().listen(changed -> loop.execute(() -> core.update(changed)));
     }
 
-    /** Whether any of the gateway's text cores has yet to hear from the shards, and may still expect to. */
-    public boolean isGatewayStarting() {
-        return startingCores.get() > 0 || !waiting.isEmpty();
+    /**
+     * Whether any of the gateway's text cores has yet to hear from the shards, and may still expect to.
+     *
+     * @param isHurried for a logon whose grace period may be running out, which waits for no shard that is late
+     */
+    public boolean isGatewayStarting(boolean isHurried) {
+        return (startingCores.get() > 0 || !waiting.isEmpty()) && !(isHurried && core.hasHeardPromptShards());
     }
 
     /** Runs a task once that is over. The caller bounds how many wait. */
-    public void awaitStart(Runnable task) {
-        if (isGatewayStarting()) {
-            waiting.add(task);
+    public void awaitStart(boolean isHurried, Runnable task) {
+        if (isGatewayStarting(isHurried)) {
+            (isHurried ? hurried : waiting).add(task);
         } else {
             task.run();
         }
@@ -71,6 +76,10 @@ public final class TextCore implements Duty {
         }
         while (!waiting.isEmpty() && startingCores.get() == 0) {
             waiting.remove().run();
+            dueNs = nowNs;
+        }
+        while (!hurried.isEmpty() && !isGatewayStarting(true)) {
+            hurried.remove().run();
             dueNs = nowNs;
         }
         return dueNs;

@@ -83,11 +83,7 @@ public final class WebServer implements Duty {
         loop.listenForText(address, channel -> {
             Peer peer = peers.accept(channel);
             HttpConnection.serve(peer, api);
-            if (requestCore.isGatewayStarting()) {
-                peer.setHandling(false);
-                // In a later turn, since the channel has yet to be registered.
-                requestCore.awaitStart(() -> requestCore.later(() -> peer.setHandling(true)));
-            }
+            peer.waitsForStart(requestCore, true);
         });
     }
 

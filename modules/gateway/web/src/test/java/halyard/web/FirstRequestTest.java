@@ -50,7 +50,7 @@ class FirstRequestTest extends VenueTest {
             loop.mute();
             loop.start(on -> {
                 var text = new TextCore(host, new Meters(), loop);
-                text.awaitStart(() -> ready.complete(text.core.knowsAllListings()));
+                text.awaitStart(false, () -> ready.complete(text.core.knowsAllListings()));
                 new CompletableFuture<Boolean>()
                         .completeOnTimeout(true, 1100, TimeUnit.MILLISECONDS)
                         .join();

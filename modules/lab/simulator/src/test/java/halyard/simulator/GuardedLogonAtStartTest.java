@@ -7,7 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
+import halyard.fix.wire.Tag;
+import halyard.venue.Service;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import java.util.OptionalLong;
@@ -18,6 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A gateway has just started, and one of two shards is away. A session's grace period is running on the other. */
 final class GuardedLogonAtStartTest {
     private static final long GRACE_MS = 500;
+    private static final String LOGON = "'type': 'logon', 'key': '" + SimulatedVenue.KEY
+                + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS;
 
     private final FakeWorld world = new FakeWorld(7);
     private final SimulatedVenue venue = new SimulatedVenue(world, 2, line -> {});
@@ -33,8 +36,58 @@ final class GuardedLogonAtStartTest {
     }
 
     @Test
-    @KnownBug("cold-logon-loses-grace")
     void oneThatIsSentAtTheLastMomentKeepsItsOrders() {
+        assertOrderOutlives(this::logOnByWebSocket);
+    }
+
+    @Test
+    void soDoesAFixLogon() {
+        assertOrderOutlives(() -> {
+            var caller = new TextCaller(venue, Site.SOUTH, Service.FIX);
+            world.runFor(MS);
+            caller.sendFix(
+                    1, "A", "98=0|108=30|141=Y|554=%s|%d=%d".formatted(SimulatedVenue.KEY, Tag.CANCEL_ON_DISCONNECT_MS, GRACE_MS));
+        });
+    }
+
+    @Test
+    void soDoesAJavaProgramThatHasJustStarted() {
+        assertOrderOutlives(
+                () -> venue.newClient(Site.SOUTH, 1, Cursors.NONE).core().cancelOnDisconnect(GRACE_MS));
+    }
+
+    @Test
+    void andABinaryClientThatAsksRightBehindItsLogon() {
+        assertOrderOutlives(() -> {
+            world.runFor(MS);
+            var unused = new PlainClient(
+                    venue, Site.SOUTH, 13, 1, OptionalLong.empty(), client -> client.cancelOnDisconnect((int) GRACE_MS));
+        });
+    }
+
+    @Test
+    void aRequestBehindSuchALogonStillWaitsForAShardThatIsLate() {
+        int late = Sharding.shardOf(1, 2);
+        restartGatewayWithout(late);
+        TextCaller caller = openWebSocket();
+        caller.sendMessage(LOGON);
+        caller.sendMessage("'type': 'instruments'");
+        world.runFor(SECOND);
+
+        assertThat(caller.heard).contains("\"type\":\"instruments\"").doesNotContain("reject");
+    }
+
+    @Test
+    void aPythonLibraryThatWouldCutThatShardsReportsByTimeIsSentAway() {
+        restartGatewayWithout(0);
+        TextCaller caller = openWebSocket();
+        caller.sendMessage(LOGON + ", 'started_micros': 1");
+        world.runFor(SECOND);
+
+        assertThat(caller.heard).contains("unavailable").doesNotContain("logon_accepted");
+    }
+
+    private void assertOrderOutlives(Runnable lastMomentLogon) {
         venue.awaitAllServing();
         world.runFor(SECOND);
         var client = new PlainClient(venue, Site.NORTH, 14, 1, OptionalLong.empty());
@@ -45,19 +98,23 @@ final class GuardedLogonAtStartTest {
         client.close();
 
         restartGatewayWithout(1 - Sharding.shardOf(1, 2)); // A second later.
-        logOnByWebSocket();
-        world.runFor(200 * MS);
+        lastMomentLogon.run();
+        world.runFor(700 * MS);
 
         assertThat(watcher.heard).containsExactly("order RESTED");
     }
 
-    private TextCaller logOnByWebSocket() {
+    private TextCaller openWebSocket() {
         var caller = new TextCaller(venue, Site.SOUTH);
         world.runFor(MS);
         caller.becomeWebSocket();
         venue.await("the upgrade", 2 * SECOND, () -> caller.heard.indexOf("HTTP/1.1 101") == 0);
-        caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY
-                + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS);
+        return caller;
+    }
+
+    private TextCaller logOnByWebSocket() {
+        TextCaller caller = openWebSocket();
+        caller.sendMessage(LOGON);
         world.runUntil(() -> caller.heard.indexOf("logon_accepted") > 0, 2 * SECOND);
         return caller;
     }

@@ -111,6 +111,17 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
+    void anAgeThatTheNetworkHeldUpWithItsLogonStopsNoLaterProgram() {
+        int zone = 14;
+        long newersStartNs = venue.gateway(Site.NORTH).loop().nanoTime() + 50 * SimulatedVenue.MS;
+        run(150); // All that a gateway sees of such a delay is that the age is too low.
+        var older = new PlainClient(
+                venue, Site.NORTH, zone, 1, OptionalLong.empty(), client -> client.inGeneration(1L << Integer.SIZE, 1));
+
+        assertTakesOver(older, newersStartNs);
+    }
+
+    @Test
     void anAgeThatWaitedAtAPausedGatewayStopsNoLaterProgram() {
         FakeLoop gateway = venue.gateway(Site.NORTH).loop();
         long newersStartNs = gateway.nanoTime() + 50 * SimulatedVenue.MS;
@@ -120,10 +131,35 @@ final class RankedProgramsTest extends PlainScenario {
             run(150);
             gateway.resume();
         });
+
+        assertTakesOver(older, newersStartNs);
+    }
+
+    @Test
+    void norDoesOneInAWebSocketsLogon() {
+        venue.gateway(Site.NORTH).serveText();
+        run(500);
+        var older = new TextCaller(venue, Site.NORTH);
+        run(1);
+        older.becomeWebSocket();
+        run(150);
+        older.sendMessage("'type': 'logon', 'key': '%s', 'session': 1, 'generation': %d, 'age_micros': 1"
+                .formatted(SimulatedVenue.KEY, 1L << Integer.SIZE));
+        run(200);
+        assertThat(older.heard).contains("logon_accepted");
+
+        assertTrades(venue.gateway(Site.NORTH).loop().nanoTime() - 300 * SimulatedVenue.MS);
+    }
+
+    private void assertTakesOver(PlainClient older, long newersStartNs) {
         run(200);
         older.buy("a");
         assertThat(older.awaitAnswer("a")).isEqualTo("a RESTED");
+        assertTrades(newersStartNs);
+    }
 
+    private void assertTrades(long newersStartNs) {
+        FakeLoop gateway = venue.gateway(Site.NORTH).loop();
         PlainClient newer = plainClient(Site.SOUTH);
         run(50);
         newer.inGeneration(2L << Integer.SIZE, (gateway.nanoTime() - newersStartNs) / 1000)

@@ -48,6 +48,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     private @Nullable GenerationOffer offer;
     private List<Cursor> logonCursors = List.of();
     private long heardNs;
+    private long logonTurnNs;
     /** Its logon may be held before it is acted on. */
     private long firstInputNs = Long.MAX_VALUE;
 
@@ -101,6 +102,11 @@ final class Connection extends EncodingClient implements LinkHandler {
         return closed || !resubmission;
     }
 
+    /** False if the frame in hand was written before the logon's answer left, and so at any time before it was read. */
+    boolean mayHaveHadItsAnswer() {
+        return !(link instanceof HeldLink) && server.core.context.clock().turnNs() != logonTurnNs;
+    }
+
     RiskFrames risk() {
         return new RiskFrames(new RiskRequests(server.core, Objects.requireNonNull(session)), () -> link);
     }
@@ -150,7 +156,7 @@ final class Connection extends EncodingClient implements LinkHandler {
             heardNs = server.core.awakeNs();
             return;
         }
-        if (closed || (session == null && server.earlyLogons.holds(link, arrival))) {
+        if (closed || (session == null && moved != null && server.earlyLogons.holds(link, arrival, false))) {
             onClosed(link);
             return;
         }
@@ -248,6 +254,9 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     @Override
     public void onListed(List<Instrument> instruments) {
+        if (link instanceof HeldLink) {
+            return; // The logon's answer will have them.
+        }
         untold.add(moved == null ? instruments : moved.newAmong(instruments));
         if (session == null || session.hasFeed() || session.pendingQueries > 0) {
             tellNewListings();
@@ -326,7 +335,9 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     private void onLogon(RequestReader.Logon asked) {
         Login login = server.core.logins().findForSession(asked.key(), asked.session());
-        if (login == null) {
+        if (server.earlyLogons.holds(link, arrival, asked.session() != 0)) {
+            onClosed(link);
+        } else if (login == null) {
             refuseKey(asked.key());
         } else if (asked.session() != 0
                 && leavesForWorker(SessionKey.of(login.firm().id(), asked.session()))) {
@@ -365,7 +376,7 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.BAD_KEY, bar);
         } else if (cursorProblem != null) {
             close(CloseCode.BAD_CURSOR, cursorProblem);
-        } else if (moved == null && !server.core.hasListingsToTell()) {
+        } else if (moved == null && server.earlyLogons.isTooEarly(logon.session() != 0)) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (timeBar != null) {
             close(CloseCode.UNAVAILABLE, timeBar);
@@ -373,6 +384,7 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else if (takesSession(login, logon)) {
             this.logon = logon;
+            logonTurnNs = server.core.context.clock().turnNs();
             version = logon.version();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
@@ -382,6 +394,9 @@ final class Connection extends EncodingClient implements LinkHandler {
             if (logon.program().isNew()) {
                 session.start.awaitOffer();
                 offer = new GenerationOffer(server.core, session, this::tellOffer);
+            }
+            if (logon.listingDigest() == 0 && moved == null && !server.core.hasListingsToTell()) {
+                session.start.awaitListings();
             }
             if (session.start.isHeld()) {
                 link = new HeldLink(link);

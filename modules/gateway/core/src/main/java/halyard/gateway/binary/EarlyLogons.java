@@ -17,24 +17,35 @@ final class EarlyLogons {
 
     private final BinaryServer server;
     private final PriorityQueue<Held> waiting = new PriorityQueue<>(Comparator.comparingLong(Held::dueNs));
+    private final PriorityQueue<Held> hurried = new PriorityQueue<>(waiting.comparator());
 
     EarlyLogons(BinaryServer server) {
         this.server = server;
     }
 
+    /** A session that trades is hurried, since its grace period may be running out. */
+    boolean isTooEarly(boolean isHurried) {
+        return !(isHurried ? server.core.hasHeardPromptShards() : server.core.hasListingsToTell());
+    }
+
     /** If it returns true, it has taken the link, and a new connection is given the frame again later. */
-    boolean holds(Link link, Arrival arrival) {
-        boolean holds = arrival.patienceNs() > 0 && !server.core.hasListingsToTell();
+    boolean holds(Link link, Arrival arrival, boolean isHurried) {
+        boolean holds = arrival.patienceNs() > 0 && isTooEarly(isHurried);
         if (holds) {
-            waiting.add(new Held(link.detach(), arrival, server.core.awakeNs()));
+            (isHurried ? hurried : waiting).add(new Held(link.detach(), arrival, server.core.awakeNs()));
         }
         return holds;
     }
 
     void work() {
+        release(hurried, true);
+        release(waiting, false);
+    }
+
+    private void release(PriorityQueue<Held> line, boolean isHurried) {
         long nowNs = server.core.awakeNs();
-        while (!waiting.isEmpty() && (nowNs >= waiting.element().dueNs() || server.core.hasListingsToTell())) {
-            Held held = waiting.remove();
+        while (!line.isEmpty() && (nowNs >= line.element().dueNs() || !isTooEarly(isHurried))) {
+            Held held = line.remove();
             held.link.attach(server.loop, link -> server.take(link, held.arrival.afterWaiting(nowNs - held.sinceNs)));
         }
     }

@@ -232,7 +232,8 @@ final class RequestReader {
                         connection);
             case GenerationDecoder.TEMPLATE_ID -> {
                 var in = new GenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-                long ageMicros = header.blockLength() < GenerationDecoder.BLOCK_LENGTH ? 0 : in.ageMicros();
+                boolean hasAge = header.blockLength() >= GenerationDecoder.BLOCK_LENGTH;
+                long ageMicros = hasAge && connection.mayHaveHadItsAnswer() ? in.ageMicros() : 0;
                 closeFor(session.generations.take(in.generation(), ageMicros), connection);
                 connection.ticket.onStart(session.generations.start());
             }

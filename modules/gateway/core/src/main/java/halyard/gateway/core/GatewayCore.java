@@ -167,6 +167,11 @@ public final class GatewayCore implements Duty {
         return directory.hasListingsToTell();
     }
 
+    /** See {@link DirectoryCopies#hasHeardPromptShards}. */
+    public boolean hasHeardPromptShards() {
+        return directory.hasHeardPromptShards();
+    }
+
     /** What a shard's journal defines, as far as this core has heard. For reading only. */
     public Definitions definitionsOf(int shard) {
         return shards[shard].rules.definitions;

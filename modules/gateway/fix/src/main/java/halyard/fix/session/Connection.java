@@ -246,7 +246,7 @@ public final class Connection extends ByteToMessageDecoder {
             }
             Logon logon = Logon.read(message, null);
             byte[] frame = server.reader.frame();
-            server.text.awaitStart(() -> place(logon, frame));
+            server.text.awaitStart(logon.graceMs() != 0, () -> place(logon, frame));
         } catch (Malformed e) {
             logOut(e.text);
         }

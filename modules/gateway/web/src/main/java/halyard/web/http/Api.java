@@ -91,6 +91,11 @@ public final class Api {
         fillPages = new FillPage.Shared(sessions.shardCount, new ArrayList<>(), text::later);
     }
 
+    /** A WebSocket's handshake may have a hurried logon behind it. */
+    boolean holdsUntilStart(Peer peer, HttpRequest request) {
+        return peer.waitsForStart(text, request.uri().equals(Route.STREAM.path));
+    }
+
     /** Returns whether the connection has become a WebSocket. */
     boolean upgrade(Peer peer, HttpRequest request) {
         boolean isViewer = request.uri().equals(Route.MARKET.path);

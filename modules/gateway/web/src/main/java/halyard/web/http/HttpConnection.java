@@ -101,6 +101,10 @@ public final class HttpConnection implements Peer.Protocol {
             return;
         }
         if (part instanceof HttpRequest request) {
+            if (api.holdsUntilStart(peer, request)) {
+                peer.putBack(request);
+                return;
+            }
             login = api.loginOf(request);
             if (leavesFor(api.threadFor(request, login), request)) {
                 return;

@@ -1,5 +1,6 @@
 package halyard.web.net;
 
+import halyard.adapter.TextCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.SocketQueue;
@@ -66,6 +67,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     private @Nullable Protocol protocol;
     private boolean handling = true;
+    private boolean awaitsStart;
     private boolean resuming;
     private boolean ending;
     private boolean open = true;
@@ -101,7 +103,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     public void speak(Protocol next, @Nullable Runnable afterInput) {
         protocol = next;
         sweepSoon();
-        gate.setAfterInput(afterInput);
+        gate.setAfterInput(afterInput == null ? null : () -> runUnlessStarting(afterInput));
     }
 
     public SocketChannel channel() {
@@ -138,6 +140,9 @@ public final class Peer extends ChannelInboundHandlerAdapter {
 
     /** While it is off, the protocol is given no message, not even of those that have been read. */
     public void setHandling(boolean on) {
+        if (awaitsStart) {
+            return;
+        }
         if (on != handling) {
             unhandledForNs = on ? peers.nowNs() - handlingChangedNs : 0;
             handlingChangedNs = peers.nowNs();
@@ -145,6 +150,18 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         handling = on;
         setReading(on);
         resumeSoon();
+    }
+
+    /** Returns whether the gateway is starting. Nothing is then handled until it has, not even the end of the input. */
+    public boolean waitsForStart(TextCore text, boolean isHurried) {
+        if (!text.isGatewayStarting(isHurried)) {
+            return false;
+        }
+        setHandling(false);
+        awaitsStart = true;
+        // In a later turn, since the channel may have yet to be registered.
+        text.awaitStart(isHurried, () -> text.later(this::onStarted));
+        return true;
     }
 
     /** Runs a step at its firm's cost: now if that has time left in this turn, or else later unless it has closed. */
@@ -381,6 +398,18 @@ public final class Peer extends ChannelInboundHandlerAdapter {
         } else if (open) {
             handleTheRest();
             abort();
+        }
+    }
+
+    private void onStarted() {
+        awaitsStart = false;
+        setHandling(true);
+    }
+
+    /** The gate tells of the end again once what has waited is handled. */
+    private void runUnlessStarting(Runnable afterInput) {
+        if (!awaitsStart || unhandled.isEmpty()) {
+            afterInput.run();
         }
     }
 

@@ -139,6 +139,10 @@ final class SocketConnection extends JsonSocket {
     private void logOn(byte[] json) {
         Logon logon = Logon.read(
                 Fields.ofJson(json), server.host.venue().current().id(), server.text.core.context.loop(), openedNs);
+        if (peer.waitsForStart(server.text, logon.graceMs() != 0)) {
+            peer.putBack(frameOf(json));
+            return;
+        }
         String problem =
                 logon.sameVenue() ? Cursor.problem(logon.cursors(), server.shardCount) : "this is another venue";
         Login login = authenticate(logon);
@@ -163,8 +167,12 @@ final class SocketConnection extends JsonSocket {
         }
     }
 
+    private static TextWebSocketFrame frameOf(byte[] json) {
+        return new TextWebSocketFrame(Unpooled.wrappedBuffer(json));
+    }
+
     private void leaveFor(PoolThread<WebServer> worker, Login login, Logon logon, byte[] json) {
-        var frame = new TextWebSocketFrame(Unpooled.wrappedBuffer(json));
+        TextWebSocketFrame frame = frameOf(json);
         boolean leaves = server.thread.passLogon(
                 login.firm().id(),
                 logon.session() == 0 ? -serial : logon.session(), // Any number of connections may be session 0.
@@ -187,6 +195,7 @@ final class SocketConnection extends JsonSocket {
         session = new SocketSession(server, this, server.text.core, login, logon);
         session.onInput(peer.inputSinceNs());
         held = new ArrayList<>();
+        peer.waitsForStart(server.text, false);
         if (!session.isHeld()) {
             accept();
         }

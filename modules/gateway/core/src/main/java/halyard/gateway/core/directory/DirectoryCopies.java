@@ -31,6 +31,9 @@ public final class DirectoryCopies {
      */
     public static final long PATIENCE_NS = 250_000_000;
 
+    /** The same for a logon that may end a grace period. A primary allows 150 ms for its news. */
+    private static final long BRIEF_PATIENCE_NS = 50_000_000;
+
     /** How long keys are trusted with no news. Clients have this long to fetch their last reports from a site that is cut off. */
     private static final long TRUST_NS = 5_000_000_000L;
 
@@ -91,7 +94,16 @@ public final class DirectoryCopies {
 
     /** Whether a client that is told the instruments now would miss none but those of a shard that is away. */
     public boolean hasListingsToTell() {
-        boolean hasWaited = firstHeardNs != NEVER && context.clock().since(firstHeardNs) > PATIENCE_NS;
+        return hasHeardAllWithin(PATIENCE_NS);
+    }
+
+    /** Whether a session may open, though it should not be told the instruments yet. */
+    public boolean hasHeardPromptShards() {
+        return hasHeardAllWithin(BRIEF_PATIENCE_NS);
+    }
+
+    private boolean hasHeardAllWithin(long patienceNs) {
+        boolean hasWaited = firstHeardNs != NEVER && context.clock().since(firstHeardNs) > patienceNs;
         return Arrays.stream(shards).anyMatch(shard -> shard.rules.isOpen())
                 && Arrays.stream(shards)
                         .allMatch(shard -> shard.rules.isOpen() || (shard.replicas.primary() == null && hasWaited));

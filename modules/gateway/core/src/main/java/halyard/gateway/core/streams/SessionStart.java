@@ -19,6 +19,7 @@ public final class SessionStart {
     private boolean isHeld;
     private boolean isFromNow;
     private boolean awaitsOffer;
+    private boolean awaitsListings;
 
     public SessionStart(GatewayCore core, Session session) {
         this.core = core;
@@ -47,6 +48,12 @@ public final class SessionStart {
     /** Holds the logon's answer for a generation's offer too. */
     public void awaitOffer() {
         awaitsOffer = true;
+        hold();
+    }
+
+    /** Holds it for as long as it may be held, so that a shard that a starting gateway hears late is listed in it. */
+    public void awaitListings() {
+        awaitsListings = true;
         hold();
     }
 
@@ -107,7 +114,7 @@ public final class SessionStart {
     }
 
     private void releaseIfReady() {
-        if (isHeld && unplacedShards == 0 && !awaitsOffer) {
+        if (isHeld && unplacedShards == 0 && !awaitsOffer && !awaitsListings) {
             core.heldStarts.onPlaced(this::endHold);
         }
     }
