@@ -25,7 +25,7 @@ Cores used to be made at a port's first use, with waiting rooms for the first cl
 ## Limits
 
 Dividing each limit by the workers would have cut what one session may have. So threads count in one `SharedBudget`, and publish in steps of a thousandth of the limit, which keeps shared
-memory off the order path. Queries, mass cancels, repeats, notes and a firm's unfinished input are still counted by each thread.
+memory off the order path. Queries, mass cancels, repeats and notes are still counted by each thread, [which crowds no firm out](bugs/limits-for-each-thread.md).
 
 A logon loop is slowed before it is refused, since a script that opens a connection for each order must go on working.
 

@@ -9,6 +9,7 @@ A client that drops repeated ExecIDs thus sees that sequence out of order, again
 
 **Fix.** It is reported only in its place, [as an amendment is](replay-revives-cancelled-order.md). That alone would leave an order live with only `IN_DOUBT` for as long as the replay takes, so a new order gets a retryable `OVERLOAD` until then.
 
-**Cost.** A session places no new orders on a shard during a long replay of it.
+**Cost.** A session places no new orders on a shard during a long replay of it. Nothing can avoid that: an accepted order's report is due within 2 s and must follow the replay, whose pace the client sets.
+Which instruments the rest of the replay has is unknown until it has been read.
 
 **Test.** `OrderStateTest.soIsANewOrder`, and the simulator's `NOTHING_PASSES_A_REPLAY`.

@@ -31,7 +31,7 @@ final class ReadTurns {
     }
 
     Share shareOf(int owner) {
-        return sharesByOwner.computeIfAbsent(owner, (int absent) -> new Share(loop));
+        return sharesByOwner.computeIfAbsent(owner, (int absent) -> new Share(loop, owner));
     }
 
     /** The gate has work that its owner had no time for. */

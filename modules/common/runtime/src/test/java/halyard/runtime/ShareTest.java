@@ -61,12 +61,26 @@ class ShareTest {
 
     @Test
     void theOldestUnfinishedInputGivesWayOnceAnOwnerKeepsTooMuch() throws Exception {
+        assertOneOfTwoIsClosed(40 << 20);
+    }
+
+    @Test
+    void whatItKeepsOnOtherLoopsCountsToo() throws Exception {
+        Share.totalOf(ReadTurns.STRANGERS).addAndGet(Share.MAX_KEPT_ON_ALL_LOOPS);
+        try {
+            assertOneOfTwoIsClosed(600 << 10);
+        } finally {
+            Share.totalOf(ReadTurns.STRANGERS).addAndGet(-Share.MAX_KEPT_ON_ALL_LOOPS);
+        }
+    }
+
+    private static void assertOneOfTwoIsClosed(int unfinishedBytes) throws Exception {
         try (var test = new TestLoop(Transport.best(), 0)) {
             test.loop.start(started -> {
                 started.listenForClients(test.address, 100 << 20, accepted -> test);
                 return TestLoop.IDLE;
             });
-            byte[] unfinished = ByteBuffer.allocate(40 << 20)
+            byte[] unfinished = ByteBuffer.allocate(unfinishedBytes)
                     .order(ByteOrder.LITTLE_ENDIAN)
                     .putInt(90 << 20)
                     .array();
