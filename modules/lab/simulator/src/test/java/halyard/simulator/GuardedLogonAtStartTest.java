@@ -8,9 +8,9 @@ import halyard.client.ClientCore;
 import halyard.client.Cursors;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.wire.Tag;
-import halyard.venue.Service;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.venue.Service;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class GuardedLogonAtStartTest {
     private static final long GRACE_MS = 500;
     private static final String LOGON = "'type': 'logon', 'key': '" + SimulatedVenue.KEY
-                + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS;
+            + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS;
 
     private final FakeWorld world = new FakeWorld(7);
     private final SimulatedVenue venue = new SimulatedVenue(world, 2, line -> {});
@@ -46,7 +46,10 @@ final class GuardedLogonAtStartTest {
             var caller = new TextCaller(venue, Site.SOUTH, Service.FIX);
             world.runFor(MS);
             caller.sendFix(
-                    1, "A", "98=0|108=30|141=Y|554=%s|%d=%d".formatted(SimulatedVenue.KEY, Tag.CANCEL_ON_DISCONNECT_MS, GRACE_MS));
+                    1,
+                    "A",
+                    "98=0|108=30|141=Y|554=%s|%d=%d"
+                            .formatted(SimulatedVenue.KEY, Tag.CANCEL_ON_DISCONNECT_MS, GRACE_MS));
         });
     }
 
@@ -61,7 +64,12 @@ final class GuardedLogonAtStartTest {
         assertOrderOutlives(() -> {
             world.runFor(MS);
             var unused = new PlainClient(
-                    venue, Site.SOUTH, 13, 1, OptionalLong.empty(), client -> client.cancelOnDisconnect((int) GRACE_MS));
+                    venue,
+                    Site.SOUTH,
+                    13,
+                    1,
+                    OptionalLong.empty(),
+                    client -> client.cancelOnDisconnect((int) GRACE_MS));
         });
     }
 
