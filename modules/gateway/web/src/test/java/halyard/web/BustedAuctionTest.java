@@ -22,7 +22,14 @@ class BustedAuctionTest extends VenueTest {
     void itsOnlyTradeLeavesNoOpeningPrice() {
         open(3);
 
-        assertHas(tickerAfterBust(3, 3), "{'opening_price':null}");
+        try (Stream stream = north.session(2)) {
+            stream.ask("{'type':'subscribe','status':true,'instruments':['I3']}");
+
+            assertHas(tickerAfterBust(3, 3), "{'opening_price':null}");
+
+            assertHas(nextNotice(stream), "{'kind':'bust'}");
+            assertHas(nextNotice(stream), "{'kind':'opening_price','price':null}");
+        }
     }
 
     @Test
@@ -59,6 +66,11 @@ class BustedAuctionTest extends VenueTest {
 
     private static MarketControl.Party party(int account, String id, long orderId) {
         return new MarketControl.Party(account, SessionKey.of(1, 1), ClientId.of(id), orderId);
+    }
+
+    private static JsonNode nextNotice(Stream stream) {
+        JsonNode message = stream.next();
+        return message.get("type").asText().equals("notice") ? message : nextNotice(stream);
     }
 
     private void open(int instrument) {
