@@ -28,9 +28,12 @@ The same folders then started, an emptied South copied the books, and all 2.8 mi
 Nothing within the budget. Past it, those files took about 170 bytes an order, the matcher writes 4 MB each time that they grow, and their writeback shares the journal's disk. That slowdown was not measured.
 Pages aren't given back before a restart. With no room on the disk either, the engine exits and says so.
 
-The heap does not overflow, and nor do the events of one action. So a single order that fills many times the new capacity can still end the engine, until it is given more memory.
+## One order that fills more than the capacity
+
+At first the events of one action did not overflow. With room for 74,000 orders and a heap of 140 MB, an order that filled 2.5 million ended all three engines.
+Fills that wait for their action (`HeldParts`) now go to such files too, past their part of the heap. So does the history's tail, once anything has overflowed. The same scene then passed, at level 7, where an order stops at a million fills.
 
 ## Test
 
 `RoomTest.aReplicaReplaysBooksThatItsLoweredBudgetCannotHoldOnItsDisk` and `aCheckpointOverflowsTooWhetherItsOwnOrAPeers`, and `MemoryBudgetTest.booksBeyondTheBudgetTakeNoMoreOfItAndLeaveNoFile`, which measures real memory.
-They replace a test that was expected to fail, and that demanded a refusal.
+They replace a test that was expected to fail, and that demanded a refusal. `HeldPartsTest.thoseBeyondTheBudgetLeaveTheHeap` covers the fills.

@@ -53,6 +53,11 @@ public final class History implements AutoCloseable {
         }
     }
 
+    /** While this holds, the tail grows on the disk, since one action's events may not fit the memory. Any thread may ask. */
+    public void overflowWhile(BooleanSupplier isOverBudget) {
+        storage.isOverBudget = isOverBudget;
+    }
+
     public long end() {
         return log.tail.end();
     }

@@ -22,7 +22,7 @@ final class RecentTable {
     RecentTable(Storage storage, int capacity) {
         this.capacity = capacity;
         int slotCount = BitUtil.findNextPositivePowerOfTwo(2 * capacity);
-        memory = storage.allocate(slotCount * Long.BYTES);
+        memory = storage.allocateForTail(slotCount * Long.BYTES);
         slots = memory.view;
         mask = slotCount - 1;
         shift = IdHasher.BITS - Integer.numberOfTrailingZeros(slotCount);

@@ -8,11 +8,13 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.BooleanSupplier;
 
 /** A running replica's folder, with the tasks that use its files, so that all can be ended at once. */
 final class Storage extends Folder {
     final Loop loop;
     final List<Lane> archiveLanes = new ArrayList<>();
+    volatile BooleanSupplier isOverBudget = () -> false;
 
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private final AtomicLong namesMade = new AtomicLong();
@@ -36,6 +38,11 @@ final class Storage extends Folder {
             name = stem + "-" + namesMade.incrementAndGet();
         } while (taken.contains(name));
         return name;
+    }
+
+    /** See {@link History#overflowWhile}. */
+    IoBuffer allocateForTail(int capacity) {
+        return isOverBudget.getAsBoolean() ? new IoBuffer(disk.mapScratch(capacity), capacity) : allocate(capacity);
     }
 
     boolean isClosed() {

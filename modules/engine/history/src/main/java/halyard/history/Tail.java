@@ -180,6 +180,6 @@ final class Tail implements BlockSource {
     }
 
     private Chunk newChunk() {
-        return new Chunk(storage.allocate(storage.settings.chunkBytes()));
+        return new Chunk(storage.allocateForTail(storage.settings.chunkBytes()));
     }
 }

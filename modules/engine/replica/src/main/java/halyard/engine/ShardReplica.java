@@ -137,7 +137,8 @@ public final class ShardReplica implements Duty {
                     identity.shardMark(),
                     venue.id(),
                     state.historyOffset);
-            var books = new ShardMatcher(second, state, crossing, history, sequencerView, settings);
+            history.overflowWhile(() -> hasOverflowed);
+            var books = new ShardMatcher(second, state, crossing, history, sequencerView, settings, bookMemory);
             started.complete(new MatchingStage(
                     new MatcherParts(
                             venue,

@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import halyard.book.BookMemory;
 import halyard.book.Books;
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
@@ -62,8 +63,12 @@ public final class BatchMatcher {
     private int matchedOfGroup;
 
     public BatchMatcher(Sink sink) {
+        this(sink, BookMemory.UNBOUNDED);
+    }
+
+    BatchMatcher(Sink sink, BookMemory memory) {
         this.sink = sink;
-        writer = new GroupWriter(events, sink, entries);
+        writer = new GroupWriter(events, sink, entries, new HeldParts(memory));
         controls = new ControlMatcher(writer, sink);
         Arrays.setAll(group, unused -> new Action());
     }

@@ -27,7 +27,7 @@ final class GroupWriter implements StepListener {
     private final BatchMatcher.Sink sink;
     private final ByteReader entries;
 
-    private final HeldParts held = new HeldParts();
+    private final HeldParts held;
     private @Nullable MatchedState current;
     private long position;
     private boolean hasEvent;
@@ -37,7 +37,8 @@ final class GroupWriter implements StepListener {
     private int from;
     private int to;
 
-    GroupWriter(EventWriter events, BatchMatcher.Sink sink, ByteReader entries) {
+    GroupWriter(EventWriter events, BatchMatcher.Sink sink, ByteReader entries, HeldParts held) {
+        this.held = held;
         this.events = events;
         this.sink = sink;
         this.entries = entries;

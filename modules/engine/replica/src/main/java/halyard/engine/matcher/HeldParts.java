@@ -1,9 +1,11 @@
 package halyard.engine.matcher;
 
+import halyard.book.BookMemory;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import org.agrona.ExpandableArrayBuffer;
@@ -17,6 +19,11 @@ import org.jspecify.annotations.Nullable;
 final class HeldParts {
     private static final int KEPT_FILLS = 16;
     private static final int PAGE_BYTES = 32 << 10;
+    private static final int SLAB_BYTES = 1 << 20;
+
+    /** Within what the budget gives a sweep. Books that were filled under a larger one can make many more fills. */
+    private static final int HEAP_BYTES_AN_ORDER = 128;
+
     private static final int FILL = 0;
     private static final int CUT = 1;
 
@@ -24,17 +31,19 @@ final class HeldParts {
     final Cut cut = new Cut();
 
     private final Fill[] kept = new Fill[KEPT_FILLS];
-    private final ArrayDeque<byte[]> fullPages = new ArrayDeque<>();
+    private final BookMemory memory;
+    private final ArrayDeque<UnsafeBuffer> fullPages = new ArrayDeque<>();
     private final ExpandableArrayBuffer lastPage = new ExpandableArrayBuffer();
     private final ByteWriter out = new ByteWriter().wrap(lastPage, 0);
-    private final UnsafeBuffer fullPage = new UnsafeBuffer();
     private final ByteReader in = new ByteReader();
     private final Fill decoded = new Fill();
+    private ByteBuffer slab = ByteBuffer.allocate(0);
     private int keptCount;
     private int keptTaken;
     private int count;
 
-    HeldParts() {
+    HeldParts(BookMemory memory) {
+        this.memory = memory;
         Arrays.setAll(kept, unused -> new Fill());
     }
 
@@ -73,11 +82,23 @@ final class HeldParts {
 
     private ByteWriter begin(int kind) {
         if (out.offset() >= PAGE_BYTES) {
-            fullPages.add(Arrays.copyOf(lastPage.byteArray(), out.offset()));
+            fullPages.add(newPage(out.offset()));
+            fullPages.getLast().putBytes(0, lastPage, 0, out.offset());
             out.wrap(lastPage, 0);
         }
         out.writeByte(kind);
         return out;
+    }
+
+    private UnsafeBuffer newPage(int length) {
+        if ((long) fullPages.size() * PAGE_BYTES <= memory.orders() * HEAP_BYTES_AN_ORDER) {
+            return new UnsafeBuffer(new byte[length]);
+        }
+        if (slab.remaining() < length) {
+            slab = memory.overflow().apply(SLAB_BYTES);
+        }
+        slab.position(slab.position() + length);
+        return new UnsafeBuffer(slab, slab.position() - length, length);
     }
 
     private @Nullable Fill decode() {
@@ -97,7 +118,7 @@ final class HeldParts {
             in.wrap(lastPage, 0, out.offset());
             out.wrap(lastPage, 0);
         } else {
-            fullPage.wrap(fullPages.remove());
+            UnsafeBuffer fullPage = fullPages.remove();
             in.wrap(fullPage, 0, fullPage.capacity());
         }
     }

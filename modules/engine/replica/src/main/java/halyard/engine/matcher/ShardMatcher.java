@@ -1,5 +1,6 @@
 package halyard.engine.matcher;
 
+import halyard.book.BookMemory;
 import halyard.engine.Census;
 import halyard.engine.Crossing;
 import halyard.engine.ReplicaSettings;
@@ -30,7 +31,7 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     private final int markEvery;
     private final HistoryCheck historyCheck;
     private final Census census;
-    private final BatchMatcher batches = new BatchMatcher(this);
+    private final BatchMatcher batches;
     private final TopicNotes topics = new TopicNotes();
     private final EventFanOut eventFanOut = new EventFanOut(topics);
     private final ScanShare queryScans = new ScanShare();
@@ -46,7 +47,9 @@ public final class ShardMatcher implements BatchMatcher.Sink {
             Crossing crossing,
             History history,
             SequencerView sequencer,
-            ReplicaSettings settings) {
+            ReplicaSettings settings,
+            BookMemory memory) {
+        batches = new BatchMatcher(this, memory);
         this.state = state;
         this.history = history;
         this.sequencer = sequencer;

@@ -2,8 +2,10 @@ package halyard.engine.matcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.book.BookMemory;
 import halyard.orders.Cut;
 import halyard.orders.Fill;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -11,8 +13,23 @@ import org.junit.jupiter.api.Test;
 class HeldPartsTest {
     @Test
     void fillsAndCutsComeBackInOrderWhateverTheirNumber() {
+        assertKeepsOrder(new HeldParts(BookMemory.UNBOUNDED));
+    }
+
+    @Test
+    void thoseBeyondTheBudgetLeaveTheHeap() {
+        var slabs = new ArrayList<Integer>();
+
+        assertKeepsOrder(new HeldParts(new BookMemory(100, bytes -> {
+            slabs.add(bytes);
+            return ByteBuffer.allocateDirect(bytes);
+        })));
+
+        assertThat(slabs).isNotEmpty();
+    }
+
+    private static void assertKeepsOrder(HeldParts held) {
         var random = new SplittableRandom(1);
-        var held = new HeldParts();
         var fill = new Fill();
         fill.price = 1;
         fill.makerId.setText("maker");
