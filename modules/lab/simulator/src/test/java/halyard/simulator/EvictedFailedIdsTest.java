@@ -37,6 +37,21 @@ final class EvictedFailedIdsTest extends PlainScenario {
         assertItIsAskedFor(oldest, logOnByFix(Site.WEST, second.nextFixNumber));
     }
 
+    @Test
+    void thePageThatPushedItOutCanBeRead() {
+        TextCaller first = logOnByFix(Site.NORTH, 1);
+        confirmAReject(first);
+        pushItOut(first);
+        String latest = "r" + (first.nextFixNumber - 1);
+        assertThat(lastValue(first, 379)).isEqualTo(latest);
+
+        TextCaller second = logOnByFix(Site.SOUTH, 1);
+        second.sendFix(1, "F", "11=c|1=1|55=I1|41=" + latest);
+        run(500);
+
+        assertThat(second.heard).contains("|11=c|150=4|");
+    }
+
     private int confirmAReject(TextCaller client) {
         client.sendFix(1, "D", "11=a|1=1|55=I1|54=1|38=1|40=2|44=5");
         run(100);

@@ -19,9 +19,10 @@ record FailedId(int account, int instrument, ClientId id, ClientId firstId) {
 
     private static final Pattern LENGTH = Pattern.compile("([0-9]{1,2}):");
 
+    /** Passes over the {@link MessageRange} that a page may begin with. */
     static List<FailedId> parseAll(String text) {
         var all = new ArrayList<FailedId>();
-        Matcher head = HEAD.matcher(text);
+        Matcher head = HEAD.matcher(text).region(Math.max(0, text.indexOf(' ')), text.length());
         Matcher length = LENGTH.matcher(text);
         while (head.lookingAt()) {
             int middle = head.end() + Integer.parseInt(head.group(3));
