@@ -24,6 +24,9 @@ Triggered stops share that bound, or a few large ones would multiply it. A `fok`
 
 ## Still open
 
+The bound has not been shown to keep the 2 s limit. In one run, on a machine with several times more work than cores, an order against 1.1 million took exactly a million. Its ack took 5.5 s, and the shard began a new epoch.
+It has not been timed on a quiet machine. A bound below about 600,000 would cut short what the caps on peaks and stops allow.
+
 An uncross of millions of orders is one entry too, and holds up its shard for about a second a million. Three ways were weighed, and none was built:
 
 - **The same bound.** Cancelling what is left would throw away orders that are willing at the auction's price, and leaving them would leave the book crossed.
