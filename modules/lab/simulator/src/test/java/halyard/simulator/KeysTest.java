@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A gateway that has yet to read the directory's news neither trades for an ended key, nor calls a new one bad. */
 final class KeysTest extends PlainScenario {
+    private static final String TERMS = "'account': 1, 'instrument': 'I1', 'quantity': 1, 'price': 1";
+
     private boolean isRevoked;
 
     @ParameterizedTest
@@ -42,11 +44,7 @@ final class KeysTest extends PlainScenario {
 
     @Test
     void longAfterACutNoKeyReadsReportsThoughAGuardedSessionMayWaitThere() {
-        venue.gateway(Site.WEST).serveText();
-        logOnWithOrder(Site.NORTH).close();
-        run(1000);
-        network.cut(WEST, NORTH);
-        network.cut(WEST, Site.SOUTH.ordinal());
+        cutWestOffAfterAnOrder();
         run(5500);
 
         var asker = new TextCaller(venue, Site.WEST);
@@ -57,6 +55,7 @@ final class KeysTest extends PlainScenario {
         run(10);
         guarded.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY
                 + "', 'session': 1, 'cancel_on_disconnect_ms': 500, 'cursors': [{'shard': 0, 'position': 0}]");
+        guarded.sendMessage("'type': 'new', 'client_id': 'order', 'side': 'buy', " + TERMS);
         run(2000);
         assertThat(asker.heard).startsWith("HTTP/1.1 503");
         assertThat(guarded.heard).contains("logon_accepted").doesNotContain("rested");
@@ -64,6 +63,32 @@ final class KeysTest extends PlainScenario {
         network.heal();
         run(3000);
         assertThat(guarded.heard).contains("rested");
+    }
+
+    @Test
+    void anIdThatIsReusedOnceTheKeysAreStaleNoLongerNamesItsEarlierOrder() {
+        cutWestOffAfterAnOrder();
+        var caller = new TextCaller(venue, Site.WEST);
+        run(1000);
+        caller.post("/replace", "'client_id': 'x', 'ref_id': 'order', " + TERMS);
+        run(5000);
+        caller.post("", "'client_id': 'x', 'side': 'buy', " + TERMS);
+        run(1000);
+        network.heal();
+        run(3000);
+
+        caller.post("/cancel", "'client_id': 'c', 'ref_id': 'x', 'account': 1, 'instrument': 'I1'");
+        run(2000);
+
+        assertThat(caller.heard).contains("\"outcome\":\"reserved\"");
+    }
+
+    private void cutWestOffAfterAnOrder() {
+        venue.gateway(Site.WEST).serveText();
+        logOnWithOrder(Site.NORTH).close();
+        run(1000);
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
     }
 
     @Test

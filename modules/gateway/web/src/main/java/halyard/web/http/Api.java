@@ -119,7 +119,7 @@ public final class Api {
     @Nullable
     Login loginOf(HttpRequest request) {
         String key = keyOf(request);
-        return key == null ? null : text.core.authenticate(key);
+        return key == null ? null : text.core.logins().findEvenIfStale(key);
     }
 
     boolean isKeyInDoubt(HttpRequest request) {
@@ -148,7 +148,10 @@ public final class Api {
             return;
         }
         ActionKind kind = route.kind;
-        if (!route.isAction()) {
+        if (!route.isAction() && !keyless && text.core.logins().areStale()) {
+            // An action goes on to its own reject, since later ones may name its IDs.
+            exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
+        } else if (!route.isAction()) {
             exchange.route = route;
             exchange.started = false;
             exchange.connection.actions.watch(exchange);

@@ -131,6 +131,7 @@ public final class DirectoryCopies {
         for (Shard shard : shards) {
             hearsAny |= shard.knowsRules();
             shard.streams.setHoldsReplays(logins.areStale());
+            shard.replicas.setBarsLookups(logins.areStale());
         }
         if (isInTouch && !hearsAny) {
             logins.lease.end();

@@ -54,7 +54,8 @@ public final class Logins {
         return number == 0 ? find(key) : findEvenIfStale(key);
     }
 
-    private @Nullable Login findEvenIfStale(String key) {
+    /** The caller must let it read nothing while the keys {@link #areStale}. */
+    public @Nullable Login findEvenIfStale(String key) {
         return withDigest(Firm.digestOf(key));
     }
 

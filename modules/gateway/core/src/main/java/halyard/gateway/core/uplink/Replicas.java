@@ -26,6 +26,7 @@ public final class Replicas {
     private final KnownDefinitions knownDefinitions = new KnownDefinitions();
     private final EnumSet<Site> followed = EnumSet.noneOf(Site.class);
     private boolean streamIsBehind;
+    private boolean barsLookups;
     private @Nullable ReplicaLink primary;
     private @Nullable ReplicaLink source;
     private int streamEpoch;
@@ -64,9 +65,16 @@ public final class Replicas {
         return source;
     }
 
+    public void setBarsLookups(boolean bars) {
+        barsLookups = bars;
+    }
+
     /** Where IDs are looked up first. */
     @Nullable
     public ReplicaLink index() {
+        if (barsLookups) {
+            return null;
+        }
         return source != null && source.lacksIndex && primary != null ? primary : source;
     }
 
