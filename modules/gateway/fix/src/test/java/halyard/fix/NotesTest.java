@@ -232,12 +232,25 @@ class NotesTest {
             before.logOut();
             venue.resumeFromWest();
 
-            try (var after = venue.trader(SOUTH);
-                    var other = venue.trader(SOUTH)) {
+            try (var after = sessionKnownToBeNew(venue);
+                    var other = sessionKnownToBeNew(venue)) {
                 after.ask(order("r", 1, "S1", "buy", "3", "4")).has("150=0");
                 other.ask("35=F|11=c|41=r|1=1|55=S1").has("150=4|20010=r");
             }
         }
+    }
+
+    /** While a shard is late, a session may have been there before the resume, and so is told of the cut. */
+    private static RawClient sessionKnownToBeNew(TestVenue venue) {
+        for (int tries = 0; tries < 30; tries++) {
+            venue.trader(SOUTH).close(); // The port is open again.
+            var client = new RawClient(venue.address(SOUTH), venue.newSession());
+            if (client.logOn(ACME_KEY, "141=Y|20037=Y").get(20033).equals("Y")) {
+                return client;
+            }
+            client.close();
+        }
+        throw new AssertionError("no logon reached every shard");
     }
 
     @Test
