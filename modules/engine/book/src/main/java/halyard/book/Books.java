@@ -126,6 +126,7 @@ public final class Books {
     /** Carries out a step with a fingerprint, unless its instrument has obeyed an unfinished run of the same command. */
     public void applyOnce(CommandStep step, long position, StepListener listener) {
         steps.listener = listener;
+        setPosition(position);
         desk.applyOnce(step, position);
         Reference.reachabilityFence(resting);
     }

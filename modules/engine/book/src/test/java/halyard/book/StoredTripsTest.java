@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.CallKind;
+import halyard.orders.CommandStep;
 import halyard.orders.FeatureLevel;
 import halyard.orders.HistoryCut;
+import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.Notice.Freeze;
 import halyard.orders.Outcome;
 import halyard.orders.Result;
+import halyard.orders.TradingState;
 import java.util.TreeMap;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
@@ -43,6 +47,12 @@ class StoredTripsTest {
     }
 
     @Test
+    void anUncrossByNameFencesAtItsOwnPosition() {
+        // A replica that has just loaded a checkpoint knows no earlier one.
+        assertThat(hashAfterAnUncrossTrips(0)).isEqualTo(hashAfterAnUncrossTrips(39));
+    }
+
+    @Test
     void aResumedShardUsesNoNumberOfItsLostHistory() {
         long lost = new Books(1).trips().next(1, 1, 7).trip();
         Books resumed = new Books(1);
@@ -58,6 +68,17 @@ class StoredTripsTest {
 
         assertThat(books.trips().next(1, 1, 7).trip()).isZero();
         assertThat(books.stateHash()).isEqualTo(new Books(1).stateHash());
+    }
+
+    private static long hashAfterAnUncrossTrips(long earlierPosition) {
+        var books = new Books(1);
+        books.apply(new MarketControl.Protect(1, 9, 1_000_000, 5, MarketControl.UNLIMITED, 1_000_000), 1, fill -> {});
+        books.apply(new MarketControl.StartCall(1, CallKind.OPENING, 0, TradingState.OPEN, false), 2, fill -> {});
+        outcomeOfAQuote(books, 9, 3);
+        new TestMarket(books).sell(8, "takes", 90, 10);
+        books.setPosition(earlierPosition);
+        books.applyOnce(new CommandStep(1, 0, 1, new MarketControl.Uncross(1)), 40, fill -> {});
+        return books.stateHash();
     }
 
     private static Books reloaded(Books books) {
