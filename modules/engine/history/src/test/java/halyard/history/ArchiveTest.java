@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
@@ -34,6 +35,29 @@ final class ArchiveTest {
         checkEverything(replica);
         replica.restart();
         assertThat(recentBytes(replica)).isLessThan(CAP);
+        checkEverything(replica);
+    }
+
+    @Test
+    @KnownBug("scrub-skips-headers")
+    void theScrubMendsTheHeadersOfFilesAndStubs() {
+        Replica replica = archived(1);
+        replica.repairs = false;
+        replica.trade(100);
+        replica.sync();
+        replica.world.runFor(60 * SECOND);
+        List<Stub> stubs = Segments.stubsIn(replica.disk);
+        List<String> files = replica.files("events");
+        assertThat(stubs).anyMatch(stub -> files.contains(Segments.name(stub.start())));
+
+        files.forEach(name -> replica.disk.flipBit(name, 10, 0));
+        replica.world.runFor(60 * SECOND);
+
+        try (var stored = new StoredHistory(replica.disk)) {
+            assertThat(stored.badHeaders()).isEmpty();
+        }
+        assertThat(Segments.stubsIn(replica.disk)).isEqualTo(stubs);
+        replica.restart();
         checkEverything(replica);
     }
 
