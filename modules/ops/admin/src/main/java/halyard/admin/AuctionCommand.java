@@ -4,6 +4,7 @@ import halyard.events.EventKind;
 import halyard.orders.CallKind;
 import halyard.orders.CommandStep;
 import halyard.orders.Corridor;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.OfInstrument;
 import halyard.orders.MarketStatus;
@@ -60,6 +61,8 @@ public final class AuctionCommand {
         final Map<String, String> spared = new ConcurrentSkipListMap<>();
         final Map<String, String> failed = new ConcurrentSkipListMap<>();
 
+        private volatile String adviceOnRerun = VenueOperator.SAFE_TO_RERUN;
+
         abstract List<OfInstrument> controlsFor(Instrument instrument);
 
         /** Throws if the options don't suit one of the instruments (null for all), before any shard obeys. */
@@ -106,8 +109,8 @@ public final class AuctionCommand {
             Collection<Integer> shards = all ? operator.shards() : byShard.keySet();
             int given = changeShards(shards, byShard, operator);
             if (!unknown.isEmpty()) {
-                throw new ClusterException(unknown.get(0).getMessage() + " (any other instruments obey; "
-                        + VenueOperator.SAFE_TO_RERUN + ")");
+                throw new ClusterException(
+                        unknown.get(0).getMessage() + " (any other instruments obey; " + adviceOnRerun + ")");
             }
             if (!failed.isEmpty()) {
                 throw new ClusterException(remarks(failed) + (spared.isEmpty() ? "" : "; " + remarks(spared)));
@@ -129,7 +132,11 @@ public final class AuctionCommand {
         private int changeShards(
                 Collection<Integer> shards, Map<Integer, List<Instrument>> byShard, VenueOperator operator) {
             var given = new AtomicInteger();
-            operator.changeShards(shards, shard -> {
+            operator.changeShards(shards, () -> adviceOnRerun, shard -> {
+                if (fingerprint() != CommandStep.NO_FINGERPRINT
+                        && operator.shard(shard).featureLevel() < FeatureLevel.IDENTIFIED_CALLS) {
+                    adviceOnRerun = "before 'halyard upgrade --finish', give it again only to those that failed";
+                }
                 List<Instrument> chosen = byShard.getOrDefault(shard, operator.listedOn(shard, operator.rules(shard)));
                 operator.listFirst(chosen);
                 Map<Integer, MarketStatus> markets = operator.markets(chosen);

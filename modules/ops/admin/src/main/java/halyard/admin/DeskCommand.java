@@ -3,11 +3,13 @@ package halyard.admin;
 import halyard.orders.ClientId;
 import halyard.orders.Directory;
 import halyard.orders.MarketControl;
+import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.TradeId;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -89,9 +91,10 @@ public final class DeskCommand {
         void run(Venue venue, VenueOperator operator, PrintWriter out) {
             Instrument instrument = operator.instrument(symbol);
             TradeId id = tradeIn(instrument);
-            Directory firms = operator.rules(operator.shardOf(instrument.id()))
-                    .definitions()
-                    .directory();
+            int shard = operator.shardOf(instrument.id());
+            Rules rules = operator.rules(shard);
+            rules.setFeatureLevel(operator.shard(shard).featureLevel());
+            Directory firms = rules.definitions().directory();
             MarketDesk.Busted busted = new MarketDesk(operator).bust(id.instrument(), id.sequence(), id.fillIndex());
             MarketControl.Bust trade = busted.trade();
             out.println("The trade of %s %s at %s, which account %d bought from account %d, %s at sequence number %d."
@@ -111,6 +114,10 @@ public final class DeskCommand {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
                         + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");
             }
+            Stream.of(trade.buyer(), trade.seller())
+                    .filter(party -> rules.isSealedOff(SessionKey.firm(party.session()), party.account()))
+                    .forEach(party -> out.println("But account " + party.account()
+                            + " is withdrawn, so its session hears of no bust made since then."));
             out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
                     + trade.asRefId() + ", and keeps the trade in its position.");
         }

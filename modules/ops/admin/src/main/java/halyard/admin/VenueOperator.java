@@ -30,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -359,8 +360,12 @@ public final class VenueOperator {
         return List.copyOf(journaled);
     }
 
-    /** Those in reach obey at once. It throws if any fails. */
     void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
+        changeShards(shards, () -> SAFE_TO_RERUN, change);
+    }
+
+    /** Those in reach obey at once. If any fails, it throws with the advice. */
+    void changeShards(Collection<Integer> shards, Supplier<String> advice, Consumer<Integer> change) {
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
             change.accept(shard);
             rulesByShard.remove(shard);
@@ -368,7 +373,7 @@ public final class VenueOperator {
         if (!failures.isEmpty()) {
             String others = failures.size() < shards.size() ? ", and the others obey" : "";
             String extent =
-                    " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, SAFE_TO_RERUN);
+                    " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, advice.get());
             throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
     }
