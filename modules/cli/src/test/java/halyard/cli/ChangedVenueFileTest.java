@@ -161,14 +161,13 @@ class ChangedVenueFileTest {
     void theOperatorCanBlockAnAccountThatItsFirmHasLost() throws IOException {
         int last = cluster.venue().firms().get(0).lastAccount();
         order("ZINC", "lost", last, "buy", "3.0");
-        order("ZINC", "hits", 1, "sell", "3.0");
         Files.writeString(
                 file, original.replace("last_account = " + last + "\n", "last_account = " + (last - 1) + "\n"));
         assertThat(Run.of("venue", "apply", file).succeeds()).contains("accounts withdrawn");
 
+        order("ZINC", "hits", 1, "sell", "3.0");
         run("risk block " + last).succeeds();
-        assertThat(run("desk bust ZINC --sequence 2 --fill 1").succeeds())
-                .contains("account " + last + " is withdrawn");
+        assertThat(run("desk bust ZINC --sequence 2 --fill 1").succeeds()).contains("no session for account " + last);
 
         Run.of("venue", "apply", Files.writeString(file, original)).succeeds();
     }

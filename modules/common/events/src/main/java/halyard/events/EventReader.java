@@ -223,9 +223,17 @@ public final class EventReader {
     public MarketControl.Bust bustOfFill(int index) {
         ClientId takerId = action.hasRef() ? action.refId : action.clientId;
         var taker = new MarketControl.Party(
-                action.account, owner == NO_OWNER ? action.session : owner, takerId.copy(), result.orderId);
-        var maker =
-                new MarketControl.Party(fill.makerAccount, fill.makerSession, fill.makerId.copy(), fill.makerOrderId);
+                action.account,
+                owner == NO_OWNER ? action.session : owner,
+                takerId.copy(),
+                result.orderId,
+                (owner == NO_OWNER ? reportNumber : ownerReportNumber) != NO_REPORT);
+        var maker = new MarketControl.Party(
+                fill.makerAccount,
+                fill.makerSession,
+                fill.makerId.copy(),
+                fill.makerOrderId,
+                makerReportNumber != NO_REPORT);
         boolean takerBuys = result.side == Side.BUY;
         return new MarketControl.Bust(
                 action.instrument,

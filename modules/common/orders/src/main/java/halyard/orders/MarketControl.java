@@ -112,8 +112,12 @@ public sealed interface MarketControl extends Control {
         }
     }
 
-    /** One side of a trade. */
-    record Party(int account, int session, ClientId id, long orderId) {
+    /** One side of a trade. Its session hears the bust if it heard the fill, which it did unless its firm had lost the account. */
+    record Party(int account, int session, ClientId id, long orderId, boolean heardFill) {
+        public Party(int account, int session, ClientId id, long orderId) {
+            this(account, session, id, orderId, true);
+        }
+
         public Party {
             requireOrder(account, id, orderId);
             require(session >= 0 && orderId >= 1, "there is no such order");

@@ -18,6 +18,7 @@ final class MarketControlCodec {
     private static final int CANCEL = 9;
     private static final int BUST = 10;
     private static final int BUST_WITH_REPLACER = 32;
+    private static final int BUST_OF_UNHEARD_FILL = 33;
     private static final int DELIST = 11;
     private static final int PROTECT = 12;
     private static final int UNFREEZE = 13;
@@ -82,10 +83,12 @@ final class MarketControlCodec {
             cancel.id().write(out);
             out.writeVarLong(cancel.orderId());
         } else if (control instanceof MarketControl.Bust bust) {
-            boolean hasReplacer = bust.replacer() != MarketControl.Bust.NO_REPLACER;
+            int kind = !bust.buyer().heardFill() || !bust.seller().heardFill()
+                    ? BUST_OF_UNHEARD_FILL
+                    : bust.replacer() == MarketControl.Bust.NO_REPLACER ? BUST : BUST_WITH_REPLACER;
             ControlCodec.write(
                     out,
-                    hasReplacer ? BUST_WITH_REPLACER : BUST,
+                    kind,
                     bust.instrument(),
                     bust.sequence(),
                     bust.index(),
@@ -94,9 +97,9 @@ final class MarketControlCodec {
                     bust.price(),
                     bust.quantity(),
                     bust.takerSide().ordinal());
-            writeParty(bust.buyer(), out);
-            writeParty(bust.seller(), out);
-            if (hasReplacer) {
+            writeParty(bust.buyer(), kind, out);
+            writeParty(bust.seller(), kind, out);
+            if (kind != BUST) {
                 out.writeVarLong(bust.replacer());
             }
         } else if (control instanceof MarketControl.Delist delist) {
@@ -159,7 +162,7 @@ final class MarketControlCodec {
             case SET_INTERRUPTION -> new MarketControl.SetInterruption(in.readVarInt(), in.readVarLong());
             case CANCEL ->
                 new MarketControl.Cancel(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());
-            case BUST, BUST_WITH_REPLACER ->
+            case BUST, BUST_WITH_REPLACER, BUST_OF_UNHEARD_FILL ->
                 new MarketControl.Bust(
                         in.readVarInt(),
                         in.readVarLong(),
@@ -169,8 +172,8 @@ final class MarketControlCodec {
                         in.readVarLong(),
                         in.readVarLong(),
                         readConstant(Side.values(), in),
-                        readParty(in),
-                        readParty(in),
+                        readParty(kind, in),
+                        readParty(kind, in),
                         kind == BUST ? MarketControl.Bust.NO_REPLACER : in.readVarInt());
             case DELIST -> new MarketControl.Delist(in.readVarInt());
             case PROTECT ->
@@ -201,15 +204,23 @@ final class MarketControlCodec {
         };
     }
 
-    private static void writeParty(MarketControl.Party party, ByteWriter out) {
+    private static void writeParty(MarketControl.Party party, int kind, ByteWriter out) {
         out.writeVarLong(party.account());
         out.writeVarLong(party.session());
         party.id().write(out);
         out.writeVarLong(party.orderId());
+        if (kind == BUST_OF_UNHEARD_FILL) {
+            out.writeByte(party.heardFill() ? 1 : 0);
+        }
     }
 
-    private static MarketControl.Party readParty(ByteReader in) {
-        return new MarketControl.Party(in.readVarInt(), in.readVarInt(), ControlCodec.readId(in), in.readVarLong());
+    private static MarketControl.Party readParty(int kind, ByteReader in) {
+        return new MarketControl.Party(
+                in.readVarInt(),
+                in.readVarInt(),
+                ControlCodec.readId(in),
+                in.readVarLong(),
+                kind != BUST_OF_UNHEARD_FILL || in.readByte() != 0);
     }
 
     private static void writeLimit(MarketControl.@Nullable RiskLimit limit, ByteWriter out) {

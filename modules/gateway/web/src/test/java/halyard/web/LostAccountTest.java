@@ -30,12 +30,13 @@ class LostAccountTest extends VenueTest {
 
         try (Stream stream = third.session(65535)) {
             north.place(101, "I5", "as-maker", "sell", "1", "2");
-            new MarketDesk(operator).bust(5, 3, 0);
+            new MarketDesk(operator).bust(5, 3, 0); // Nor of the bust of a fill that it didn't hear.
             operator.journal(
                     List.of(new MarketControl.StartCall(5, CallKind.OPENING, 600_000_000, TradingState.OPEN, false)));
             north.place(101, "I5", "as-taker", "sell", "1", "2");
             operator.journal(List.of(
                     new MarketControl.Uncross(5), new MarketControl.Cancel(5, 390, ClientId.of("lost-too"), 0)));
+            new MarketDesk(operator).bust(5, 6, 0);
             third.place(301, "I5", "kept", "buy", "5", "1");
 
             assertHas(stream.next(), "{'client_id':'kept','report_number':'" + (first + 2) + "'}");

@@ -240,7 +240,6 @@ final class TextMarketTest extends MarketScenario {
         maker.send(sell(2, "a", 7, 90), sell(2, "b", 493, 90), buy(2, "c", 5, 100));
         maker.core.close();
         logOut(fix(1, EXACT), 1);
-        command(trades().get(0), trades().get(2));
         var directory = new Directory();
         HistoryReader.read(venue, 0, event -> {
             if (event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange change) {
@@ -251,6 +250,7 @@ final class TextMarketTest extends MarketScenario {
         command(directory.changesAfter(directory.number() - 1).get(0));
         run(1000);
         TextCaller later = fix(1, EXACT);
+        command(trades().get(0), trades().get(2));
 
         assertThat(post("refused")).contains("the account is not the firm's");
         assertThat(bustsHeardBy(later))

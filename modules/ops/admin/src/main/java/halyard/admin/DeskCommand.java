@@ -3,13 +3,11 @@ package halyard.admin;
 import halyard.orders.ClientId;
 import halyard.orders.Directory;
 import halyard.orders.MarketControl;
-import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.TradeId;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -91,10 +89,9 @@ public final class DeskCommand {
         void run(Venue venue, VenueOperator operator, PrintWriter out) {
             Instrument instrument = operator.instrument(symbol);
             TradeId id = tradeIn(instrument);
-            int shard = operator.shardOf(instrument.id());
-            Rules rules = operator.rules(shard);
-            rules.setFeatureLevel(operator.shard(shard).featureLevel());
-            Directory firms = rules.definitions().directory();
+            Directory firms = operator.rules(operator.shardOf(instrument.id()))
+                    .definitions()
+                    .directory();
             MarketDesk.Busted busted = new MarketDesk(operator).bust(id.instrument(), id.sequence(), id.fillIndex());
             MarketControl.Bust trade = busted.trade();
             out.println("The trade of %s %s at %s, which account %d bought from account %d, %s at sequence number %d."
@@ -107,17 +104,11 @@ public final class DeskCommand {
                             busted.isRepeat() ? "was already busted" : "is busted",
                             busted.sequence()));
             out.println("It is reported to %s, and to %s."
-                    .formatted(
-                            nameOf(trade.buyer().session(), firms),
-                            nameOf(trade.seller().session(), firms)));
+                    .formatted(hearerOf(trade.buyer(), firms), hearerOf(trade.seller(), firms)));
             if (trade.replacer() != MarketControl.Bust.NO_REPLACER) {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
                         + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");
             }
-            Stream.of(trade.buyer(), trade.seller())
-                    .filter(party -> rules.isSealedOff(SessionKey.firm(party.session()), party.account()))
-                    .forEach(party -> out.println("But account " + party.account()
-                            + " is withdrawn, so its session hears of no bust made since then."));
             out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
                     + trade.asRefId() + ", and keeps the trade in its position.");
         }
@@ -136,6 +127,12 @@ public final class DeskCommand {
                 throw new ClusterException("the trade " + id + " is not one of " + instrument.symbol());
             }
             return id;
+        }
+
+        private static String hearerOf(MarketControl.Party party, Directory firms) {
+            return party.heardFill()
+                    ? nameOf(party.session(), firms)
+                    : "no session for account " + party.account() + ", which was withdrawn when it traded";
         }
 
         private static String nameOf(int session, Directory firms) {

@@ -14,7 +14,6 @@ import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
-import halyard.orders.Side;
 import halyard.orders.StepKind;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -106,12 +105,11 @@ final class GroupWriter implements StepListener {
     @Override
     public void onBust(MarketControl.Bust trade, long sequence, @Nullable BustedOrders orders) {
         joinGroup();
-        long buyerReport = reportFor(trade.buyer().session(), trade.buyer().account());
-        MarketControl.Party taker = trade.takerSide() == Side.BUY ? trade.buyer() : trade.seller();
+        long buyerReport = bustReportFor(trade.buyer());
         long replacerReport = orders == null || trade.replacer() == MarketControl.Bust.NO_REPLACER
                 ? EventReader.NO_REPORT
-                : reportFor(trade.replacer(), taker.account());
-        long sellerReport = reportFor(trade.seller().session(), trade.seller().account());
+                : nextReportNumber(trade.replacer());
+        long sellerReport = bustReportFor(trade.seller());
         sink.note(trade, events.bust(trade, sequence, orders, buyerReport, replacerReport, sellerReport));
     }
 
@@ -150,12 +148,18 @@ final class GroupWriter implements StepListener {
     }
 
     private long reportFor(int session, int account) {
-        MatchedState state = Objects.requireNonNull(current);
-        if (state.books.rules().isSealedOff(SessionKey.firm(session), account)) {
-            state.sessions.noteWithheldReport(session, position);
-            return EventReader.NO_REPORT;
-        }
-        return nextReportNumber(session);
+        return Objects.requireNonNull(current).books.rules().isSealedOff(SessionKey.firm(session), account)
+                ? withhold(session)
+                : nextReportNumber(session);
+    }
+
+    private long bustReportFor(MarketControl.Party party) {
+        return party.heardFill() ? nextReportNumber(party.session()) : withhold(party.session());
+    }
+
+    private long withhold(int session) {
+        Objects.requireNonNull(current).sessions.noteWithheldReport(session, position);
+        return EventReader.NO_REPORT;
     }
 
     private long nextReportNumber(int session) {
