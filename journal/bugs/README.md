@@ -112,12 +112,14 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Two key commands, one through a link, lost a change](linked-file-loses-revocation.md)
 - [After any revocation, `venue apply` needed every shard](old-revocation-fails-apply.md)
 - [A revoked key could have a session's orders cancelled](revoked-key-cancels-orders.md) †
-- [Open: a revoked key still reads at a gateway that is cut off](revoked-key-reads-in-a-cut.md)
+- [A revoked key still read at a gateway that was cut off](revoked-key-reads-in-a-cut.md)
 - [Orders sent after `key revoke` had succeeded entered the book](revoked-key-trades-after-pause.md)
 - [A gateway that woke from a pause called a new key bad](woken-gateway-refuses-new-key.md)
 - [After a revocation, a good key's cancel-on-disconnect was never armed](revocation-disarms-good-key.md) †
 - [A revoked key's logon still wrote to its session's record](revoked-key-writes-session-records.md)
 - [A venue file that couldn't be edited kept a key from being revoked](uneditable-file-keeps-key.md)
+- [The test of the limit on requests without a key failed on a busy machine](keyless-limit-test-timed-the-machine.md)
+- [A key that was revoked in a cut still read acks and fills, by resending IDs](revoked-key-reads-by-resending.md)
 
 ## The order of a session's actions, and who holds it
 
@@ -219,6 +221,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX session with the dictionary of 0.2.0 missed a halt](released-dictionary-misses-halt.md)
 - [A drop copy with the dictionary of 0.2.0 lost fills](released-drop-copy-loses-fills.md)
 - [A limit of the load generator: a FIX overload leaves rows unresolved](fix-load-leaves-rows-unresolved.md)
+- [A connection that came as the FIX port closed stopped a simulated gateway](connection-at-closing-fix-port.md)
+- [A FIX replace that came before its shard's failed IDs were read broke its chain](late-shard-breaks-fix-chain.md)
 
 ## Where a session's reports start
 
@@ -383,8 +387,10 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [West's dead device for the journal looked well until West was needed](west-dead-log-device-looks-well.md)
 - [`resume` said "no effect" of an override that had used up an era](withdrawn-override-uses-era.md)
 - [A restored folder often lacked the index's ranges](restore-lacks-ranges.md)
-- [Partly open: a slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
-- [Open: a shard begins again though its commit logs survive](log-on-device-unseen.md)
+- [A slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
+- [A shard began again though its commit logs survived](log-on-device-unseen.md)
+- [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
+- [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -473,6 +479,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A quiet shard kept a corrected clock's error](quiet-shard-keeps-wrong-time.md)
 - [After a restart, one slow clock became the shard's time](slow-clock-wins-after-restart.md) †
 - [Setting two slow clocks right ended calls and timed freezes early](corrected-setback-ends-calls.md)
+- [A library of 0.2.0 could drop the fills of a shard whose clock its gateway had never heard](released-library-cuts-by-unheard-clock.md)
+- [Clocks that were briefly a little ahead prolonged calls and freezes](small-clock-error-prolongs-calls.md) †
 
 ## Feeds and streams
 
@@ -511,7 +519,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`journal trace` left out a bust that came over 10 s after the order had ended](trace-omits-bust.md)
 - [A FIX bust had no OrderQty for an order that decrements had ended](bust-after-decrement-lacks-quantity.md)
 - [`upgrade --finish` made a busted trade's price the last price](finish-revives-busted-price.md) †
-- [Open: the ticker keeps an official price that a bust has withdrawn](ticker-keeps-busted-official-price.md)
+- [The ticker kept an official price that a bust had withdrawn](ticker-keeps-busted-official-price.md)
+- [After a sweep of 100 fills was busted, the ticker had no last price](busted-sweep-empties-ticker.md)
+- [An `upgrade --finish` that was stopped could leave a busted price for good](stopped-finish-keeps-busted-price.md)
 
 ## Quotes and terms
 
@@ -528,21 +538,24 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A session wasn't told when another's quote shrank its side](shrunk-quote-untold-to-owner.md)
 - [QuickFIX for C++ with the stock dictionary rejects a mass quote's acknowledgement](stock-dictionary-rejects-quote-ack.md)
 - [A FIX session wasn't told when another's quote replaced its own](fix-untold-of-anothers-requote.md)
+- [The index of quotes lay outside the engine's memory budget](quote-index-outside-budget.md)
 
 ## Risk limits and protections
 
 - [After an upgrade, a first limit gave a flat account a position](finish-invents-position.md) †
 - [A risk query said that an account of a blocked firm was not blocked](firm-block-missing-from-risk.md)
-- [Partly open: a first risk limit ignored the position of the day](first-limit-ignores-position.md)
+- [A first risk limit ignored the position of the day](first-limit-ignores-position.md)
 - [A large firm with any risk limit had its plain orders refused](many-positions-refuse-plain-orders.md)
 - [An order that tripped many protections stalled every shard](mass-trip-stalls-every-shard.md)
 - [A shard that was down for over 5 s kept a tripped account's quotes](trip-forgotten-while-shard-is-down.md)
 - [Trips made a shard forget a firm's changes](trips-revive-old-unblock.md)
 - [A trip that no gateway saw left the quotes on other shards](unseen-trip-leaves-quotes.md)
-- [Open: a very late copy of a risk change undoes a later one](very-late-risk-change.md)
-- [Open: a risk change that is called invalid holds on some shards](invalid-risk-change-partly-holds.md)
+- [A very late copy of a risk change undid a later one](very-late-risk-change.md)
+- [A risk change that was called invalid held on some shards](invalid-risk-change-partly-holds.md)
 - [A protection with a window of 0 was accepted, and never tripped](zero-window-never-protects.md)
-- [Open: a quote that is on its way when protection trips enters the account's other books](quote-enters-after-trip.md)
+- [A quote that was on its way when protection tripped entered the account's other books](quote-enters-after-trip.md)
+- [A trip that reached a shard late cancelled a quote from after the unfreeze](late-trip-takes-fresh-quote.md)
+- [An uncross by name that tripped a protection could make replicas diverge](uncross-fences-at-stale-position.md) †
 
 ## The libraries' restarts and order
 
@@ -562,6 +575,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [With `onSave`, a resubmission with many fills never ended](saved-resubmit-never-ends.md) †
 - [A program that saved each fill lost its orders after a large sweep](saving-fills-loses-orders.md)
 - [One session's takeover ended its whole `ClientGroup`](takeover-kills-whole-group.md)
+- [Python's resends for a new symbol went out of order](python-new-symbol-resends-out-of-order.md)
+- [After a restart, a library stayed where its earlier orders were out of reach](restart-forgets-stakes.md)
 
 ## Single causes
 
@@ -647,3 +662,16 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel missed its order by the ID of a replace that a new gateway had rejected](unchecked-replace-names-nothing.md)
 - [With one engine down, `upgrade` said that a level in force must wait](upgrade-denies-level-in-force.md)
 - [A wrong block in an archive that was away was never found](wrong-archived-block-not-found.md)
+- [Open: a used ID is called no repeat if two attempts draw the same tag](attempt-tags-collide.md)
+- [After a dispute was settled, the right replica stayed `recovering`](dispute-outlasts-its-repair.md)
+- [Once a log of failed IDs was full, its new pages couldn't be read](full-failed-id-log-unreadable.md) †
+- [Open: a cancel is called ambiguous if two sites gave its ID to two orders at once](id-of-two-orders-at-once.md)
+- [One FIX session's invalid replace made another's cancel miss its order](invalid-replace-erases-a-name.md)
+- [A firm on many workers could hold more unfinished input than its gateway had memory](limits-for-each-thread.md)
+- [A FIX Logout dropped a failed ID that was still to be stored](logout-drops-failed-id.md)
+- [After a cut of over 5 s, an HTTP cancel missed its order, or cancelled another](long-cut-splits-http-chain.md) †
+- [After a clock was set back, one minute had two candles](minute-has-two-candles.md)
+- [Open: a FIX replay of a cancel from before 0.3.0 can lack OrderQty and Price](old-cancels-lack-fields.md)
+- [One firm's questions about the market got another's rejected](one-firm-takes-market-questions.md)
+- [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
+- [Open: the scrub skips the headers of events files and stubs](scrub-skips-headers.md)
