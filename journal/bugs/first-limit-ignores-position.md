@@ -29,3 +29,4 @@ Each side of a trade updates a row; not measured. Up to 68 MB of each shard's pa
 ## Test
 
 `PositionsTest`, `RaisedPositionsTest` and `ReleasedVenueTest.finishingAnUpgradeCountsTheDaysPositions`. The reference book now counts all of the day's trades.
+`PositionsTest.aFirmThatHasPassedItsShareOfPositionsCanHaveAFirstLimit` shows the refusal, and is expected to fail.

@@ -9,8 +9,8 @@
 **Fix.** A failed ID is owed until it is stored, or its order can't become known. A Logout waits for that, up to its usual second.
 A closed connection's logs go on for a minute, but stop if a later connection has written a page.
 
-**Limits.** If the shard is away for longer than that, or for the whole connection, only the client's resent messages have the ID.
+**Still open.** If the shard is away for longer than that, or for the whole connection, only the client's resent messages have the ID.
 
 **Cost.** A Logout just after a reject takes 50 ms longer, or a second in an outage. A closed connection that owes an ID stays in memory for up to a minute.
 
-**Test.** `OwedFailedIdsTest.aLogoutWaitsUntilItsOrderIsKnown` and `evenIfItsConnectionHasEndedByThen`.
+**Test.** `OwedFailedIdsTest.aLogoutWaitsUntilItsOrderIsKnown` and `evenIfItsConnectionHasEndedByThen`. `orEndedOverAMinuteBefore` and `orNeverReachedTheShard` are expected to fail.

@@ -12,13 +12,17 @@ Now `ref_id` always goes as it was given, with `earlier_ids` and `first_id` behi
 
 **Cost.** The library needs a gateway of 0.3.0.
 
-**Still open.** Of a run of over 30 failed actions, the older IDs aren't sent, so a gateway that hasn't read them doesn't check them for a reuse. The request then reaches the order that the chain began with.
-That is wrong if the program gave such an ID to another order over another connection, and the run went on from there. A shorter run would get Invalid.
+**Long runs.** A gateway takes 32 IDs. Of a run of over 30 failed actions the older IDs were left out, so the request reached the chain's first order even if one of them had gone to another.
+The client now asks about them first, 30 at a time, with a cancel of an order that never existed (`id_checks.py`). An ack clears those IDs. After Invalid they stay for the request itself to tell, since one may be its own order's.
+An ID that the reports show to be its own order's needs no check.
 
 | option | why not |
 | --- | --- |
-| Send every ID. | A gateway takes 32, and a request's size is bounded, while a run's length is not. |
+| Send every ID. | A request's size is bounded, while a run's length is not. |
 | Leave the first ID out, or refuse the request. | A cancel would then miss its order after every long outage, with no ID reused. |
-| Ask about the older IDs first. | A status query knows only the IDs of new orders. A query for any ID would be a new message. Not built. |
+| Ask by a status query. | It knows only the IDs of new orders. A query for any ID would be a new message. |
 
-**Test.** `test_resends.py`, whose `test_a_long_run_of_failed_actions_is_told_whole` is expected to fail, and the web's `ChainsTest.aRequestCanTellOfActionsThatFailedAtAnotherGateway` and the one after it.
+**Their cost.** Each check takes a round trip and a journal entry, which the firm's other readers see as a `reserved` cancel. A replace or reduce is rejected if a later call is sent during its check.
+A sound chain gets Invalid if over 30 IDs stay uncleared, or after 32,768 failed actions in a row.
+
+**Test.** `test_resends.py`, `test_long_chains.py`, the first test of `test_cluster.py`, and the web's `ChainsTest.aRequestCanTellOfActionsThatFailedAtAnotherGateway` and the one after it.

@@ -9,15 +9,16 @@ import itertools
 from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from .errors import Invalid
 from .messages import Ack, Json
 
 # An older ID is merely taken for one that may name any order of its book.
 _REMEMBERED_IDS = 1 << 15
 # A gateway takes 32 with the ref_id and the chain's first.
-_TOLD_IDS = 30
+TOLD_IDS = 30
 
 _Topic = tuple[str | int | None, ...]
 
@@ -28,11 +29,35 @@ class _Chain(NamedTuple):
     is_whole: bool
 
 
-@dataclass
+@dataclass(eq=False)
 class _Name:
     client_id: str
     # A later call has used it for another order.
     is_reused: bool = False
+    # The venue has shown that it led to no other order.
+    is_cleared: bool = False
+    times_named: int = 0
+    # That of the unacked amendment which its request named.
+    via: "_Name | None" = field(default=None, repr=False)
+    # At most so many lie behind it.
+    depth: int = 0
+    # There were too many to remember.
+    is_cut_off: bool = False
+
+    def follow(self, named: "_Name") -> None:
+        named.is_cleared = False  # It may have gone to another order since.
+        named.times_named += 1
+        self.depth = 1 + (named.depth if named.depth < _REMEMBERED_IDS else len(named.earlier()))
+        self.is_cut_off = named.is_cut_off or self.depth > _REMEMBERED_IDS
+        self.via = None if self.is_cut_off else named
+
+    def earlier(self) -> list["_Name"]:
+        """Newest first."""
+        names, name = [], self.via
+        while name:
+            names.append(name)
+            name = name.via
+        return names
 
 
 @dataclass(eq=False)
@@ -41,8 +66,6 @@ class _Use:
 
     chain: _Chain
     name: _Name
-    # Of the unacked amendments on the way to its order, newest first.
-    earlier: tuple[_Name, ...] = ()
     is_acked: bool = False
     # A gateway may not know the ID, or may know it as another order's.
     is_unsure: bool = False
@@ -76,6 +99,20 @@ class Place:
         new = self.named
         return new is not None and new.is_first and new.chain.is_whole and new.name.is_reused and not new.is_acked
 
+    @property
+    def unsure_ref(self) -> _Use | None:
+        """What its ref_id meant, unless any gateway is sure to know."""
+        named = self.named
+        return named if named and named.is_unsure and not named.is_acked and not named.is_first else None
+
+    def names_to_tell(self) -> list[_Name]:
+        """Those behind its ref_id that may have gone to another order unseen."""
+        if not (named := self.unsure_ref):
+            return []
+        if named.name.is_cut_off:
+            raise Invalid("its chain has too many failed actions; name the order by its first ID")
+        return [name for name in named.name.earlier() if not name.is_reused and not name.is_cleared]
+
 
 def _key_of(request: Json, id_field: str) -> _Topic:
     return str(request["account"]), request["instrument"].upper(), request[id_field]
@@ -85,6 +122,7 @@ class Overtaking:
     def __init__(self, session: int) -> None:
         self._session = session
         self._serials = itertools.count(1)
+        self._highest_sent = 0
         self._open: OrderedDict[int, Place] = OrderedDict()
         self._latest_sent: OrderedDict[_Topic, Place] = OrderedDict()
         self._guarded: Counter[_Topic] = Counter()
@@ -112,6 +150,10 @@ class Overtaking:
             if (latest := self._latest_sent.get(topic))
         )
 
+    def is_passed(self, place: Place) -> bool:
+        """Whether any later request has been sent, about whatever order."""
+        return self._highest_sent > place.serial
+
     def would_pass_a_resend(self, place: Place) -> bool:
         return not place.was_sent and any(topic in self._guarded for topic in place.topics)
 
@@ -124,6 +166,7 @@ class Overtaking:
 
     def on_sent(self, place: Place) -> None:
         place.was_sent = True
+        self._highest_sent = max(self._highest_sent, place.serial)
         for topic in place.topics:
             if self._latest_sent.setdefault(topic, place).serial < place.serial:
                 self._latest_sent[topic] = place
@@ -139,16 +182,23 @@ class Overtaking:
         said = _Chain(ack.ref_id, False) if ack.ref_id else _Chain(place.client_id, True)
         differs = ack.repeat or ack.ref_id not in (None, place.chain.first_id)
         place.own.chain, place.own.is_acked = said if differs else place.chain, True
+        if not ack.repeat:
+            place.own.name.via = None
         if (key := _key_of(request, "client_id")) in self._uses:
             self._uses[key] = place.own
 
+    def on_report(self, ack: Ack) -> None:
+        """Its call may have ended long ago."""
+        use = self._uses.get((str(ack.account), ack.instrument.upper(), ack.client_id))
+        if use and ack.ref_id == use.chain.first_id:
+            use.name.is_cleared = True
+
     def ref_fields(self, place: Place) -> Json:
         """Tells a gateway what the ref_id meant, unless it is sure to know. The venue decides what that leads to."""
-        named = place.named
-        if not named or named.is_acked or not named.is_unsure or named.is_first:
+        if not (named := place.unsure_ref):
             return {}
         earlier = [named.name.client_id] if named.name.is_reused else []
-        earlier += [name.client_id for name in named.earlier if not name.is_reused]
+        earlier += [name.client_id for name in place.names_to_tell()]
         first_id, is_whole = named.chain
         return {"earlier_ids": earlier, "first_id": first_id} if is_whole else {"earlier_ids": [*earlier, first_id]}
 
@@ -159,7 +209,7 @@ class Overtaking:
             named = self._uses[ref] = self._uses.pop(ref, _Use(_Chain(ref_id, False), _Name(ref_id)))
             fresh.chain = named.chain
             if not named.is_acked and not named.is_first:
-                fresh.earlier = (named.name, *named.earlier)[:_TOLD_IDS]
+                fresh.name.follow(named.name)
         key = _key_of(request, "client_id")
         own = self._uses.setdefault(key, fresh)
         if not own.is_acked and own.chain.first_id != fresh.chain.first_id:

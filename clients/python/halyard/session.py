@@ -448,6 +448,7 @@ class Session:
 
     def _on_ack(self, ack: Ack, is_earlier: bool, request: str | None) -> None:
         """An attempt in flight gets an answer of its own, which says whether it is a repeat. Any ack ends a doubt."""
+        self.overtaking.on_report(ack)
         waiting = [attempt for attempt in self._by_name.get(_name_of(ack), []) if attempt.can_take_an_ack()]
         in_flight = [attempt for attempt in waiting if attempt.number and not attempt.outcome.done()]
         takers = [] if is_earlier else [attempt for attempt in in_flight if request in (None, attempt.number)]

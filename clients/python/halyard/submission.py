@@ -8,10 +8,12 @@ from collections.abc import Hashable
 from dataclasses import replace
 
 from .errors import Invalid, Rejected, Unanswered
+from .id_checks import id_check
 from .messages import Ack, Json
 from .lateness import last_leg_s
-from .overtaking import Place
+from .overtaking import TOLD_IDS, Place
 from .session import ActionName, Session, Setback, pauses
+from .websocket import WebSocket
 
 # About 20,000 actions. Cancels may take as much again.
 _MAX_UNSENT_BYTES = 4 << 20
@@ -42,6 +44,10 @@ class Submission:
         """Goes on until it is cancelled, if the action is in doubt or is one that is retried."""
         try:
             ack = await self._get_ack(shard)
+        except Invalid as invalid:
+            if self._in_doubt:
+                raise Unanswered(str(invalid), self._name[2]) from None
+            raise
         finally:
             self._session.resends.leave(self._place.serial)
         self._session.save_points.require_saved()
@@ -54,7 +60,7 @@ class Submission:
             if overtaking.is_overtaken(self._place):
                 overtaking.set_delayed(self._place, False)
                 return await self._listen(_ANSWER_LIMIT_S)
-            outcome = await self._attempt(shard)
+            outcome = await self._shorten_chain(shard) or await self._attempt(shard)
             if isinstance(outcome, Ack):
                 return outcome
             overtaking.on_setback(self._place)
@@ -90,23 +96,47 @@ class Submission:
     def _retries_rejected(self) -> bool:
         return self._retry_rejected or (self._is_cancel and self._session.away_for_s() < _LONGEST_MOVE_S)
 
-    async def _attempt(self, shard: int | None) -> Ack | Setback:
+    async def _shorten_chain(self, shard: int | None) -> Setback | None:
+        """Has the venue clear the IDs behind the ref_id until the request can tell all the rest."""
+        suspects: set[object] = set()
+        while len(names := self._place.names_to_tell()) > TOLD_IDS:
+            if isinstance(socket := self._socket_for(shard), Setback):
+                return socket
+            asked = [name for name in names if name not in suspects][:TOLD_IDS]
+            times_named = [name.times_named for name in asked]
+            check = id_check(self._request, [name.client_id for name in asked])
+            try:
+                outcome = await self._session.attempt(socket, check, (*self._name[:2], check["client_id"]))
+            except Invalid:
+                suspects.update(asked)
+                if len(suspects.intersection(self._place.names_to_tell())) > TOLD_IDS:
+                    raise
+            else:
+                if isinstance(outcome, Setback):
+                    return outcome if outcome.cause else Setback("unreachable")
+                for name, times in zip(asked, times_named):
+                    name.is_cleared |= name.times_named == times
+            if not self._is_cancel and self._session.overtaking.is_passed(self._place):
+                return Setback("unreachable")
+        return None
+
+    def _socket_for(self, shard: int | None) -> WebSocket | Setback:
         socket = self._session.socket_for(shard)
         if not socket or self._session.overtaking.would_pass_a_resend(self._place):
             return Setback("unreachable")
         if socket.unsent_bytes() > _MAX_UNSENT_BYTES * (2 if self._is_cancel else 1):
             return Setback("overload")
+        return socket
+
+    async def _attempt(self, shard: int | None) -> Ack | Setback:
+        if isinstance(socket := self._socket_for(shard), Setback):
+            return socket
         deadline = {} if self._deadline_ns is None else self._session.deadline_fields(self._deadline_ns)
         self._in_flight = True
         self._session.resends.on_sent(self._place.serial, self._lane(shard))
         self._session.overtaking.on_sent(self._place)
         request = self._request | deadline | self._session.overtaking.ref_fields(self._place)
-        try:
-            outcome = await self._session.attempt(socket, request, self._name, self._in_doubt)
-        except Invalid as invalid:
-            if self._in_doubt:
-                raise Unanswered(str(invalid), self._name[2]) from None
-            raise
+        outcome = await self._session.attempt(socket, request, self._name, self._in_doubt)
         self._in_flight = False
         assert not isinstance(outcome, list)
         return outcome

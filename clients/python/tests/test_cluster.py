@@ -55,6 +55,31 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         options = {"ca_file": self.cluster.ca_file, "patience_s": 30, "retry_rejected": True, **options}
         return Client(self.cluster.gateways, self.cluster.key(firm), session, **options)
 
+    async def test_a_long_run_of_failed_actions_reaches_its_own_order_or_none(self) -> None:
+        async with self.client(1, 71) as client, self.client(1, 72) as other:
+            listed = await client.instrument("I0039")
+            symbol, terms = listed.instrument, (listed.lot, listed.tick)
+            for account, reused in enumerate((None, "a1", "a10", "a39", "a55", "a99"), 710):
+                for first_id in ("a0", "z"):
+                    await client.new(account, symbol, "buy", *terms, client_id=first_id)
+                if reused == "a55":
+                    await other.new(account, symbol, "buy", *terms, client_id=reused)
+                elif reused:
+                    await other.replace(account, symbol, "z", *terms, client_id=reused)
+                before = len(await client.open_orders(account))
+                with mock.patch("halyard.session.Session.socket_for", side_effect=Invalid):
+                    for n in range(100):
+                        with self.assertRaises(Invalid):
+                            await client.replace(account, symbol, f"a{n}", *terms, client_id=f"a{n + 1}")
+
+                if reused:
+                    with self.assertRaisesRegex(Invalid, "ambiguous"):
+                        await client.cancel(account, symbol, "a100")
+                else:
+                    ack = await client.cancel(account, symbol, "a100")
+                    self.assertEqual((ack.outcome, ack.ref_id), ("cancelled", "a0"))
+                self.assertEqual(await client.mass_cancel("account", account=account), before - (not reused))
+
     async def test_a_quote_a_stop_a_limit_and_a_bust(self) -> None:
         news: list[Restated | Bust] = []
         feed: list[Snapshot | Update | Notice] = []

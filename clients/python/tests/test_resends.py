@@ -96,16 +96,6 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.chains(), ["a1 a", "a2 a1 a"])
         await ends
 
-    @unittest.expectedFailure  # python-first-id-names-another-order
-    async def test_a_long_run_of_failed_actions_is_told_whole(self) -> None:
-        ids = [f"a{number}" for number in range(35)]
-        for ref_id, client_id in zip(ids, ids[1:]):
-            await self.refused(self.replace(ref_id, client_id), "invalid")
-
-        await self.refused(self.client.cancel(1, "X", ids[-1], client_id="c"), "invalid")
-
-        self.assertEqual(self.chains()[-1].split(), ids[::-1])
-
     async def test_the_id_of_a_rejected_replace_may_name_another_order(self) -> None:
         rejected = await self.send(self.replace("a", "b"))
         request = self.gateway.requests[-1]["request"]
@@ -317,11 +307,12 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         for reused in ("a2", "a35"):
             await self.refused(self.replace("z", reused), "reject")
 
-        await self.refused(self.client.cancel(1, "X", "a40"), "invalid")
+        self.gateway.on_request = lambda request: self.gateway.ack(request["client_id"])
+        await self.client.cancel(1, "X", "a40")
 
-        told = self.chains()[-1].split()
+        checked, told = (chain.split() for chain in self.chains()[-2:])
         self.assertEqual((told[0], told[-1]), ("a40", "a0"))
-        self.assertFalse({"a2", "a35", "z"} & set(told))
+        self.assertEqual({*checked[1:-1], *told}, {f"a{n}" for n in range(41)} - {"a2", "a35"})
 
     async def test_ids_from_an_earlier_program_may_name_one_order(self) -> None:
         ends = await self.send(self.replace("old", "first"), self.replace("older", "second"))

@@ -2,6 +2,7 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.FeatureLevel;
@@ -72,6 +73,15 @@ class PositionsTest {
 
         assertThat(limit(500)).isTrue();
         assertThat(longUse()).isEqualTo(7);
+    }
+
+    @Test
+    @KnownBug("first-limit-ignores-position")
+    void aFirmThatHasPassedItsShareOfPositionsCanHaveAFirstLimit() {
+        buy(ACCOUNT, 800_000, 1);
+
+        assertThat(limit(500)).as("the limit is taken").isTrue();
+        assertThat(longUse()).isEqualTo(1);
     }
 
     private void buy(int firstAccount, int accounts, long quantity) {

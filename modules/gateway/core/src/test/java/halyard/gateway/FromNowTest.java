@@ -3,6 +3,7 @@ package halyard.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
@@ -185,6 +186,34 @@ class FromNowTest {
         venue.run(1000);
 
         assertThat(logOnInVersion3().accepted).isTrue();
+    }
+
+    @Test
+    void aShardThatWasAwayStampsNothingBeforeTheTimeThatAReleasedLibraryCutsBy() {
+        assertNoStampPrecedesALogonInAnOutage(0);
+    }
+
+    @Test
+    @KnownBug("released-library-cuts-by-unheard-clock")
+    void evenIfTwoSitesClocksWereSetBackMeanwhile() {
+        assertNoStampPrecedesALogonInAnOutage(-5_000_000);
+    }
+
+    private void assertNoStampPrecedesALogonInAnOutage(long jumpMicros) {
+        venue.shard.timeMicros = venue.gateway.wallMicros() - venue.world.nowNs() / 1000;
+        venue.run(100);
+        venue.shard.replicas.forEach(replica -> replica.loop.pause());
+        venue.run(1000);
+        RawClient client = logOnInVersion3();
+
+        List.of(Site.NORTH, Site.SOUTH)
+                .forEach(site -> venue.shard.in(site).loop.jumpWallClock(jumpMicros));
+        venue.shard.timeMicros += jumpMicros;
+        venue.shard.replicas.forEach(replica -> replica.loop.resume());
+        heal();
+        venue.restElsewhere(1, "after", 1);
+
+        assertThat(client.logonMicros).isPositive().isLessThanOrEqualTo(venue.shard.lastStamp.micros());
     }
 
     private RawClient logOnInVersion3(Cursor... cursors) {

@@ -116,6 +116,7 @@ final class RawClient implements LinkHandler {
     private long pingDueNs;
     private long request;
     boolean accepted;
+    long logonMicros;
 
     RawClient(FakeLoop loop, Address gateway) {
         this.loop = loop;
@@ -287,6 +288,7 @@ final class RawClient implements LinkHandler {
                 var answer = new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, in);
                 clockNs = answer.clockNs();
                 firstLogon = answer.firstLogon();
+                logonMicros = answer.timeMicros();
             }
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in));
             case AckDecoder.TEMPLATE_ID -> {

@@ -2,6 +2,7 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import java.util.List;
@@ -47,6 +48,34 @@ final class OwedFailedIdsTest extends FixScenario {
         client.sendFix(1, "5", "58=bye");
         run(3000);
         assertThat(client.heard).contains("|35=5|");
+        endTheOutage();
+
+        assertTheCancelWorks(logOnByFix(Site.SOUTH, 1));
+    }
+
+    @Test
+    @KnownBug("logout-drops-failed-id")
+    void orEndedOverAMinuteBefore() {
+        TextCaller client = placeTheOrder();
+        rejectBothInAnOutage(client);
+        client.sendFix(1, "5", "58=bye");
+        run(65_000);
+        endTheOutage();
+
+        assertTheCancelWorks(logOnByFix(Site.SOUTH, 1));
+    }
+
+    @Test
+    @KnownBug("logout-drops-failed-id")
+    void orNeverReachedTheShard() {
+        placeTheOrder().sendFix(1, "5", "58=bye");
+        run(3000);
+        beginAnOutage();
+        TextCaller client = logOnByFix(Site.NORTH, 1);
+        reject(client, "11=r1|41=a");
+        reject(client, "11=r2|41=r1");
+        client.sendFix(1, "5", "58=bye");
+        run(3000);
         endTheOutage();
 
         assertTheCancelWorks(logOnByFix(Site.SOUTH, 1));
