@@ -24,27 +24,27 @@ public final class StoredJournal implements SegmentFiles {
     private final JournalScan scan;
 
     /** The disks' owner closes the files. The state is read first, so the journal reaches at least what it says. */
-    public StoredJournal(Disk disk, Disk nodeFolder, ReplicaIdentity owner) {
+    public StoredJournal(Disk disk, Disk logFolder, ReplicaIdentity owner) {
         this.disk = disk;
         this.owner = owner;
         state = new StateFile(disk, owner, SETTINGS.segment());
         // Before the segments, which by then have whatever the log has given up.
-        long logSize = CommitLog.sizeOn(nodeFolder);
+        long logSize = CommitLog.sizeOn(logFolder);
         // A running replica writes during a read, so only a second read has all that the first one's notes name.
-        loggedAtLeast = readLog(nodeFolder, logSize).syncedAtLeast();
-        LoggedBatches.Tagged logged = readLog(nodeFolder, logSize);
+        loggedAtLeast = readLog(logFolder, logSize).syncedAtLeast();
+        LoggedBatches.Tagged logged = readLog(logFolder, logSize);
         hasLostLog = (logSize < SETTINGS.commitLogBeside(state.segmentSize()) && state.logTag() != 0)
                 || logged.isLostTo(state);
         names = disk.list();
         scan = new JournalScan(new DiskWindow(disk, this, SETTINGS), logged, new Batch(SETTINGS.maxBatch()), owner);
     }
 
-    private LoggedBatches.Tagged readLog(Disk nodeFolder, long size) {
+    private LoggedBatches.Tagged readLog(Disk logFolder, long size) {
         if (size == 0) {
             return LoggedBatches.none().under(0);
         }
-        try (DiskFile file = nodeFolder.openWriteThrough(CommitLog.NAME)) {
-            return KeptLogs.fullest(nodeFolder, LoggedBatches.read(nodeFolder, file), state.logTag());
+        try (DiskFile file = logFolder.openWriteThrough(CommitLog.NAME)) {
+            return KeptLogs.fullest(logFolder, LoggedBatches.read(logFolder, file), state.logTag());
         }
     }
 

@@ -5,6 +5,7 @@ import static halyard.journal.TestJournal.MS;
 import static halyard.journal.TestJournal.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.fakeruntime.KnownBug;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.runtime.Disk;
@@ -188,6 +189,16 @@ final class LossTest {
 
     @Test
     void aFolderThatStartsWereMadeWithoutFindsItsLastBatchWhenItIsBack() {
+        assertWholeWhenBackAfter(1);
+    }
+
+    @Test
+    @KnownBug("returned-folders-stay-halted")
+    void itIsWholeThoughTheWholeLogHasBeenReused() {
+        assertWholeWhenBackAfter(200);
+    }
+
+    private void assertWholeWhenBackAfter(int othersWrites) {
         for (int write = 0; write < 4; write++) {
             appendAndSync();
         }
@@ -205,8 +216,11 @@ final class LossTest {
             NodeFolder.prepare(disk, Map.of(IDENTITY, disk.folder(name)), SETTINGS, () -> false);
             var standIn = new TestJournal(world, disk.folder(name), () -> new CommitLog(disk, SETTINGS, 1));
             standIn.settle();
-            standIn.append(1, 100);
-            standIn.sync();
+            for (int write = 0; write < othersWrites; write++) {
+                standIn.append(1, 100);
+                standIn.sync();
+                standIn.journal.learnFinal(standIn.journal.end());
+            }
             standIn.loop.kill();
         }
 

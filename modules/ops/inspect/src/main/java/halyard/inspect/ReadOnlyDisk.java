@@ -1,5 +1,6 @@
 package halyard.inspect;
 
+import halyard.journal.CommitLog;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileIdentity;
@@ -40,9 +41,15 @@ final class ReadOnlyDisk implements Disk, AutoCloseable {
         return new ReadOnlyDisk(folder.resolve("journal"), true, openFiles);
     }
 
-    /** The folder above a shard's, which has the commit log. */
-    Disk nodeFolder() {
-        return new ReadOnlyDisk(folder.resolve(".."), true, openFiles);
+    /** Where the commit log and its kept copies lie: above a shard's folder, or on the device that is linked from there. */
+    Disk logFolder() {
+        Path log = folder.resolve("..").resolve(CommitLog.NAME);
+        try {
+            Path real = Files.exists(log) ? log.toRealPath() : log;
+            return new ReadOnlyDisk(real.resolveSibling(""), true, openFiles);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     Disk history() {

@@ -43,7 +43,7 @@ final class Replay implements AutoCloseable {
         checkpointStamp = replica.checkpointStamp();
         try {
             state = StoredState.read(disk, this::keep);
-            journal = new StoredJournal(disk.journal(), disk.nodeFolder(), replica.owner());
+            journal = new StoredJournal(disk.journal(), disk.logFolder(), replica.owner());
             survey();
         } catch (RuntimeException e) {
             disk.close();

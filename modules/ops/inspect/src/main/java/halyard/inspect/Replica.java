@@ -65,7 +65,7 @@ public record Replica(Path folder, ReplicaIdentity owner) {
 
     <T> T askJournal(Function<StoredJournal, T> question) {
         try (var disk = new ReadOnlyDisk(folder)) {
-            return question.apply(new StoredJournal(disk.journal(), disk.nodeFolder(), owner));
+            return question.apply(new StoredJournal(disk.journal(), disk.logFolder(), owner));
         }
     }
 

@@ -68,6 +68,20 @@ class FolderEndTest {
     }
 
     @Test
+    void aTradeIsFoundInALogThatWasKeptOnTheJournalsDevice() throws IOException {
+        Replica live = crashedAfterATradeThatWestLacks();
+        Path folder = TradingShard.folder(root.resolve("behind"), Site.NORTH);
+        Path link = folder.resolveSibling("commit-log");
+        Path device = Files.createDirectory(root.resolve("device"));
+        Files.createSymbolicLink(link, Files.move(link, device.resolve("commit-log")));
+        assertThat(trades(Replica.at(folder), true)).hasLineCount(1);
+
+        Files.copy(live.folder().resolveSibling("commit-log"), device.resolve("commit-log.kept-1"));
+
+        assertThat(trades(Replica.at(folder), true)).hasLineCount(2);
+    }
+
+    @Test
     void whatAnOrdinaryTakeoverGaveUpIsNoDifference() throws IOException {
         Replica old = crashedAfterATradeThatWestLacks();
         for (Site site : Site.values()) {
