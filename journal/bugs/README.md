@@ -391,6 +391,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A shard began again though its commit logs survived](log-on-device-unseen.md)
 - [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
 - [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
+- [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 
 ## Offline tools that judge whether a folder is current
 
@@ -675,3 +676,4 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One firm's questions about the market got another's rejected](one-firm-takes-market-questions.md)
 - [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
 - [Open: the scrub skips the headers of events files and stubs](scrub-skips-headers.md)
+- [Open: a shard stays halted after its folders are brought back](returned-folders-stay-halted.md)

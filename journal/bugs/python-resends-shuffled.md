@@ -8,6 +8,8 @@
 
 **Fix.** `Resends` gives a shard's actions in doubt their turns in the order of their calls. Each also waits for earlier ones in flight, which may yet be rejected. Cancels wait for nothing.
 
-**Cost.** A resend may wait for an earlier action's answer. Resends that are due together still leave together, so one that the gateway rejects can be passed by the next, as with first attempts.
+Resends that are due together leave together, and the finder's script once had a new primary appear among them: three were rejected, seven sequenced, and the three followed. So a rejected resend now awaits the later ones' answers, and is given up if one was sequenced.
 
-**Test.** `test_resends_that_are_rejected_keep_their_order_however_the_rejects_come`.
+**Cost.** A resend may wait for another action's answer, and one that was passed ends as `Unanswered`.
+
+**Test.** `test_resends_that_are_rejected_keep_their_order_however_the_rejects_come` and `test_a_rejected_resend_is_not_sent_behind_a_later_one_that_was_taken`.

@@ -35,6 +35,7 @@ class _Blocked:
 class Resends:
     """An action waits for the earlier ones of its lane, also those in flight, which may yet need a resend.
 
+    It waits for later resends in flight too, since it must not follow one that is sequenced.
     A shard's lane is its number, and None may be any shard's.
     """
 
@@ -43,6 +44,8 @@ class Resends:
         # Both by the call's serial number.
         self._in_flight: dict[int, Hashable] = {}
         self._waiting: dict[int, _Waiter] = {}
+        self._resent: set[int] = set()
+        self._passed: set[int] = set()
         self._timer: asyncio.TimerHandle | None = None
 
     def on_sent(self, serial: int, lane: Hashable) -> None:
@@ -55,8 +58,18 @@ class Resends:
         self._look_at(loop.time())
         return waiter.turn
 
+    def on_sequenced(self, serial: int, lane: Hashable) -> None:
+        if serial in self._resent:
+            waiting = self._waiting.items()
+            self._passed.update(earlier for earlier, waiter in waiting if earlier < serial and waiter.lane == lane)
+
+    def is_passed(self, serial: int) -> bool:
+        return serial in self._passed
+
     def leave(self, serial: int) -> None:
         """The action will not be sent again."""
+        self._resent.discard(serial)
+        self._passed.discard(serial)
         self._in_flight.pop(serial, None)
         self._waiting.pop(serial, None)
         if self._waiting:
@@ -79,6 +92,8 @@ class Resends:
 
     def _give_turns(self, due_by: float) -> None:
         blocked = _Blocked()
+        for serial in self._resent & self._in_flight.keys():
+            blocked.add(self._in_flight[serial])
         for serial in sorted([*self._in_flight, *self._waiting]):
             waiter = self._waiting.get(serial)
             if not waiter:
@@ -90,4 +105,5 @@ class Resends:
                 self._look_at(waiter.due_at + _TOGETHER_S)
             else:
                 self._in_flight[serial] = self._waiting.pop(serial).lane
+                self._resent.add(serial)
                 waiter.turn.set_result(None)

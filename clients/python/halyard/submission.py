@@ -57,11 +57,13 @@ class Submission:
     async def _get_ack(self, shard: int | None) -> Ack:
         pause, overtaking = pauses(), self._session.overtaking
         while self._deadline_ns is None or time.monotonic_ns() < self._deadline_ns:
-            if overtaking.is_overtaken(self._place):
+            if overtaking.is_overtaken(self._place) or self._session.resends.is_passed(self._place.serial):
                 overtaking.set_delayed(self._place, False)
                 return await self._listen(_ANSWER_LIMIT_S)
             outcome = await self._shorten_chain(shard) or await self._attempt(shard)
             if isinstance(outcome, Ack):
+                if not outcome.repeat:
+                    self._session.resends.on_sequenced(self._place.serial, self._lane(shard))
                 return outcome
             overtaking.on_setback(self._place)
             if outcome.cause:

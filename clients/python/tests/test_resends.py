@@ -244,6 +244,18 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
             self.gateway.ack(client_id)
         await ends
 
+    async def test_a_rejected_resend_is_not_sent_behind_a_later_one_that_was_taken(self) -> None:
+        ends = await self.send(self.new("a"), self.new("b"))
+        self.gateway.drop()
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.refuse(2, "reject")
+        await asyncio.sleep(0.3)
+        self.gateway.ack("b")
+
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
+        self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
+
     async def test_a_cancel_is_resent_while_an_earlier_order_has_no_answer(self) -> None:
         ends = await self.send(self.new("a"), self.client.cancel(1, "X", "z", client_id="c"))
         self.refuse(1, "unknown")

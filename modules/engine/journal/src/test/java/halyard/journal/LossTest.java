@@ -5,9 +5,9 @@ import static halyard.journal.TestJournal.MS;
 import static halyard.journal.TestJournal.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
