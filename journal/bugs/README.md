@@ -677,3 +677,4 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
 - [Open: the scrub skips the headers of events files and stubs](scrub-skips-headers.md)
 - [Open: a shard stays halted after its folders are brought back](returned-folders-stay-halted.md)
+- [Open: the Java library sends a rejected resend behind a later one](java-resend-follows-later-one.md)

@@ -98,6 +98,22 @@ class SubmissionTest {
     }
 
     @Test
+    @KnownBug("java-resend-follows-later-one")
+    void aRejectedResendIsNotSentBehindALaterOneThatWasTaken() {
+        scene.start();
+        List.of("a", "b").forEach(scene::order);
+        scene.run(1);
+        List.copyOf(north.attempts).forEach(north::unknown);
+        scene.run(100);
+
+        north.reject(north.attempts.get(2));
+        north.ack(north.attempts.get(3));
+        scene.run(300);
+
+        assertThat(north.attemptedIds()).containsExactly("a", "b", "a", "b");
+    }
+
+    @Test
     void onlyCancelsAndStrangersPassAnActionInDoubt() {
         scene.start().submit(action(ActionKind.REPLACE, 1, 1, "first"));
         scene.run(1);
