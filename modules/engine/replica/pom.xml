@@ -44,4 +44,15 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- MemoryBudgetTest needs objects as large as they are under an engine's ZGC. -->
+          <argLine>--add-opens java.base/jdk.internal.misc=ALL-UNNAMED -XX:-UseCompressedOops</argLine>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -12,6 +12,9 @@ import halyard.venue.Tuning;
  * @param orders how many resting orders each replica has room for, whatever their IDs and prices
  */
 public record MemoryBudget(long totalBytes, long idBytes, long orders) {
+    /** Four shards' full risk controls fit in it, beside their books. */
+    public static final long LEAST_DEFAULT_HEAP_MB = 640;
+
     private static final long MB = 1 << 20;
     /** The commit log, sockets, spare pages and the warm-up's venue. */
     private static final long BUFFERS_OF_THE_NODE = 256 * MB;
@@ -23,8 +26,8 @@ public record MemoryBudget(long totalBytes, long idBytes, long orders) {
     private static final int COPIES_OF_THE_BOOKS = 2;
     /** Its queues, and the IDs in flight. */
     private static final long HEAP_OF_A_SHARD = 16 * MB;
-    /** With all the protections, limits and blocks that it may have. Sessions and positions lie in the books' pages. */
-    static final long HEAP_OF_RISK_CONTROLS = 64 * MB;
+    /** With all the protections, trips, fences, limits and blocks that it may have. Sessions and positions lie in the books' pages. */
+    static final long HEAP_OF_RISK_CONTROLS = 96 * MB;
     /** For the sort that loads a checkpoint, and the index that fill-or-kills may leave. */
     private static final long HEAP_OF_AN_ORDER = 72;
     /** The fills of one action wait on the heap for its ack. This is counted for one shard only. */

@@ -9,7 +9,10 @@ import halyard.engine.matcher.MatchedState;
 import halyard.engine.sequencer.BookRoom;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
+import halyard.orders.Notice;
+import halyard.orders.TripLog;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
@@ -27,15 +30,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MemoryBudgetTest {
     private static final long MB = 1 << 20;
+    private static final long LEAST_DEFAULT_HEAP = MemoryBudget.LEAST_DEFAULT_HEAP_MB * MB;
     private static final long PARTLY_USED_PAGES = 2 * MB;
     private static final long ROW_OF_A_SESSION = 64;
     private static final int A_SESSION_FOR_EACH = Integer.MAX_VALUE;
     /** Books that were collected during a measurement would hide what it adds. */
-    private static final List<Books> KEPT = new ArrayList<>();
+    private static final List<Object> KEPT = new ArrayList<>();
 
     @Test
     void theDefaultsAreCutToFitAMachineOfFourGigabytes() {
-        var budget = MemoryBudget.divide(2048 * MB, 512 * MB, 4, Tuning.DEFAULT);
+        var budget = MemoryBudget.divide(2048 * MB, LEAST_DEFAULT_HEAP, 4, Tuning.DEFAULT);
 
         assertThat(4 * (budget.idBytes() + 2 * budget.orders() * Books.MOST_BYTES_AN_ORDER))
                 .isLessThan(1700 * MB);
@@ -99,6 +103,8 @@ class MemoryBudgetTest {
     void fullRiskControlsFitBesideFullBooksInTheSmallestDefaultHeap() {
         long before = heapBytes();
         var books = new Books(1);
+        books.rules().setFeatureLevel(FeatureLevel.STORED_TRIPS);
+        var trips = new TripLog();
         for (int account = 1; account <= 110_000; account++) {
             int firm = 1 + account % 500;
             for (var by : MarketControl.Authority.values()) {
@@ -109,14 +115,16 @@ class MemoryBudgetTest {
                 books.apply(new MarketControl.BlockAccount(by, firm, account, true), 1, fill -> {});
             }
             books.apply(new MarketControl.Protect(1, account, 1000, 1000, 5, 5), 1, fill -> {});
+            books.apply(new MarketControl.PullQuotes(account, 1, account), 1, fill -> {}); // It leaves a fence.
+            trips.add(new Notice.Freeze(1, account, account, account));
         }
-        KEPT.add(books);
+        KEPT.addAll(List.of(books, trips));
         long tables = heapBytes() - before;
 
-        assertThat(tables).isBetween(40 * MB, MemoryBudget.HEAP_OF_RISK_CONTROLS);
+        assertThat(tables).isBetween(80 * MB, MemoryBudget.HEAP_OF_RISK_CONTROLS);
         long orders =
-                MemoryBudget.divide(4096 * MB, 512 * MB, 4, Tuning.DEFAULT).orders();
-        assertThat(4 * (tables + 16 * MB + 72 * orders) + 160 * orders).isLessThan(512 * MB);
+                MemoryBudget.divide(4096 * MB, LEAST_DEFAULT_HEAP, 4, Tuning.DEFAULT).orders();
+        assertThat(4 * (tables + 16 * MB + 72 * orders) + 160 * orders).isLessThan(LEAST_DEFAULT_HEAP);
     }
 
     @Test

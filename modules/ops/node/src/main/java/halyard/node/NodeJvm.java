@@ -49,7 +49,7 @@ public final class NodeJvm {
                         collected(
                                 machine,
                                 firstHeapDivisor,
-                                share(memoryMb / 16, 512, 8192),
+                                share(memoryMb / 16, MemoryBudget.LEAST_DEFAULT_HEAP_MB, 8192),
                                 Math.max(LEAST_ENGINE_BUDGET_MB, engineBudgetMb));
                     case GATEWAY ->
                         collected(machine, firstHeapDivisor, gatewayHeapMb, share(memoryMb / 16, 512, 8192));
