@@ -57,5 +57,7 @@ Holding the requests behind a logon would have been simpler than holding their a
 Two more early starts showed, in about 1 seed of 100. The only witness had restarted before the question, or had yet to be heard after a heal.
 So every status now has the replica's proven stamp, and a gateway waits 500 ms for all three answers before it settles for two.
 
+A batch of a new epoch is dated by its arrival, once it turns out final, since [word of that may come only after an outage](bugs/brief-epoch-starts-reports-early.md).
+
 One case has no exact answer: nobody who saw the shard's latest epoch has kept a monotonic clock since the logon. Only a time of day is left then, and it may lose fills. So the start is the latest that is proven.
 The simulator makes every restart a reboot, so about 1 seed of 300 meets this. It is [an open bug](bugs/reports-start-early-after-reboots.md).

@@ -12,6 +12,14 @@ import java.util.stream.Stream;
 public final class StampTimeline {
     /** A final batch had this stamp by then, on the observer's monotonic clock. */
     public record Sighting(long clockNs, Stamp stamp) {
+        public boolean provesMoreThan(Sighting earlier) {
+            return earlier.isPassedBy(stamp.epoch(), stamp.micros(), clockNs);
+        }
+
+        private boolean isPassedBy(int epoch, long micros, long laterNs) {
+            return epoch > stamp.epoch() || (epoch == stamp.epoch() && micros > microsAt(laterNs) + LEAST_GAIN_MICROS);
+        }
+
         private long microsAt(long laterNs) {
             long passedNs = laterNs - clockNs;
             return stamp.micros() + (passedNs - passedNs / Moment.DRIFT_PARTS) / 1000;
@@ -30,7 +38,7 @@ public final class StampTimeline {
         while (!sightings.isEmpty() && last().clockNs > clockNs) {
             sightings.remove(sightings.size() - 1);
         }
-        if (!sightings.isEmpty() && !provesMore(epoch, micros, clockNs)) {
+        if (!sightings.isEmpty() && !last().isPassedBy(epoch, micros, clockNs)) {
             return false;
         }
         if (sightings.size() == MAX_SIGHTINGS) {
@@ -63,11 +71,6 @@ public final class StampTimeline {
     /** Oldest first. */
     public List<Sighting> sightings() {
         return List.copyOf(sightings);
-    }
-
-    private boolean provesMore(int epoch, long micros, long clockNs) {
-        int lastEpoch = last().stamp.epoch();
-        return epoch > lastEpoch || (epoch == lastEpoch && micros > last().microsAt(clockNs) + LEAST_GAIN_MICROS);
     }
 
     private void thinOlderHalf() {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.journal.Anchor;
+import halyard.journal.Journal;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.shardprotocol.Moment;
@@ -83,6 +85,33 @@ class PastStampsTest {
         Stamp after = trade("after");
 
         assertThat(shard.connect(Site.NORTH).stampAt(moment)).isStrictlyBetween(before, after);
+    }
+
+    /** The dead primary may have reported that epoch's entries. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anEpochIsDatedByItsArrivalIfItTurnsOutFinal(boolean survives) {
+        Stamp before = trade("before");
+        Journal inWest = shard.replicas.get(Site.WEST.ordinal()).journal();
+        loopOf(Site.NORTH).kill();
+        shard.await(() -> inWest.lastEpoch() > before.epoch());
+        loopOf(Site.SOUTH).kill();
+        world.runFor(200 * MS);
+        var moment = new Moment(loopOf(Site.WEST).clockId(), loopOf(Site.WEST).nanoTime());
+        Anchor brief = inWest.tip();
+        assertThat(inWest.knownFinal()).isLessThan(brief.offset());
+
+        shard.restart(Site.NORTH, disks.get(Site.NORTH.ordinal()), ReplicaSettings.tiny());
+        if (survives) {
+            shard.await(() -> inWest.knownFinal() >= brief.offset());
+        }
+        shard.restart(Site.SOUTH, disks.get(Site.SOUTH.ordinal()), ReplicaSettings.tiny());
+        Stamp after = trade("after");
+        assertThat(inWest.rewrites()).isEqualTo(survives ? 0 : 1);
+
+        assertThat(shard.connect(Site.WEST).stampAt(moment).epoch())
+                .isEqualTo(survives ? brief.epoch() : before.epoch())
+                .isLessThan(after.epoch());
     }
 
     @Test

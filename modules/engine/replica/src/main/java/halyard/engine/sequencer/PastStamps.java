@@ -9,6 +9,7 @@ import halyard.runtime.Loop;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
+import halyard.shardprotocol.StampTimeline.Sighting;
 import java.util.Comparator;
 import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -36,6 +37,7 @@ public final class PastStamps {
     private final Loop loop;
     private final StampTimeline timeline;
     private final TimelineFile file;
+    private final EarlySightings early = new EarlySightings();
     private final Long2ObjectHashMap<GatewayClock> clocks = new Long2ObjectHashMap<>();
     // When this process started, and where its journal ended then.
     private final long startedNs;
@@ -54,6 +56,7 @@ public final class PastStamps {
         finalEpoch = matchedEpoch;
         file = new TimelineFile(loop, disk, shardMark, timeline);
         file.load(epochAtStart, startedNs);
+        journal.setAppendListener(this::onAppended);
     }
 
     /** Call it only while the disk has room. */
@@ -67,7 +70,18 @@ public final class PastStamps {
             note(finalEpoch, Stamp.endOf(finalEpoch).micros(), startedNs); // All of that epoch was on this disk.
         }
         finalEpoch = epoch;
+        Sighting arrival = early.confirm(offset, epoch, micros);
+        if (arrival != null) {
+            timeline.merge(List.of(arrival));
+            file.onChanged();
+        }
         note(epoch, micros, loop.nanoTime());
+    }
+
+    private void onAppended(long offset, int epoch, long micros) {
+        if (epoch > finalEpoch) {
+            early.add(offset, new Sighting(loop.nanoTime(), new Stamp(epoch, micros)));
+        }
     }
 
     /** This replica's clock is ahead of a gateway's by so much or more. */
