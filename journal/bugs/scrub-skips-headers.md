@@ -1,12 +1,14 @@
-# Open: the scrub skips the headers of events files and stubs
+# The scrub skipped the headers of events files and stubs
 
-**Found by** the model tester of the operator's tools, as a lead. A unit test shows it.
+**Found by** the model tester of the operator's tools, as a lead. A unit test showed it.
 
-**How it shows.** After one flipped bit there, every backup exits with 3 until the engine restarts. No answer is wrong.
+**How it showed.** After one flipped bit there, every backup exited with 3 until the engine restarted. No answer was wrong.
 
-**Cause.** Only a start reads them.
+**Cause.** Only a start read them.
 
-**Tried.** The scrub wrote bad headers again from memory, under the lock of `Stubs`, and that passed the history's tests. But with it, text seed 232 of the simulator broke `NO_EARLY_START` amid an outage and a power loss.
-The fix probably only moves that seed's timing onto [an early start](reports-start-early-after-reboots.md). That has not been traced, so the fix is left out.
+**Fix.** The scrub checks them too, and writes a bad one again from memory. It holds the lock of `Stubs`, so that a file can't become a stub meanwhile.
+At first this broke a seed of the simulator, by moving its timing onto [another bug](brief-epoch-starts-reports-early.md).
 
-**Test.** `ArchiveTest.theScrubMendsTheHeadersOfFilesAndStubs` is expected to fail.
+**Cost.** One small read for each file, as often as the scrub rests.
+
+**Test.** `ArchiveTest.theScrubMendsTheHeadersOfFilesAndStubs`.

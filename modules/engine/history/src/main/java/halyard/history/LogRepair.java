@@ -1,5 +1,6 @@
 package halyard.history;
 
+import java.util.List;
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -27,6 +28,9 @@ final class LogRepair {
     private long scrubbed;
     private long scrubLimit;
     private long scrubDueNs;
+    private long headersDueNs;
+    private boolean checksHeaders;
+    private List<String> mendedHeaders = List.of();
 
     LogRepair(Storage storage, Segments segments, Tail tail, LogWriter writer) {
         this.storage = storage;
@@ -36,6 +40,7 @@ final class LogRepair {
                 storage.loop.log("history: blocks are missing between offsets " + gap.start() + " and " + gap.end()));
         this.tail = tail;
         this.writer = writer;
+        headersDueNs = storage.loop.nanoTime() + storage.settings.scrubRestNs();
         reader = new LogReader(storage, segments, storage.settings.chunkBytes());
         lane = new Lane(storage, "scrub", this::mendOrScrub, this::onDone);
     }
@@ -106,6 +111,10 @@ final class LogRepair {
             scrubbed = Math.max(scrubbed, gaps.element().start());
             scrubLimit = Math.min(gaps.element().end(), scrubbed + storage.settings.chunkBytes());
             lane.start();
+        } else if (damagedOffset < 0 && nowNs >= headersDueNs) {
+            headersDueNs = nowNs + storage.settings.scrubRestNs();
+            checksHeaders = true;
+            lane.start();
         } else if (damagedOffset < 0 && nowNs >= scrubDueNs) {
             if (segments.missing().includes(scrubbed)) {
                 scrubbed = segments.missing().end();
@@ -123,6 +132,10 @@ final class LogRepair {
     }
 
     private void mendOrScrub() {
+        if (checksHeaders) {
+            mendedHeaders = segments.mendHeaders();
+            return;
+        }
         try {
             if (mending != null) {
                 reader.mend(damagedOffset, mending);
@@ -142,7 +155,10 @@ final class LogRepair {
     }
 
     private void onDone(@Nullable DamageException damage) {
-        if (damage != null) {
+        if (checksHeaders) {
+            checksHeaders = false;
+            mendedHeaders.forEach(name -> storage.loop.log("history: repaired the header of " + name));
+        } else if (damage != null) {
             if (!damage.archived) {
                 report(damage.offset);
             }

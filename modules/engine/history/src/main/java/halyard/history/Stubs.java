@@ -132,6 +132,29 @@ final class Stubs {
                 .forEach(list -> list.save(folder));
     }
 
+    /**
+     * Writes a file's header again if it is damaged, and returns whether it was. The lock keeps a file from becoming a stub meanwhile.
+     * The file of a listed stub has only patches.
+     */
+    synchronized boolean mendHeader(long start) {
+        Stub stub = byStart.get(start);
+        if (stub != null && !unlisted.contains(start)) {
+            return false;
+        }
+        try (DiskFile file = folder.disk.open(Segments.name(start))) {
+            if (FileHeader.read(file, Segments.name(start)) != null) {
+                return false;
+            }
+            if (stub == null) {
+                folder.writeHeader(file, start);
+            } else {
+                writeHeader(file, stub);
+            }
+            file.sync();
+            return true;
+        }
+    }
+
     boolean isListDue() {
         return unlisted.size() >= folder.settings.stubsInAList();
     }
@@ -153,7 +176,7 @@ final class Stubs {
     /** Swaps a file for its stub in one step. Its copy must be durable and verified. */
     synchronized void replaceFile(Stub stub) {
         try (DiskFile file = folder.disk.open(UNFINISHED)) {
-            folder.writeHeader(file, stub.start(), ARCHIVED, stub.end(), stub.checksum());
+            writeHeader(file, stub);
             file.sync();
         }
         add(stub);
@@ -178,6 +201,10 @@ final class Stubs {
             allPatchedBytes -= Objects.requireNonNull(patchedBytes.remove(oldest));
             dropPatches(oldest);
         }
+    }
+
+    private void writeHeader(DiskFile file, Stub stub) {
+        folder.writeHeader(file, stub.start(), ARCHIVED, stub.end(), stub.checksum());
     }
 
     private void dropPatches(long start) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.fakeruntime.FakeDisk;
-import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
@@ -39,7 +38,6 @@ final class ArchiveTest {
     }
 
     @Test
-    @KnownBug("scrub-skips-headers")
     void theScrubMendsTheHeadersOfFilesAndStubs() {
         Replica replica = archived(1);
         replica.repairs = false;
