@@ -1,8 +1,8 @@
 package halyard.history;
 
-import java.util.List;
 import halyard.events.EventBlock;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;

@@ -179,7 +179,10 @@ final class Segments {
 
     /** Returns the names of the files whose headers were damaged. It marks those as whole, so no file may lack blocks. */
     List<String> mendHeaders() {
-        return Arrays.stream(starts).filter(stubs::mendHeader).mapToObj(Segments::name).toList();
+        return Arrays.stream(starts)
+                .filter(stubs::mendHeader)
+                .mapToObj(Segments::name)
+                .toList();
     }
 
     /** Looks at the file too, for a reader outside the replica, which is not told when one is archived. */

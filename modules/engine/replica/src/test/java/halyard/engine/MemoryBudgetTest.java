@@ -12,12 +12,12 @@ import halyard.orders.ActionKind;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
-import halyard.orders.TripLog;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.Side;
+import halyard.orders.TripLog;
 import halyard.runtime.FileDisk;
 import halyard.venue.Tuning;
 import java.lang.management.BufferPoolMXBean;
@@ -122,8 +122,8 @@ class MemoryBudgetTest {
         long tables = heapBytes() - before;
 
         assertThat(tables).isBetween(80 * MB, MemoryBudget.HEAP_OF_RISK_CONTROLS);
-        long orders =
-                MemoryBudget.divide(4096 * MB, LEAST_DEFAULT_HEAP, 4, Tuning.DEFAULT).orders();
+        long orders = MemoryBudget.divide(4096 * MB, LEAST_DEFAULT_HEAP, 4, Tuning.DEFAULT)
+                .orders();
         assertThat(4 * (tables + 16 * MB + 72 * orders) + 160 * orders).isLessThan(LEAST_DEFAULT_HEAP);
     }
 
