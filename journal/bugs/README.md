@@ -557,6 +557,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A quote that was on its way when protection tripped entered the account's other books](quote-enters-after-trip.md)
 - [A trip that reached a shard late cancelled a quote from after the unfreeze](late-trip-takes-fresh-quote.md)
 - [An uncross by name that tripped a protection could make replicas diverge](uncross-fences-at-stale-position.md) †
+- [An engine's heap had no room set aside for trips and fences](trips-outside-heap-budget.md)
 
 ## The libraries' restarts and order
 
@@ -675,6 +676,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Open: a FIX replay of a cancel from before 0.3.0 can lack OrderQty and Price](old-cancels-lack-fields.md)
 - [One firm's questions about the market got another's rejected](one-firm-takes-market-questions.md)
 - [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
-- [Open: the scrub skips the headers of events files and stubs](scrub-skips-headers.md)
+- [The scrub skipped the headers of events files and stubs](scrub-skips-headers.md)
 - [Open: a shard stays halted after its folders are brought back](returned-folders-stay-halted.md)
 - [Open: the Java library sends a rejected resend behind a later one](java-resend-follows-later-one.md)
+- [After a brief epoch, reports "from now" started before the logon](brief-epoch-starts-reports-early.md)
