@@ -482,6 +482,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Setting two slow clocks right ended calls and timed freezes early](corrected-setback-ends-calls.md)
 - [A library of 0.2.0 could drop the fills of a shard whose clock its gateway had never heard](released-library-cuts-by-unheard-clock.md)
 - [Clocks that were briefly a little ahead prolonged calls and freezes](small-clock-error-prolongs-calls.md) †
+- [Open: after two fast clocks are set right, a session's only program is stopped](corrected-clock-stops-later-program.md) †
 
 ## Feeds and streams
 
@@ -680,3 +681,4 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Open: a shard stays halted after its folders are brought back](returned-folders-stay-halted.md)
 - [Open: the Java library sends a rejected resend behind a later one](java-resend-follows-later-one.md)
 - [After a brief epoch, reports "from now" started before the logon](brief-epoch-starts-reports-early.md)
+- [Open: a Python cancel misses its order while a replace's IDs are checked](cancel-passes-id-check.md) †

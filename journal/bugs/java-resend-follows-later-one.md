@@ -8,4 +8,6 @@
 
 **Not tried yet.** As in Python, let it await the later resends' answers, and give it up if one was sequenced.
 
-**Test.** `SubmissionTest.aRejectedResendIsNotSentBehindALaterOneThatWasTaken` is expected to fail.
+Python's fix has three gaps, by reading: the later ack may come before the reject, or only as a report, or just one of the two may have a known shard.
+
+**Test.** `SubmissionTest.aRejectedResendIsNotSentBehindALaterOneThatWasTaken` and `test_nor_if_its_reject_comes_after_that_ones_ack` are expected to fail.

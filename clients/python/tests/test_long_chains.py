@@ -19,9 +19,10 @@ class LongChainTest(unittest.IsolatedAsyncioTestCase):
         self.orders = {"a0": "a0"}
 
     def answer(self, request: Json) -> None:
-        chain = [request["ref_id"], *request["earlier_ids"], request.get("first_id")]
+        earlier_ids = request.get("earlier_ids", [])
+        chain = [request["ref_id"], *earlier_ids, request.get("first_id")]
         *names, first_id = [name for name in chain if name]
-        if len(request["earlier_ids"]) > 32 or any(self.orders.get(name, first_id) != first_id for name in names):
+        if len(earlier_ids) > 32 or any(self.orders.get(name, first_id) != first_id for name in names):
             self.gateway.send({"type": "invalid", "request": request["request"], "reason": "ambiguous"})
         else:
             self.gateway.report("ack", client_id=request["client_id"], ref_id=first_id, fill_count=0)
@@ -75,6 +76,17 @@ class LongChainTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual([type(end) for end in ends], [Rejected, Ack])
         self.assertNotIn("r", self.gateway.ids())
+
+    @unittest.expectedFailure  # journal/bugs/cancel-passes-id-check.md
+    async def test_a_cancel_that_names_a_replace_during_its_check_reaches_the_order(self) -> None:
+        await self.fail_replaces(40)
+
+        replace = asyncio.ensure_future(self.client.replace(1, "X", "a40", 1, 1, client_id="r"))
+        await asyncio.sleep(0)
+        ack = await self.client.cancel(1, "X", "r")
+        await asyncio.gather(replace, return_exceptions=True)
+
+        self.assertEqual(ack.ref_id, "a0")
 
     async def test_a_run_that_is_too_long_to_remember_is_invalid(self) -> None:
         with mock.patch("halyard.overtaking._REMEMBERED_IDS", 50):

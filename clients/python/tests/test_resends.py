@@ -256,6 +256,19 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
         self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
 
+    @unittest.expectedFailure  # journal/bugs/java-resend-follows-later-one.md
+    async def test_nor_if_its_reject_comes_after_that_ones_ack(self) -> None:
+        ends = await self.send(self.new("a"), self.new("b"))
+        self.gateway.drop()
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.gateway.ack("b")
+        await asyncio.sleep(0.3)
+        self.refuse(2, "reject")
+        await ends
+
+        self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
+
     async def test_a_cancel_is_resent_while_an_earlier_order_has_no_answer(self) -> None:
         ends = await self.send(self.new("a"), self.client.cancel(1, "X", "z", client_id="c"))
         self.refuse(1, "unknown")

@@ -87,6 +87,44 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
+    @KnownBug("corrected-clock-stops-later-program")
+    void fastClocksThatAreSetRightStopNoLaterProgram() {
+        Program newer = succeedAnotherUnderFastClocks(2);
+        venue.replica(Site.NORTH, 0).loop().kill();
+        run(3000);
+
+        assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    @Test
+    @KnownBug("corrected-clock-stops-later-program")
+    void norDoTheyOnceTheEnginesHaveRestarted() {
+        Program newer = succeedAnotherUnderFastClocks(1);
+        setShardRunning(0, false);
+        setShardRunning(0, true);
+
+        assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
+    }
+
+    /** Only shard 0 knows the older's start, and by the end the right time has passed it. */
+    private Program succeedAnotherUnderFastClocks(int stepsBack) {
+        long errorMicros = 10_000_000;
+        venue.replicas.forEach(replica -> replica.loop().jumpWallClock(errorMicros));
+        run(3000);
+        var older = new Program(Site.SOUTH, 0);
+        assertThat(older.buys(1)).isTrue();
+        older.loop.kill();
+        var newer = new Program(Site.SOUTH, 0);
+        assertThat(newer.buys(2)).isTrue();
+        for (int step = 0; step < stepsBack; step++) {
+            venue.replicas.forEach(replica -> replica.loop().jumpWallClock(-errorMicros / stepsBack));
+            run(200);
+        }
+        run(10_000);
+        return newer;
+    }
+
+    @Test
     @KnownBug("earlier-program-wins-close-start")
     void startsThatAreCloserThanATripKeepTheirOrder() {
         var older = new Program(Site.WEST, 0, 5);
