@@ -392,6 +392,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
 - [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
+- [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
 
 ## Offline tools that judge whether a folder is current
 

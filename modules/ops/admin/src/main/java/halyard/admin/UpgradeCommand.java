@@ -23,16 +23,18 @@ public final class UpgradeCommand extends RulesCommand {
 
     @Override
     void run(Venue venue, VenueOperator operator, PrintWriter out) {
+        if (finish) {
+            UnheardNodes.awaitLinks(venue.clientNodes(), () -> heardNodes(venue, operator));
+        }
         var rows = new ArrayList<List<String>>();
         var obstacles = new LinkedHashSet<String>();
         var behind = new TreeSet<Integer>();
-        var heard = new HashSet<String>();
+        Set<String> heard = heardNodes(venue, operator);
         rows.add(List.of("shard", "site", "level in force", "its engine knows", "all its gateways know"));
         for (int shard : operator.shards()) {
             var itsObstacles = new LinkedHashSet<String>();
             int inForce = 0;
             for (Site site : Site.values()) {
-                heard.addAll(ReplicaLink.linkedNodes(venue, shard, site));
                 ReplicaLink.Levels levels =
                         ReplicaLink.askLevels(venue, shard, site).orElseGet(() -> new ReplicaLink.Levels(0, 0, 0));
                 rows.add(List.of(
@@ -88,6 +90,16 @@ public final class UpgradeCommand extends RulesCommand {
     @Override
     String adviceInDoubt() {
         return "give --finish again until it succeeds, since it also restores prices and positions";
+    }
+
+    private static Set<String> heardNodes(Venue venue, VenueOperator operator) {
+        var heard = new HashSet<String>();
+        for (int shard : operator.shards()) {
+            for (Site site : Site.values()) {
+                heard.addAll(ReplicaLink.linkedNodes(venue, shard, site));
+            }
+        }
+        return heard;
     }
 
     private static void noteObstacles(String engine, ReplicaLink.Levels levels, Set<String> obstacles) {
