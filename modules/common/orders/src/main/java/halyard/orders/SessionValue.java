@@ -15,7 +15,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         OWNER,
         FIX_MARK,
         DROP_COPY_MARK,
-        /** Its version is the greatest {@link Generation} that has acted, and its text any {@link #startMicros}. */
+        /** Its version is the greatest {@link Generation} that has acted, and its text any {@link #holderStart}. */
         GENERATION,
         /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
         RANK,
@@ -46,13 +46,17 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         return new SessionValue(session, Slot.GENERATION, generation, "");
     }
 
-    public static SessionValue generation(int session, long generation, long startMicros) {
-        return new SessionValue(session, Slot.GENERATION, generation, Long.toString(startMicros, Character.MAX_RADIX));
+    public static SessionValue generation(int session, long generation, HolderStart start) {
+        String text = start.packed() == 0 ? "" : Long.toString(start.packed(), Character.MAX_RADIX);
+        return new SessionValue(session, Slot.GENERATION, generation, text);
     }
 
-    /** Of a generation: its program started no earlier, by the shard's clock. It is 0 if that is not known. */
-    public long startMicros() {
-        return START.matcher(text).matches() ? Long.parseLong(text, Character.MAX_RADIX) : 0;
+    /** Only a generation has one, and only from feature level 7. */
+    public HolderStart holderStart() {
+        return HolderStart.unpack(
+                slot == Slot.GENERATION && START.matcher(text).matches()
+                        ? Long.parseLong(text, Character.MAX_RADIX)
+                        : 0);
     }
 
     /** Raises the session's rank by one, or to {@code least} if that is more. */
@@ -83,7 +87,11 @@ public record SessionValue(int session, Slot slot, long version, String text) {
     public @Nullable SessionValue after(long lastVersion) {
         return switch (slot) {
             case RANK -> rank(session, Math.max(version, lastVersion + 1));
-            case GENERATION -> version > lastVersion ? this : null;
+            case GENERATION ->
+                (version > lastVersion
+                                || (version == lastVersion && holderStart().clearedRanks() > 0))
+                        ? this
+                        : null;
             case GUARD_DATE -> null;
             default -> version == lastVersion + 1 ? this : null;
         };

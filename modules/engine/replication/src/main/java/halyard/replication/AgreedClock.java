@@ -48,25 +48,21 @@ public final class AgreedClock {
         Peer second = peers[1];
         long behindSinceNs = Math.min(peersBehindSinceNs, nowNs);
         peersBehindSinceNs = Long.MAX_VALUE;
-        if (agrees(first, own) || agrees(second, own)) {
-            agreeOn(own);
-        } else if (first.tellsTime() && agrees(second, first.clockOffsetMicros())) {
-            long theirs = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
-            boolean isSetback = wasAgreed && theirs < offsetMicros - AGREE_MICROS;
-            if (isSetback && nowNs - behindSinceNs < SETBACK_PATIENCE_NS) {
+        boolean isOwnShared = agrees(first, own) || agrees(second, own);
+        if (isOwnShared || (first.tellsTime() && agrees(second, first.clockOffsetMicros()))) {
+            long shared = isOwnShared ? own : Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
+            boolean isSetback = wasAgreed && shared < offsetMicros - AGREE_MICROS;
+            boolean isProven = wasSetBackTo(first, own, nowNs) || wasSetBackTo(second, own, nowNs);
+            if (isSetback && !isProven && nowNs - behindSinceNs < SETBACK_PATIENCE_NS) {
                 peersBehindSinceNs = behindSinceNs;
             } else {
-                agreeOn(theirs);
+                wasAgreed = true;
+                offsetMicros = shared;
             }
         } else if (!wasAgreed) {
             long least = stamps.reachedBy(nowNs).micros() - nowNs / 1000 - MAX_BEHIND_STAMPS_MICROS;
             offsetMicros = likelier(first, likelier(second, own, least), least);
         }
-    }
-
-    private void agreeOn(long offset) {
-        wasAgreed = true;
-        offsetMicros = offset;
     }
 
     private long ownOffset() {
@@ -75,6 +71,10 @@ public final class AgreedClock {
 
     private static boolean agrees(Peer peer, long offset) {
         return peer.tellsTime() && Math.abs(peer.clockOffsetMicros() - offset) <= AGREE_MICROS;
+    }
+
+    private static boolean wasSetBackTo(Peer peer, long offset, long nowNs) {
+        return agrees(peer, offset) && nowNs - peer.setBackNs < SETBACK_PATIENCE_NS;
     }
 
     /** The earlier, since an order that expires too soon can't be brought back, unless the shard has been past that. */

@@ -37,6 +37,9 @@ final class Peer {
     /** When it last confirmed the epoch that this replica leads. */
     long answeredNs;
 
+    /** When it last told an earlier time of day than before, which no delay explains. */
+    long setBackNs = -Timeouts.FOREVER_NS;
+
     /** Its last proposal that this replica took. */
     long electedCampaign;
 
@@ -50,12 +53,14 @@ final class Peer {
 
     /** Fields that its release doesn't have stay 0. */
     void remember(DirectBuffer status, MessageHeaderDecoder header, long nowNs) {
+        long lastMicros = said.wallMicros();
         saidBytes.putBytes(
                 0, status, header.encodedLength(), Math.min(header.blockLength(), StatusDecoder.BLOCK_LENGTH));
         level = header.version();
         heard = true;
         heardNs = nowNs;
         saidNs = nowNs;
+        setBackNs = said.wallMicros() < lastMicros ? nowNs : setBackNs;
         lastKnownFinal = said.knownFinal();
     }
 

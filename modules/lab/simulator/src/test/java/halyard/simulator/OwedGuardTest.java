@@ -96,6 +96,21 @@ final class OwedGuardTest extends PlainScenario {
         assertThat(watcher.heard).containsExactly("order DISCONNECT");
     }
 
+    @Test
+    @KnownBug("clock-set-while-unheard")
+    void itCountsThoughFastClocksAreSetRightInTheCut() {
+        venue.replicas.forEach(replica -> replica.loop().jumpWallClock(10_000_000));
+        run(1000);
+        askInACut(1000);
+        PlainClient watcher = logOn(Site.SOUTH);
+        venue.replicas.forEach(replica -> replica.loop().jumpWallClock(-10_000_000));
+        run(10_000);
+
+        heal(false);
+
+        assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
     private void leaveWithGrace(PlainClient client, int graceMs) {
         client.cancelOnDisconnect(graceMs);
         run(500);

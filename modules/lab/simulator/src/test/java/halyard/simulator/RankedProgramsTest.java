@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The venue orders a session's programs, whatever their clocks say. */
 final class RankedProgramsTest extends PlainScenario {
     private static final long HOUR_MICROS = 3_600_000_000L;
+    private static final long ERROR_MICROS = 10_000_000;
 
     private int orders;
 
@@ -87,7 +88,6 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("corrected-clock-stops-later-program")
     void fastClocksThatAreSetRightStopNoLaterProgram() {
         Program newer = succeedAnotherUnderFastClocks(2);
         venue.replica(Site.NORTH, 0).loop().kill();
@@ -97,7 +97,6 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("corrected-clock-stops-later-program")
     void norDoTheyOnceTheEnginesHaveRestarted() {
         Program newer = succeedAnotherUnderFastClocks(1);
         setShardRunning(0, false);
@@ -106,18 +105,99 @@ final class RankedProgramsTest extends PlainScenario {
         assertThat(List.of(newer.buys(1), newer.buys(2))).containsOnly(true);
     }
 
-    /** Only shard 0 knows the older's start, and by the end the right time has passed it. */
-    private Program succeedAnotherUnderFastClocks(int stepsBack) {
-        long errorMicros = 10_000_000;
-        venue.replicas.forEach(replica -> replica.loop().jumpWallClock(errorMicros));
-        run(3000);
+    @Test
+    void norOneThatStartedAfterTheyWereSetRight() {
+        endAProgramUnderFastClocks();
+        jumpClocks(-ERROR_MICROS);
+        run(5000);
+        var newer = new Program(Site.SOUTH, 0);
+
+        assertTradesAfterRestart(newer);
+    }
+
+    @Test
+    void norOneThatListenedWhileTheOlderActedAndMoved() {
+        var older = new Program(Site.NORTH, 0);
+        var newer = new Program(Site.WEST, 0);
+        jumpClocks(ERROR_MICROS);
+        run(1000);
+        assertThat(older.buys(1)).isTrue();
+        venue.gateway(Site.WEST).loop().kill();
+        network.resetLinksOf(older.loop);
+        run(1000);
+        assertThat(older.buys(1)).isTrue();
+        older.loop.kill();
+        setShardRunning(0, false);
+        jumpClocks(-ERROR_MICROS);
+        setShardRunning(0, true);
+        venue.gateway(Site.WEST).startIfDown();
+
+        assertTradesAfterRestart(newer);
+    }
+
+    @Test
+    void norOneThatWasCutOffSinceItsStart() {
+        endAProgramUnderFastClocks();
+        Program newer = startInCutOffWest();
+        run(10_000);
+        jumpClocks(-ERROR_MICROS);
+        run(6000);
+        heal();
+
+        assertThat(newer.buys(1)).isTrue();
+    }
+
+    @Test
+    void clocksThatGoBehindStopNoLaterProgram() {
         var older = new Program(Site.SOUTH, 0);
         assertThat(older.buys(1)).isTrue();
         older.loop.kill();
         var newer = new Program(Site.SOUTH, 0);
+        run(10_000);
+
+        jumpClocks(-ERROR_MICROS);
+        run(6000);
+
+        assertThat(newer.buys(1)).isTrue();
+    }
+
+    @Test
+    @KnownBug("clock-set-while-unheard")
+    void clocksThatAreSetRightWhileAShardIsDownStopNoProgramThatStartedMeanwhile() {
+        endAProgramUnderFastClocks();
+        setShardRunning(0, false);
+        var newer = new Program(Site.SOUTH, 0);
+        jumpClocks(-ERROR_MICROS);
+
+        assertTradesAfterRestart(newer);
+    }
+
+    private void assertTradesAfterRestart(Program program) {
+        run(10_000);
+        setShardRunning(0, false);
+        setShardRunning(0, true);
+        assertThat(program.buys(1)).isTrue();
+    }
+
+    private void endAProgramUnderFastClocks() {
+        jumpClocks(ERROR_MICROS);
+        run(3000);
+        var older = new Program(Site.SOUTH, 0);
+        assertThat(older.buys(1)).isTrue();
+        older.loop.kill();
+    }
+
+    private void jumpClocks(long micros) {
+        venue.replicas.stream().map(SimulatedReplica::loop).distinct().forEach(loop -> loop.jumpWallClock(micros));
+    }
+
+    /** Only shard 0 knows the older's start, and by the end the right time has passed it. */
+    private Program succeedAnotherUnderFastClocks(int stepsBack) {
+        endAProgramUnderFastClocks();
+        var newer = new Program(Site.SOUTH, 0);
         assertThat(newer.buys(2)).isTrue();
         for (int step = 0; step < stepsBack; step++) {
-            venue.replicas.forEach(replica -> replica.loop().jumpWallClock(-errorMicros / stepsBack));
+            jumpClocks(-ERROR_MICROS / stepsBack);
             run(200);
         }
         run(10_000);

@@ -130,7 +130,7 @@ public final class SessionRecords {
         }
         // The sequencer reads these.
         if (value.slot() == SessionValue.Slot.GENERATION) {
-            rows.set(session, Column.PROGRAM_START, value.startMicros());
+            rows.set(session, Column.PROGRAM_START, value.holderStart().packed());
             rows.set(session, Column.GENERATION, value.version());
         } else if (value.slot() == SessionValue.Slot.RANK) {
             rows.set(session, Column.RANK, value.version());

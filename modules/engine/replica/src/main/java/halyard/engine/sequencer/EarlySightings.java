@@ -1,6 +1,7 @@
 package halyard.engine.sequencer;
 
 import halyard.shardprotocol.Stamp;
+import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.StampTimeline.Sighting;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ final class EarlySightings {
             held.removeLast();
         }
         if (held.isEmpty() || sighting.provesMoreThan(held.getLast().sighting)) {
+            if (held.size() == StampTimeline.MAX_SIGHTINGS) {
+                held.removeLast(); // The earlier ones still date what it did, only less closely.
+            }
             held.add(new Held(offset, sighting));
         }
     }

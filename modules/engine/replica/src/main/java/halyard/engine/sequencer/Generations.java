@@ -5,10 +5,14 @@ import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Generation;
+import halyard.orders.HolderStart;
 import halyard.orders.SessionValue;
 import halyard.replication.AgreedClock;
 import halyard.shardprotocol.RivalProgram;
-import java.util.function.IntToLongFunction;
+import halyard.shardprotocol.Stamp;
+import halyard.shardprotocol.StampTimeline;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +26,17 @@ final class Generations {
 
     private final Members members;
     private final AgreedClock clock;
+    private final StampTimeline stamps;
     private final RisingNumbers bySession = new RisingNumbers();
     /** A rank may prove higher once it is matched. */
     private final RisingNumbers ranks = new RisingNumbers();
     /** The program that has acted last, if a gateway has named it to this primary. */
     private final Int2ObjectHashMap<Program> holders = new Int2ObjectHashMap<>();
 
-    private IntToLongFunction matchedStartMicros = session -> 0;
     private long ledSinceNs;
 
-    Generations(Members members, AgreedClock clock) {
+    Generations(Members members, AgreedClock clock, StampTimeline stamps) {
+        this.stamps = stamps;
         this.clock = clock;
         this.members = members;
     }
@@ -51,10 +56,27 @@ final class Generations {
 
     /** What to journal ahead of a higher generation's first action. */
     SessionValue valueOf(Attempt attempt, int featureLevel) {
-        long startMicros = clock.microsAt(programOf(attempt).earliestStartNs());
-        return featureLevel >= FeatureLevel.SESSION_HOLDERS && startMicros > 0
-                ? SessionValue.generation(attempt.action.session, attempt.generation, startMicros)
-                : SessionValue.generation(attempt.action.session, attempt.generation);
+        int session = attempt.action.session;
+        if (featureLevel < FeatureLevel.SESSION_HOLDERS) {
+            return SessionValue.generation(session, attempt.generation);
+        }
+        Program holder = programOf(attempt);
+        var start = new HolderStart(
+                clock.microsAt(holder.earliestStartNs()) / 1000,
+                holder.owns(of(session)) ? bySession.startOf(session).clearedRanks() : 0);
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            if (!holder.startedAfter(member.program)) {
+                start = start.clearing(ranksUpTo(member.program, attempt.generation));
+            }
+        }
+        return SessionValue.generation(session, attempt.generation, start);
+    }
+
+    /** Counts from the holder's rank. It is 0 unless the program is another one, with a higher generation. */
+    private static long ranksUpTo(Program program, long holdersGeneration) {
+        return program.generation() > holdersGeneration && !program.owns(holdersGeneration)
+                ? Generation.rankOf(program.generation()) - Generation.rankOf(holdersGeneration) + 1
+                : 0;
     }
 
     private static Program programOf(Attempt attempt) {
@@ -70,16 +92,31 @@ final class Generations {
         }
     }
 
-    /** Whether the next program to start would be ranked above it. */
-    boolean knowsRankOf(int session, long generation) {
-        return Generation.rankOf(generation) <= ranks.of(session);
+    /**
+     * What the journal lacks about a program that has arrived. Its rank puts the next one to start above it. That it is not
+     * earlier than the holder is settled now, since the clock may be set before another primary could judge.
+     */
+    List<SessionValue> newsOf(Lease.Member member) {
+        int session = member.session;
+        var news = new ArrayList<SessionValue>();
+        long rank = Generation.rankOf(member.program.generation());
+        if (rank > ranks.of(session)) {
+            news.add(SessionValue.rank(session, rank));
+        }
+        HolderStart start = bySession.startOf(session);
+        HolderStart cleared = start.clearing(ranksUpTo(member.program, of(session)));
+        if (!cleared.equals(start) && !hasLaterHolder(session, member.program)) {
+            news.add(SessionValue.generation(session, of(session), cleared));
+        }
+        return news;
     }
 
     void reset(SessionRows matched, long nowNs) {
         ledSinceNs = nowNs;
-        matchedStartMicros = session -> matched.get(session, SessionRows.Column.PROGRAM_START);
-        bySession.reset(session -> matched.get(session, SessionRows.Column.GENERATION));
-        ranks.reset(session -> matched.get(session, SessionRows.Column.RANK));
+        bySession.reset(
+                session -> matched.get(session, SessionRows.Column.GENERATION),
+                session -> matched.get(session, SessionRows.Column.PROGRAM_START));
+        ranks.reset(session -> matched.get(session, SessionRows.Column.RANK), session -> 0);
         holders.clear();
     }
 
@@ -148,12 +185,20 @@ final class Generations {
 
     /** Whatever the clocks say, a program that has started under this primary is later than any that only an earlier one knew. */
     private boolean startedBeforeJournaled(int session, Program program) {
-        SessionValue unmatched = bySession.unmatchedOf(session);
-        long holdersMicros =
-                (unmatched != null ? unmatched.startMicros() : matchedStartMicros.applyAsLong(session)) - SKEW_MICROS;
+        HolderStart start = bySession.startOf(session);
+        long ranksToClear = ranksUpTo(program, of(session));
+        long holdersMicros = start.millis() * 1000 - SKEW_MICROS;
         return holdersMicros > 0
+                && (ranksToClear == 0 || ranksToClear > start.clearedRanks())
                 && holdersMicros < clock.microsAt(ledSinceNs)
-                && holdersMicros > clock.microsAt(program.latestStartNs());
+                && holdersMicros > shardMicrosAt(program.latestStartNs());
+    }
+
+    /** The stamps show what the clock read then, if it has been set back since. */
+    private long shardMicrosAt(long pastNs) {
+        Stamp reached = stamps.reachedBy(Math.min(pastNs, ledSinceNs));
+        boolean isATime = reached.compareTo(Stamp.endOf(reached.epoch())) < 0;
+        return Math.max(clock.microsAt(pastNs), isATime ? reached.micros() : 0);
     }
 
     /** Whether it is connected, with a generation that no higher one has passed. */

@@ -1,7 +1,6 @@
 package halyard.engine.sequencer;
 
 import halyard.orders.Control;
-import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionValue;
 import halyard.shardprotocol.PresenceEntry;
@@ -60,10 +59,9 @@ final class Leases {
             admission.fences().onArrival(member, change.logonNs());
             member.program = new Program(change.generation(), change.start(), lease.clock);
             sequencer.generations().onArrival(member);
-            if (!sequencer.generations().knowsRankOf(member.session, change.generation())
-                    && mayAppend(lease, member.session, true)) {
-                var rank = SessionValue.rank(member.session, Generation.rankOf(change.generation()));
-                sequencer.append(new Control.SetSessionValues(List.of(rank)));
+            List<SessionValue> news = sequencer.generations().newsOf(member);
+            if (!news.isEmpty() && mayAppend(lease, member.session, true)) {
+                sequencer.append(new Control.SetSessionValues(news));
             }
             if (!sequencer.generations().dismisses(member) && member.graceMs != 0) {
                 boolean arms = hasAccess

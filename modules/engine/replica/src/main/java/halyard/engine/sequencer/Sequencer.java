@@ -95,7 +95,7 @@ public final class Sequencer {
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
         inheritedNs = loop.nanoTime();
-        generations = new Generations(members, replication.clock());
+        generations = new Generations(members, replication.clock(), replication.timeline());
         guardDates = new GuardDates(replication.clock());
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);

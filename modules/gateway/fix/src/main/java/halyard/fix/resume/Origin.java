@@ -10,7 +10,7 @@ import java.util.stream.Stream;
  * Where a connection starts, as far as only all the shards' marks together can tell.
  *
  * @param logonMicros as in its {@link Writer}
- * @param takeoversMicros when connections are known to have taken the session over
+ * @param takeovers the connections that are known to have taken the session over
  */
 record Origin(
         boolean isNew,
@@ -18,7 +18,17 @@ record Origin(
         Answered answered,
         long replays,
         long logonMicros,
-        List<Long> takeoversMicros) {
+        List<Takeover> takeovers) {
+    /** {@code logonMicros} orders it among the writers, but need not be a time: it stays ahead of clocks that are set back. */
+    record Takeover(long logonMicros, long atMicros) {
+        /** One that seems later than its own mark, or than the present, may have come at any time. */
+        static Takeover of(MarkStore.Stored stored, long nowMicros) {
+            long micros = stored.mark().writer().logonMicros();
+            boolean isAhead = micros > Math.min(stored.timeMicros(), nowMicros) + IN_FLIGHT_MICROS;
+            return new Takeover(micros, isAhead ? 0 : micros);
+        }
+    }
+
     /** A last receipt may be on its way to the journal for this long while its own client logs on again. */
     private static final long IN_FLIGHT_MICROS = 250_000;
 
@@ -48,22 +58,23 @@ record Origin(
                 latest.answered().beforeNumber() > logon.number() ? Answered.NONE : latest.answered(),
                 logon.replaysAll() ? Math.max(earlierReplays + 1, nowMicros) : earlierReplays,
                 Math.max(highest(found, mark -> mark.writer().logonMicros()) + 1, nowMicros),
-                found.stream().map(each -> each.mark().writer().logonMicros()).toList());
+                found.stream().map(each -> Takeover.of(each, nowMicros)).toList());
     }
 
     /** For the shards that answer only after the Logon has been answered. */
     Origin afterLogon(long nowMicros) {
-        List<Long> takeovers =
-                Stream.concat(takeoversMicros.stream(), Stream.of(nowMicros)).toList();
-        return new Origin(isNew, firstUnanswered, answered, replays, logonMicros, takeovers);
+        List<Takeover> withOwn = Stream.concat(takeovers.stream(), Stream.of(new Takeover(logonMicros, nowMicros)))
+                .toList();
+        return new Origin(isNew, firstUnanswered, answered, replays, logonMicros, withOwn);
     }
 
     /** Whether its writer had been replaced, by a connection that had yet to reach that shard. */
     boolean doubts(MarkStore.Stored stored) {
         long writerMicros = stored.mark().writer().logonMicros();
         return writerMicros > 0
-                && takeoversMicros.stream()
-                        .anyMatch(micros -> writerMicros < micros && micros + IN_FLIGHT_MICROS < stored.timeMicros());
+                && takeovers.stream()
+                        .anyMatch(each -> writerMicros < each.logonMicros
+                                && each.atMicros + IN_FLIGHT_MICROS < stored.timeMicros());
     }
 
     private static long highest(List<MarkStore.Stored> found, ToLongFunction<Mark> field) {
