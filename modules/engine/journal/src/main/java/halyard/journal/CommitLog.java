@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
+import halyard.runtime.FileIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class CommitLog {
     private final List<Lane> lanes = new ArrayList<>();
     private final Lane[] toWake;
     private @Nullable LoggedBatches found;
+    private int kept = KeptLogs.NONE;
     private int unsettledLanes;
     private long wantedSize;
     private ByteBuffer filling;
@@ -90,8 +92,20 @@ public final class CommitLog {
     }
 
     /** What an earlier run left here under a tag. Only for a journal that is opening. */
-    synchronized LoggedBatches.Tagged left(long tag) {
-        return KeptLogs.fullest(disk, Objects.requireNonNull(found), tag);
+    synchronized LoggedBatches.Tagged left(long tag, LogClaim claim) {
+        return KeptLogs.fullest(disk, Objects.requireNonNull(found), tag, claim);
+    }
+
+    LogClaim claimOf(int shard, FileIdentity stamp) {
+        return new LogClaim(disk, shard, stamp);
+    }
+
+    /** Blocks. Returns the number of a copy, which all journals of this start share. Only for one that is opening. */
+    synchronized int keep() {
+        if (kept == KeptLogs.NONE && wasWrittenOn(disk)) {
+            kept = KeptLogs.add(disk, foundSize);
+        }
+        return kept;
     }
 
     /**

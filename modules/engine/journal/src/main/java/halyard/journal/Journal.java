@@ -65,7 +65,7 @@ public final class Journal {
         witness = new Witness(loop, disk, identity);
         state = new StateFile(disk, identity, settings.segment());
         int logSize = settings.commitLogBeside(state.segmentSize());
-        LoggedBatches.Tagged logged = log.left(state.logTag());
+        LoggedBatches.Tagged logged = log.left(state.logTag(), log.claimOf(identity.shard(), state.stamp()));
         if ((log.isShorterThan(logSize) && state.logTag() != 0) || logged.isLostTo(state)) {
             loop.log("the commit log is missing or cut short, or is another's,"
                     + " so the journal's end will be repaired from a peer");
@@ -74,7 +74,8 @@ public final class Journal {
         segments = new Segments(loop, disk, state.segmentSize());
         stamp = new Stamp(loop, disk, state, segments);
         ring = new TailRing(disk, settings);
-        writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, this::testify);
+        LogClaim claim = log.claimOf(identity.shard(), state.stamp()); // A copy has a stamp of its own by now.
+        writer = new SegmentWriter(loop, disk, settings, state, ring, segments, witness, claim, this::testify);
         lane = log.join(loop, witness, logSize);
         dataDevice = new DeviceWatch(loop.nanoTime());
         logDevice = new DeviceWatch(loop.nanoTime());
@@ -102,6 +103,7 @@ public final class Journal {
             loop.log("the disk is not the one that it last wrote, so it needs both peers");
             witness.erase();
         }
+        claim.onStart(!state.isIncomplete(), log::keep);
         witness.setState(state.promised(), state.incarnation());
         witness.setSynced(end, lastChecksum);
         state.promise(lastEpoch);

@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,8 +59,8 @@ public final class JournalDevice {
             disk.syncFolder();
         }
         if (moves) {
-            for (String kept : KeptLogs.namesOn(new FileDisk(present))) {
-                copyLog(kept, present, wanted);
+            for (String name : keptLogsAndClaimsIn(new FileDisk(present))) {
+                copyLog(name, present, wanted);
             }
             copyLog(CommitLog.NAME, present, wanted);
         }
@@ -91,6 +92,10 @@ public final class JournalDevice {
         List<String> owners = ownersIn(folder);
         return (owners.isEmpty() || replicas.stream().anyMatch(replica -> owners.contains(fileNameOf(replica))))
                 && CommitLog.wasWrittenOn(folder);
+    }
+
+    private static List<String> keptLogsAndClaimsIn(Disk folder) {
+        return Stream.concat(KeptLogs.namesOn(folder).stream(), LogClaim.namesOn(folder).stream()).toList();
     }
 
     private static List<String> ownersIn(Disk folder) {
@@ -158,7 +163,7 @@ public final class JournalDevice {
     private static void deleteFormerLog(Path folder) throws IOException {
         var disk = new FileDisk(folder);
         List.of(CommitLog.NAME, CommitLog.UNFINISHED, DRAFT).forEach(disk::delete);
-        KeptLogs.namesOn(disk).forEach(disk::delete);
+        keptLogsAndClaimsIn(disk).forEach(disk::delete);
         ownersIn(disk).forEach(disk::delete);
         try {
             Files.delete(folder);

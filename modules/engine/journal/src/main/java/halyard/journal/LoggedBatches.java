@@ -60,6 +60,10 @@ final class LoggedBatches {
         return (int) (((tag ^ synced) * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) | 1;
     }
 
+    int size() {
+        return bytes.capacity();
+    }
+
     Tagged under(long tag) {
         var tagged = new Tagged();
         var checker = new Batch(JournalSettings.LONGEST_BATCH);
@@ -93,10 +97,12 @@ final class LoggedBatches {
             return state.isTagLogged() && !found;
         }
 
-        /** Either way only this log can vouch for the journal, since a kept one says nothing of a folder's age. */
-        Tagged orFuller(Tagged kept) {
-            kept.found = found;
-            return kept.byOffset.size() > byOffset.size() ? kept : this;
+        /** A kept log says nothing of a folder's age, unless a {@link LogClaim} lets it vouch. */
+        Tagged orFuller(Tagged kept, boolean vouches) {
+            Tagged fuller = kept.byOffset.size() > byOffset.size() ? kept : this;
+            fuller.found = found || (vouches && kept.found);
+            fuller.syncedAtLeast = Math.max(syncedAtLeast, kept.syncedAtLeast);
+            return fuller;
         }
 
         /** The furthest that a note names. */

@@ -21,7 +21,6 @@ public final class NodeFolder {
             Map<ReplicaIdentity, Disk> journals,
             JournalSettings settings,
             BooleanSupplier wasUsedElsewhere) {
-        boolean isLogWritten = CommitLog.wasWrittenOn(node);
         List<StateFile> states = new ArrayList<>();
         try {
             journals.forEach((identity, disk) -> states.add(new StateFile(disk, identity, settings.segment())));
@@ -30,10 +29,7 @@ public final class NodeFolder {
             if (fresh.isEmpty()) {
                 return;
             }
-            if (isLogWritten) {
-                KeptLogs.add(node);
-            }
-            if (isLogWritten
+            if (CommitLog.wasWrittenOn(node)
                     || states.stream().anyMatch(state -> state.promised() > 0)
                     || wasUsedElsewhere.getAsBoolean()) {
                 fresh.forEach(StateFile::markAsReplacingLostFolder);

@@ -17,6 +17,7 @@ final class SegmentWriter {
     private final TailRing ring;
     private final Segments segments;
     private final Witness witness;
+    private final LogClaim claim;
     private final Runnable afterWrite;
     private final ByteBuffer staged;
     private final UnsafeBuffer stagedView;
@@ -26,6 +27,7 @@ final class SegmentWriter {
     private long stagedOffset;
     private long stagedPosition;
     private boolean stagedState;
+    private boolean stagedWhole;
     private int stagedPromised;
     private int stagedIncarnation;
     private boolean busy;
@@ -42,7 +44,9 @@ final class SegmentWriter {
             TailRing ring,
             Segments segments,
             Witness witness,
+            LogClaim claim,
             Runnable afterWrite) {
+        this.claim = claim;
         this.witness = witness;
         this.afterWrite = afterWrite;
         this.state = state;
@@ -87,6 +91,7 @@ final class SegmentWriter {
 
     void start(long end) {
         stagedState = state.stage();
+        stagedWhole = stagedState && !state.isIncomplete();
         stagedPromised = state.promised();
         stagedIncarnation = state.incarnation();
         long from = written & -Disk.BLOCK_SIZE;
@@ -109,6 +114,9 @@ final class SegmentWriter {
 
     private void write() {
         try {
+            if (stagedWhole) {
+                claim.take();
+            }
             if (stagedState) {
                 state.write();
             }

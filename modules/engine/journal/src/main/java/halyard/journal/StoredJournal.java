@@ -44,7 +44,8 @@ public final class StoredJournal implements SegmentFiles {
             return LoggedBatches.none().under(0);
         }
         try (DiskFile file = logFolder.openWriteThrough(CommitLog.NAME)) {
-            return KeptLogs.fullest(logFolder, LoggedBatches.read(logFolder, file), state.logTag());
+            var claim = new LogClaim(logFolder, owner.shard(), state.stamp());
+            return KeptLogs.fullest(logFolder, LoggedBatches.read(logFolder, file), state.logTag(), claim);
         }
     }
 

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -15,6 +14,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.Test;
 
 /** A folder that may lack what it once synced says so, and takes no other journal for its own. */
@@ -193,12 +194,82 @@ final class LossTest {
     }
 
     @Test
-    @KnownBug("returned-folders-stay-halted")
     void itIsWholeThoughTheWholeLogHasBeenReused() {
         assertWholeWhenBackAfter(200);
     }
 
+    @Test
+    void butNotOnceItsStandInHasRecovered() {
+        stopWithTheLastBatchOnlyInTheLog();
+        TestJournal standIn = startOn(world.newDisk());
+        standIn.journal.state().setIncomplete(false);
+        writeAndStop(standIn, 200);
+        writeAndStop(startOn(world.newDisk()), 1);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void norIfTheLogWasCutShortBeforeItWasKept() {
+        stopWithTheLastBatchOnlyInTheLog();
+        try (DiskFile log = disk.open(CommitLog.NAME)) {
+            log.truncate(log.size() / 2);
+        }
+        writeAndStop(startOn(world.newDisk()), 200);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 200})
+    void itFindsItsLastBatchAfterAStartOnAnOlderCopy(int othersWrites) {
+        FakeDisk older = disk.copy();
+        older.restoreFiles(disk);
+        Anchor end = stopWithTheLastBatchOnlyInTheLog();
+        writeAndStop(startOn(older), othersWrites);
+
+        assertWholeUpTo(end);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void andAfterAStartOnAFolderThatStoodInBefore(boolean hadRecovered) {
+        own.loop.kill();
+        TestJournal standIn = startOn(disk.folder("under the mount"));
+        standIn.journal.state().setIncomplete(!hadRecovered);
+        writeAndStop(standIn, 0);
+        own.restart();
+        Anchor end = stopWithTheLastBatchOnlyInTheLog();
+        writeAndStop(startOn(disk.folder("under the mount")), 1);
+
+        assertWholeUpTo(end);
+    }
+
+    @Test
+    void aStandInThatStartsAgainAndAgainKeepsOneLog() {
+        own.loop.kill();
+        for (int start = 0; start < 3; start++) {
+            writeAndStop(startOn(disk.folder("empty")), 1);
+        }
+
+        assertThat(KeptLogs.namesOn(disk)).hasSize(1);
+    }
+
     private void assertWholeWhenBackAfter(int othersWrites) {
+        Anchor end = stopWithTheLastBatchOnlyInTheLog();
+        for (String name : List.of("empty", "emptied again")) {
+            writeAndStop(startOn(disk.folder(name)), othersWrites);
+        }
+
+        assertWholeUpTo(end);
+    }
+
+    private void assertWholeUpTo(Anchor end) {
+        assertThat(isIncompleteAtAStart()).isFalse();
+        assertThat(own.anchorAtEnd()).isEqualTo(end);
+    }
+
+    private Anchor stopWithTheLastBatchOnlyInTheLog() {
         for (int write = 0; write < 4; write++) {
             appendAndSync();
         }
@@ -211,21 +282,22 @@ final class LossTest {
         Anchor end = own.anchorAtEnd();
         assertThat(own.journal.filed()).isLessThan(end.offset());
         own.loop.kill();
+        return end;
+    }
 
-        for (String name : List.of("empty", "emptied again")) {
-            NodeFolder.prepare(disk, Map.of(IDENTITY, disk.folder(name)), SETTINGS, () -> false);
-            var standIn = new TestJournal(world, disk.folder(name), () -> new CommitLog(disk, SETTINGS, 1));
-            standIn.settle();
-            for (int write = 0; write < othersWrites; write++) {
-                standIn.append(1, 100);
-                standIn.sync();
-                standIn.journal.learnFinal(standIn.journal.end());
-            }
-            standIn.loop.kill();
+    private TestJournal startOn(Disk folder) {
+        NodeFolder.prepare(disk, Map.of(IDENTITY, folder), SETTINGS, () -> false);
+        return new TestJournal(world, folder, () -> new CommitLog(disk, SETTINGS, 1));
+    }
+
+    private static void writeAndStop(TestJournal standIn, int writes) {
+        standIn.settle();
+        for (int write = 0; write < writes; write++) {
+            standIn.append(1, 100);
+            standIn.sync();
+            standIn.journal.learnFinal(standIn.journal.end());
         }
-
-        assertThat(isIncompleteAtAStart()).isFalse();
-        assertThat(own.anchorAtEnd()).isEqualTo(end);
+        standIn.loop.kill();
     }
 
     private ByteBuffer firstBlockOfLog() {
