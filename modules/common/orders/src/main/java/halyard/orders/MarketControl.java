@@ -261,18 +261,19 @@ public sealed interface MarketControl extends Control {
     }
 
     /**
-     * Gives the books the day's trades from before {@link FeatureLevel#COUNTED_POSITIONS}. They count aside from the first step, and take
-     * that count for the positions at the last. Each step is declined once the day is known, or a later recount has begun.
+     * Gives the books trades of the day that they did not count: those from before {@link FeatureLevel#COUNTED_POSITIONS}, or those of a firm
+     * that passed its share. They count aside from the first step, and take that count for the positions at the last.
+     * Each step is declined once the day is known, or a later recount has begun.
      */
     sealed interface Recount extends MarketControl {
         /** Above 0, and the same in each step. */
         long id();
     }
 
-    /** The day began at this position. */
-    record BeginRecount(long id, long dayStart) implements Recount {
+    /** The day began at this position. The firm may be {@link #EVERY}. */
+    record BeginRecount(long id, long dayStart, int firm) implements Recount {
         public BeginRecount {
-            require(id > 0 && dayStart >= 0, "there is no such recount");
+            require(id > 0 && dayStart >= 0 && firm >= EVERY && firm <= SessionKey.MAX_FIRM, "there is no such recount");
         }
     }
 

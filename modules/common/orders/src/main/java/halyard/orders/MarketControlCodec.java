@@ -42,7 +42,7 @@ final class MarketControlCodec {
         } else if (control instanceof MarketControl.ClockStep step) {
             ControlCodec.write(out, CLOCK_STEP, step.micros());
         } else if (control instanceof MarketControl.BeginRecount begin) {
-            ControlCodec.write(out, BEGIN_RECOUNT, begin.id(), begin.dayStart());
+            ControlCodec.write(out, BEGIN_RECOUNT, begin.id(), begin.dayStart(), begin.firm());
         } else if (control instanceof MarketControl.AddToRecount part) {
             ControlCodec.write(out, ADD_TO_RECOUNT, part.id(), part.firm(), part.account(), part.instrument());
             out.writeWord(part.bought(), Long.BYTES);
@@ -135,7 +135,7 @@ final class MarketControlCodec {
         int kind = in.readByte();
         return switch (kind) {
             case CLOCK_STEP -> new MarketControl.ClockStep(in.readVarLong());
-            case BEGIN_RECOUNT -> new MarketControl.BeginRecount(in.readVarLong(), in.readVarLong());
+            case BEGIN_RECOUNT -> new MarketControl.BeginRecount(in.readVarLong(), in.readVarLong(), in.readVarInt());
             case ADD_TO_RECOUNT ->
                 new MarketControl.AddToRecount(
                         in.readVarLong(), in.readVarInt(), in.readVarInt(), in.readVarInt(), in.readWord(Long.BYTES));

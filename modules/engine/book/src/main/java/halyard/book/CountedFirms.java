@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * Whose trades {@link Exposures} counts, and from when. A firm without limits is counted too, so that its first limit knows its day. Such
- * firms share a fixed room, since a venue need never end a day. One that passes its share has lapsed until the day ends.
+ * firms share a fixed room, since a venue need never end a day. One that passes its share has lapsed until the day ends,
+ * or it is recounted.
  */
 final class CountedFirms {
     static final int ROWS_WITHOUT_LIMITS = 1 << 20;
@@ -24,11 +25,12 @@ final class CountedFirms {
     private static final int EVERY_FIRM_KEY = 2 * LAPSED_KEYS;
     private static final int RECOUNT_KEY = EVERY_FIRM_KEY + 1;
     private static final int RECOUNT_FROM_KEY = EVERY_FIRM_KEY + 2;
+    private static final int RECOUNTED_FIRM_KEY = EVERY_FIRM_KEY + 3;
 
     private static final long NO_RECOUNT = 0;
 
     private final Rules rules;
-    /** For each firm that has had a limit: trades from this position on count. */
+    /** For each firm that has had a limit or a recount of its own: trades from this position on count. */
     private final TreeMap<Integer, Long> limitedFrom = new TreeMap<>();
 
     private final BitSet limited = new BitSet();
@@ -37,6 +39,7 @@ final class CountedFirms {
     private long everyFirmFrom;
     private long recount = NO_RECOUNT;
     private long recountFrom;
+    private int recountedFirm;
 
     CountedFirms(Rules rules) {
         this.rules = rules;
@@ -50,13 +53,15 @@ final class CountedFirms {
         everyFirmFrom = Math.max(everyFirmFrom, position);
     }
 
-    boolean lacksTheDay() {
-        return everyFirmFrom == NEXT_DAY;
+    /** While the shard lacks every firm's day, no recount of one firm may take the place of theirs. */
+    boolean needsRecountOf(int firm) {
+        return everyFirmFrom == NEXT_DAY ? firm == MarketControl.EVERY : firm != MarketControl.EVERY && hasLapsed(firm);
     }
 
     void beginRecount(MarketControl.BeginRecount begin) {
         recount = begin.id();
         recountFrom = begin.dayStart();
+        recountedFirm = begin.firm();
     }
 
     boolean isRecounting() {
@@ -67,20 +72,30 @@ final class CountedFirms {
         return isRecounting() && id == recount;
     }
 
-    boolean recountsTradeAt(long position) {
-        return isRecounting() && position >= recountFrom;
+    boolean recounts(int firm) {
+        return isRecounting() && (recountedFirm == MarketControl.EVERY || recountedFirm == firm);
     }
 
-    /** Only its rows can have made a firm lapse. */
+    boolean recountsTradeAt(int firm, long position) {
+        return recounts(firm) && position >= recountFrom;
+    }
+
+    /** Its rows must be gone. In a recount of every firm, only they can have made one lapse. */
     void dropRecount() {
         recount = NO_RECOUNT;
-        lapsed.clear();
+        if (recountedFirm == MarketControl.EVERY) {
+            lapsed.clear();
+        }
     }
 
     void adoptRecount() {
         recount = NO_RECOUNT;
-        everyFirmFrom = recountFrom;
-        limitedFrom.replaceAll((firm, later) -> recountFrom);
+        if (recountedFirm == MarketControl.EVERY) {
+            everyFirmFrom = recountFrom;
+            limitedFrom.replaceAll((firm, later) -> recountFrom);
+        } else {
+            onFirstLimit(recountedFirm, recountFrom);
+        }
     }
 
     boolean isLimited(int firm) {
@@ -111,22 +126,26 @@ final class CountedFirms {
         rowsWithoutLimits.freeAllOf(firm);
     }
 
-    /** Returns false, and has it lapse, if a firm without limits can't have another row. */
+    /** A firm that is recounted alone is about to have a limit. */
+    boolean sharesRoom(int firm) {
+        return !isLimited(firm) && (recountedFirm == MarketControl.EVERY || !recounts(firm));
+    }
+
+    /** Returns false, and has it lapse, if a firm that {@link #sharesRoom} can't have another row. */
     boolean admitsRowOf(int firm) {
-        if (!isLimited(firm) && rowsWithoutLimits.isUsedUpBy(SessionKey.of(firm, 0))) {
+        if (rowsWithoutLimits.isUsedUpBy(SessionKey.of(firm, 0))) {
             lapsed.set(firm);
         }
         return !hasLapsed(firm);
     }
 
     void countRows(int firm, int change) {
-        if (!isLimited(firm)) {
+        if (sharesRoom(firm)) {
             rowsWithoutLimits.count(SessionKey.of(firm, 0), change);
         }
     }
 
     void endDay(long position) {
-        recount = NO_RECOUNT;
         limitedFrom.replaceAll((firm, earlier) -> position);
         lapsed.clear();
         if (hasLevelToCountEveryFirm()) {
@@ -151,6 +170,7 @@ final class CountedFirms {
         if (isRecounting()) {
             entries.put(RECOUNT_KEY, recount);
             entries.put(RECOUNT_FROM_KEY, recountFrom);
+            entries.put(RECOUNTED_FIRM_KEY, (long) recountedFirm);
         }
         out.writeVarLong(entries.size());
         entries.forEach((key, position) -> {
@@ -170,6 +190,8 @@ final class CountedFirms {
                 recount = position;
             } else if (key == RECOUNT_FROM_KEY) {
                 recountFrom = position;
+            } else if (key == RECOUNTED_FIRM_KEY) {
+                recountedFirm = (int) position;
             } else if (key != firm) {
                 lapsed.set(firm);
             } else {

@@ -85,8 +85,10 @@ final class Exposures {
 
     void onLimit(int firm, long position) {
         if (firms.hasLapsed(firm)) {
-            dropRecount();
-            clearPositions(at -> Memory.getHalf(at, FIRM_HALF) == firm);
+            if (firms.recounts(firm)) {
+                dropRecount();
+            }
+            clearPositionsOf(firm);
         }
         if (!firms.isLimited(firm)) {
             firms.onFirstLimit(firm, position);
@@ -115,7 +117,7 @@ final class Exposures {
         if (firms.countsNow(firm)) {
             addBought(firm, key(account, instrument), bought);
         }
-        if (firms.isRecounting()) {
+        if (firms.recounts(firm)) {
             addBought(firm, key(account, instrument) | ASIDE, bought);
         }
     }
@@ -127,19 +129,25 @@ final class Exposures {
         if (firms.countedTradeAt(firm, bust.position())) {
             addBought(firm, key, sold);
         }
-        if (firms.recountsTradeAt(bust.position())) {
+        if (firms.recountsTradeAt(firm, bust.position())) {
             addBought(firm, key | ASIDE, sold);
         }
     }
 
     /** Returns false if it declines the step. */
     boolean recount(MarketControl.Recount step) {
-        if (step instanceof MarketControl.BeginRecount begin && firms.lacksTheDay()) {
+        if (step instanceof MarketControl.BeginRecount begin && firms.needsRecountOf(begin.firm())) {
             dropRecount();
+            if (begin.firm() != MarketControl.EVERY) {
+                clearPositionsOf(begin.firm()); // No limit reads them, and they hold shared room.
+            }
             firms.beginRecount(begin);
         } else if (!firms.isRecounting(step.id())) {
             return false;
         } else if (step instanceof MarketControl.AddToRecount part) {
+            if (!firms.recounts(part.firm())) {
+                return false;
+            }
             addBought(part.firm(), key(part.account(), part.instrument()) | ASIDE, part.bought());
         } else {
             adoptRecount();
@@ -149,14 +157,15 @@ final class Exposures {
 
     private void dropRecount() {
         if (firms.isRecounting()) {
-            firms.dropRecount();
             clearPositions(Exposures::isAside);
+            firms.dropRecount();
         }
     }
 
     private void adoptRecount() {
+        clearPositions(at -> !isAside(at) && firms.recounts(Memory.getHalf(at, FIRM_HALF)));
         firms.adoptRecount();
-        clearPositions(at -> !isAside(at));
+        areAllSummed = false;
         for (int row = rows.after(NONE, WORDS); row != NONE; row = rows.after(row, WORDS)) {
             long at = rows.at(row);
             if (isAside(at)) {
@@ -172,7 +181,7 @@ final class Exposures {
 
     private void addBought(int firm, long key, long bought) {
         int session = SessionKey.of(firm, 0);
-        if (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm))) {
+        if (!firms.sharesRoom(firm) || (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm)))) {
             add(session, key, POSITION, bought >> (Long.SIZE - 1), bought);
         }
     }
@@ -212,8 +221,13 @@ final class Exposures {
     }
 
     void endDay(long position) {
+        dropRecount();
         firms.endDay(position);
         clearPositions(at -> true);
+    }
+
+    private void clearPositionsOf(int firm) {
+        clearPositions(at -> Memory.getHalf(at, FIRM_HALF) == firm);
     }
 
     private void clearPositions(LongPredicate takesRowAt) {

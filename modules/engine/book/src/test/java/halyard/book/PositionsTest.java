@@ -14,6 +14,9 @@ import java.util.stream.IntStream;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import halyard.orders.MarketControl.AddToRecount;
+import halyard.orders.MarketControl.BeginRecount;
+import halyard.orders.MarketControl.EndRecount;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionsTest {
@@ -82,6 +85,55 @@ class PositionsTest {
 
         assertThat(limit(500)).as("the limit is taken").isTrue();
         assertThat(longUse()).isEqualTo(1);
+    }
+
+    @Test
+    void aRecountOfItsOwnLetsItHaveOne() {
+        buy(ACCOUNT, 800_000, 1);
+        apply(new BeginRecount(1, 0, FIRM), new AddToRecount(1, FIRM, ACCOUNT, 1, 1));
+        buy(ACCOUNT, 1, 20);
+        apply(new BeginRecount(2, 0, FIRM));
+        buy(ACCOUNT, 1, 300);
+        apply(new AddToRecount(2, FIRM, ACCOUNT, 1, 21), new EndRecount(1));
+        assertThat(limit(500)).isFalse();
+        apply(new EndRecount(2), new BeginRecount(3, 0, FIRM), new EndRecount(3));
+
+        assertThat(limit(500)).isTrue();
+        assertThat(longUse()).isEqualTo(321);
+        assertThat(sellersShortUseUnderAFirstLimit()).isEqualTo(800_320);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsRecountTakesNoRoomFromOtherFirmsAndGivesThemNone(boolean endsDay) {
+        buy(ACCOUNT, 800_000, 1);
+        apply(new BeginRecount(1, 0, FIRM));
+        buy(ACCOUNT, CountedFirms.ROWS_WITHOUT_LIMITS, 1);
+
+        if (endsDay) {
+            market.books.endDay(5);
+            buy(ACCOUNT, 800_000, 1);
+            assertThat(limit(500)).isFalse();
+        } else {
+            market.buy(ACCOUNT, "bid", 10, 1, TimeInForce.GTC);
+            market.session = SessionKey.of(FIRM + 1, 1);
+            market.sell(Integer.MAX_VALUE - 1, "new row", 10, 1);
+            assertThat(sellersShortUseUnderAFirstLimit()).isEqualTo(800_000 + CountedFirms.ROWS_WITHOUT_LIMITS);
+        }
+    }
+
+    private void apply(MarketControl... steps) {
+        for (MarketControl step : steps) {
+            market.books.apply(step, 8, fill -> {});
+            reload();
+        }
+    }
+
+    private long sellersShortUseUnderAFirstLimit() {
+        var limit = new MarketControl.RiskLimit(1, 1);
+        market.books.apply(
+                new MarketControl.LimitRisk(MarketControl.Authority.OPERATOR, FIRM + 1, 0, 0, limit), 9, fill -> {});
+        return market.books.riskOf(FIRM + 1, Integer.MAX_VALUE, 1, 0, 0).shortUse();
     }
 
     private void buy(int firstAccount, int accounts, long quantity) {

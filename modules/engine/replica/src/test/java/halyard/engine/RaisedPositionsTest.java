@@ -45,7 +45,7 @@ class RaisedPositionsTest {
     void aRecountThatIsGivenUpChangesNothing() {
         trade(Side.BUY, 100);
         raise();
-        apply(new BeginRecount(1, 0));
+        apply(new BeginRecount(1, 0, MarketControl.EVERY));
         trade(Side.SELL, 100);
 
         assertThat(longUseUnderAFirstLimit()).isZero();
@@ -61,13 +61,13 @@ class RaisedPositionsTest {
         trade(Side.BUY, 20);
         MarketControl ofToday = bustOfTheLastBuy(20);
         raise();
-        apply(new BeginRecount(1, dayStart), bought(1, 120));
+        apply(new BeginRecount(1, dayStart, MarketControl.EVERY), bought(1, 120));
         trade(Side.BUY, 3);
-        apply(new BeginRecount(2, dayStart), ofToday, new EndRecount(1));
+        apply(new BeginRecount(2, dayStart, MarketControl.EVERY), ofToday, new EndRecount(1));
         assertThat(longUseUnderAFirstLimit()).isZero();
         trade(Side.BUY, 4);
         apply(bought(2, 123), new EndRecount(2), ofYesterday);
-        apply(new BeginRecount(3, dayStart), bought(3, 1), new EndRecount(3));
+        apply(new BeginRecount(3, dayStart, MarketControl.EVERY), bought(3, 1), new EndRecount(3));
 
         assertThat(longUseUnderAFirstLimit()).isEqualTo(107);
     }
@@ -76,7 +76,7 @@ class RaisedPositionsTest {
     void theDayOfTheRaiseIsCountedWhole() {
         trade(Side.BUY, 100);
         raise();
-        apply(new BeginRecount(1, 0), bought(1, 100), new EndRecount(1));
+        apply(new BeginRecount(1, 0, MarketControl.EVERY), bought(1, 100), new EndRecount(1));
 
         assertThat(longUseUnderAFirstLimit()).isEqualTo(100);
     }

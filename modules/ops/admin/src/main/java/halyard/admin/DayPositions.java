@@ -16,7 +16,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import org.agrona.collections.MutableLong;
 
-/** Gives a shard the day's trades that an earlier release did not count. It is safe to repeat: see {@link Recount}. */
+/** Gives a shard the day's trades that it did not count. It is safe to repeat: see {@link Recount}. */
 record DayPositions(ShardHistory history) {
     private static final long FIRST_REACH = 4096;
 
@@ -27,16 +27,17 @@ record DayPositions(ShardHistory history) {
 
     private record Holding(int firm, int account, int instrument) {}
 
-    void restore() {
+    /** The firm may be {@link MarketControl#EVERY}, for the day of an upgrade. */
+    void restore(int firm) {
         long id = new SecureRandom().nextLong(1, Long.MAX_VALUE);
         // The first step is only a question here. It spares a shard that knows its day the search for the start.
-        if (positionOf(new MarketControl.BeginRecount(id, 0)).isEmpty()) {
+        if (positionOf(new MarketControl.BeginRecount(id, 0, firm)).isEmpty()) {
             return;
         }
         long dayStart = dayStart();
-        OptionalLong begun = positionOf(new MarketControl.BeginRecount(id, dayStart));
+        OptionalLong begun = positionOf(new MarketControl.BeginRecount(id, dayStart, firm));
         if (begun.isPresent()) {
-            var sums = new Sums(history.shard(), id, dayStart);
+            var sums = new Sums(history.shard(), id, dayStart, firm);
             history.forEach(dayStart + 1, begun.getAsLong(), sums::onEvent);
             sums.journal();
             if (positionOf(new MarketControl.EndRecount(id)).isEmpty()) {
@@ -75,12 +76,14 @@ record DayPositions(ShardHistory history) {
         private final ShardRules shard;
         private final long id;
         private final long dayStart;
+        private final int firm;
         private final Map<Holding, Long> bought = new HashMap<>();
 
-        Sums(ShardRules shard, long id, long dayStart) {
+        Sums(ShardRules shard, long id, long dayStart, int firm) {
             this.shard = shard;
             this.id = id;
             this.dayStart = dayStart;
+            this.firm = firm;
         }
 
         void onEvent(EventReader event) {
@@ -105,6 +108,9 @@ record DayPositions(ShardHistory history) {
 
         private void add(MarketControl.Party party, int instrument, long quantity) {
             var holding = new Holding(SessionKey.firm(party.session()), party.account(), instrument);
+            if (firm != MarketControl.EVERY && holding.firm != firm) {
+                return;
+            }
             if (Math.abs(bought.merge(holding, quantity, Long::sum)) > MAX_SUM || bought.size() == MAX_SUMS) {
                 journal();
             }

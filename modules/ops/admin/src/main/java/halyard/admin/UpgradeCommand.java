@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
+import halyard.orders.MarketControl;
 import picocli.CommandLine.Option;
 
 @Command(name = "upgrade", description = "Shows how far a rolling upgrade has come, or finishes it.")
@@ -82,7 +83,7 @@ public final class UpgradeCommand extends RulesCommand {
         operator.changeShards(operator.shards(), shard -> {
             var history = new ShardHistory(operator.shard(shard));
             new LastPrices(history).restore();
-            new DayPositions(history).restore();
+            new DayPositions(history).restore(MarketControl.EVERY);
         });
         out.println("Every shard has " + level + ".");
     }

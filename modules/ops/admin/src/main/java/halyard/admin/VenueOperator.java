@@ -34,6 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import halyard.orders.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules of a running venue, on all its shards at once. Failures are {@link ClusterException}s. */
@@ -312,7 +313,13 @@ public final class VenueOperator {
     /** The same for a limit or a block, which a shard declines if it has no room. */
     void restrict(MarketControl control) {
         giveToShards(List.of(control), (shard, controls) -> {
-            if (new ShardHistory(shard)
+            var history = new ShardHistory(shard);
+            if (control instanceof MarketControl.LimitRisk row
+                    && row.limit() != null
+                    && shard.featureLevel() >= FeatureLevel.COUNTED_POSITIONS) {
+                new DayPositions(history).restore(row.firm());
+            }
+            if (history
                     .journalAndRead(
                             control, event -> event.control instanceof Notice.Declined declined ? declined : null)
                     .isPresent()) {
