@@ -9,6 +9,7 @@ import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import halyard.fakeruntime.KnownBug;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** North is lost, and only a broken link keeps the others from electing. It returns while an operator overrides. */
@@ -34,14 +35,25 @@ final class OverrideOfSoundReplicasTest extends Scenario {
 
     @Test
     void oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows() {
+        int said = promiseAfterAWithdrawalDuringTheElection();
+
+        assertThat(Era.of(trade(west, 1).epoch())).isEqualTo(Era.of(said));
+    }
+
+    @Test
+    @KnownBug("withdrawn-override-uses-era")
+    void andUsesUpNoEra() {
+        promiseAfterAWithdrawalDuringTheElection();
+
+        assertThat(Era.of(trade(west, 1).epoch())).isZero();
+    }
+
+    private int promiseAfterAWithdrawalDuringTheElection() {
         Operator.resume(venue, south, Site.NORTH);
         Operator.resume(venue, west, Site.NORTH);
         network.heal();
         runUntilLogged(south, "asks for epoch 1000000");
-        int said =
-                Math.max(Operator.promiseAfterWithdrawal(venue, south), Operator.promiseAfterWithdrawal(venue, west));
-
-        assertThat(Era.of(trade(west, 1).epoch())).isEqualTo(Era.of(said));
+        return Math.max(Operator.promiseAfterWithdrawal(venue, south), Operator.promiseAfterWithdrawal(venue, west));
     }
 
     @ParameterizedTest
