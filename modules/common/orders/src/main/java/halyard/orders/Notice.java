@@ -50,6 +50,8 @@ public sealed interface Notice extends Control {
         /** The same call has already opened or closed the instrument. */
         REPEATED_CALL,
         /** The day's positions are known, or another recount has taken this one's place. */
-        NO_RECOUNT
+        NO_RECOUNT,
+        /** The shard has already pulled quotes for that trip of protection. */
+        REPEATED_TRIP
     }
 }

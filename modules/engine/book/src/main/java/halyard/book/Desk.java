@@ -57,6 +57,8 @@ final class Desk {
             if (consequences.trips.obey(pull)) {
                 consequences.fences.raise(pull.account(), QuoteFence.ON_ANOTHER_SHARD);
                 consequences.pullQuotes(pull.account(), MarketControl.EVERY, CancelCause.PROTECTION);
+            } else {
+                steps.decline(0, Notice.Reason.REPEATED_TRIP);
             }
         } else if (!parts.refusals().hasRoomFor(control)) {
             steps.decline(0, Notice.Reason.TOO_MANY);

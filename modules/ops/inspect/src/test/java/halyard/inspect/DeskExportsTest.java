@@ -53,6 +53,13 @@ class DeskExportsTest {
     }
 
     @Test
+    void norIsACopyOfATripThatItHadObeyed() throws IOException {
+        IntStream.of(5, 5, 4, 6).forEach(trip -> shard.change(new MarketControl.PullQuotes(trip, 1, trip)));
+
+        assertThat(controls()).containsExactly("quotes_pulled,,account=5", "quotes_pulled,,account=6");
+    }
+
+    @Test
     void aBustIsNotCountedAsATrade() throws IOException {
         shard.change(BUST);
         var export = new TradeExport(
