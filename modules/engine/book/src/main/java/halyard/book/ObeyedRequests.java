@@ -18,6 +18,10 @@ public final class ObeyedRequests {
         return byFirm.getOrDefault(request.firm(), Set.of()).contains(request);
     }
 
+    public boolean mayHaveForgottenAnyOf(int firm) {
+        return byFirm.getOrDefault(firm, Set.of()).size() >= FirmRequest.REMEMBERED;
+    }
+
     public void add(FirmRequest request) {
         Set<FirmRequest> latest = byFirm.computeIfAbsent(request.firm(), firm -> new LinkedHashSet<>());
         hash += latest.add(request) ? Hashing.hash(request) : 0;

@@ -27,6 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import halyard.client.Reply;
+import halyard.orders.ClientId;
+import halyard.orders.RiskChange;
 import java.util.stream.LongStream;
 
 /** A session on the Java library, that writes down what it is told. */
@@ -73,6 +76,21 @@ final class ReportLog implements ClientListener, FeedListener {
         venue.await("the answers", SimulatedVenue.SECOND, () -> answers.size() == lastTag);
         venue.world.runFor(20 * SimulatedVenue.MS);
         return LongStream.rangeClosed(first, lastTag).mapToObj(answers::get).toList();
+    }
+
+
+    void changeRisk(String id, RiskChange change, List<Boolean> wereNew) {
+        core.changeRisk(ClientId.of(id), change, new Reply<>() {
+            @Override
+            public void onAnswer(Boolean isNew) {
+                wereNew.add(isNew);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new AssertionError(failure);
+            }
+        });
     }
 
     @Override

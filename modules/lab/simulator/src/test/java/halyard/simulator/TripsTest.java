@@ -4,11 +4,8 @@ import static halyard.orders.MarketControl.UNLIMITED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
-import halyard.client.Failure;
-import halyard.client.Reply;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.CallKind;
-import halyard.orders.ClientId;
 import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl;
 import halyard.orders.Reopening;
@@ -118,7 +115,7 @@ final class TripsTest extends MarketScenario {
             maker.core.resubmit(sell(2, "hit-" + round, 2, 90), 1);
             maker.wake();
             run(8);
-            change(maker, "thaw-" + round, RiskChange.unfreeze(1, 1), answers);
+            maker.changeRisk("thaw-" + round, RiskChange.unfreeze(1, 1), answers);
             maker.wake();
             run(8);
             assertThat(answers).hasSize(round);
@@ -168,16 +165,16 @@ final class TripsTest extends MarketScenario {
     void anOldChangeIsKnownAfterARestartButAnotherWithItsIdIsNew() {
         ReportLog maker = session();
         var wereNew = new ArrayList<Boolean>();
-        change(maker, "old", RiskChange.limit(5, 2, 9, 9), wereNew);
+        maker.changeRisk("old", RiskChange.limit(5, 2, 9, 9), wereNew);
         run(200);
         changeLimits(maker, FirmRequest.REMEMBERED);
         venue.replicas.forEach(SimulatedReplica::kill);
         venue.replicas.forEach(SimulatedReplica::startIfDown);
         run(5000);
 
-        change(maker, "old", RiskChange.limit(5, 2, 9, 9), wereNew);
+        maker.changeRisk("old", RiskChange.limit(5, 2, 9, 9), wereNew);
         run(200);
-        change(maker, "old", RiskChange.limit(5, 2, 8, 8), wereNew);
+        maker.changeRisk("old", RiskChange.limit(5, 2, 8, 8), wereNew);
         run(200);
         assertThat(wereNew).containsExactly(true, false, true);
     }
@@ -185,12 +182,12 @@ final class TripsTest extends MarketScenario {
     private void requireALateCopyToBeARepeatAfter(int changes) {
         ReportLog maker = session();
         var wereNew = new ArrayList<Boolean>();
-        change(maker, "old", RiskChange.unblock(3), wereNew);
+        maker.changeRisk("old", RiskChange.unblock(3), wereNew);
         run(200);
         changeLimits(maker, changes - 1);
-        change(maker, "new", RiskChange.block(3), wereNew);
+        maker.changeRisk("new", RiskChange.block(3), wereNew);
         trip(maker);
-        change(maker, "old", RiskChange.unblock(3), wereNew);
+        maker.changeRisk("old", RiskChange.unblock(3), wereNew);
         run(200);
 
         assertThat(wereNew).containsExactly(true, true, false);
@@ -239,22 +236,8 @@ final class TripsTest extends MarketScenario {
         var answers = new ArrayList<Boolean>();
         for (int i = 1; i <= count; i++) {
             int sent = i;
-            change(session, "limit-" + i, RiskChange.limit(4, 2, i, i), answers);
+            session.changeRisk("limit-" + i, RiskChange.limit(4, 2, i, i), answers);
             venue.await("a change", SimulatedVenue.SECOND, () -> answers.size() == sent);
         }
-    }
-
-    private static void change(ReportLog session, String id, RiskChange change, List<Boolean> wereNew) {
-        session.core.changeRisk(ClientId.of(id), change, new Reply<>() {
-            @Override
-            public void onAnswer(Boolean isNew) {
-                wereNew.add(isNew);
-            }
-
-            @Override
-            public void onFailure(Failure failure) {
-                throw new AssertionError(failure);
-            }
-        });
     }
 }

@@ -10,6 +10,11 @@ import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import halyard.orders.Site;
+import halyard.client.Cursors;
+import halyard.orders.RiskChange;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A replica that is rebuilding its ID index leads only if no other can. */
@@ -91,9 +96,7 @@ final class UnfitReplicaTest extends Scenario {
 
     @Test
     void ordersWhoseIdsRiseAreTakenMeanwhile() {
-        venue.replicas.forEach(this::restartWithoutIndex);
-        venue.replicas.forEach(replica -> replica.loop().setWorkerLatency("index", SECOND, SECOND));
-        runUntil("a primary", 120 * SECOND, () -> venue.primaryOf(0).isPresent());
+        rebuildAllUnderAPrimary();
 
         Action rising = order();
         rising.clientId.setText("order-1");
@@ -107,6 +110,24 @@ final class UnfitReplicaTest extends Scenario {
     }
 
     @Test
+    void soIsAFirmsBlock() {
+        var session = new ReportLog(venue, Site.NORTH, 9, Cursors.NONE);
+        var wereNew = new ArrayList<Boolean>();
+        IntStream.range(0, 20).forEach(i -> session.changeRisk("r-" + i, RiskChange.unblock(3), wereNew));
+        session.wake();
+        trade(north, 300);
+        world.runFor(3 * SECOND);
+        wereNew.clear();
+        rebuildAllUnderAPrimary();
+
+        session.changeRisk("stop", RiskChange.block(3), wereNew);
+        session.wake();
+        world.runFor(SECOND);
+
+        assertThat(wereNew).containsExactly(true);
+    }
+
+    @Test
     @KnownBug("shard-waits-for-its-past")
     void andOrdersAreTakenMeanwhile() {
         venue.replicas.forEach(this::restartWithoutIndex);
@@ -115,6 +136,12 @@ final class UnfitReplicaTest extends Scenario {
         world.runFor(2 * SECOND);
 
         assertThat(venue.ackOf(order)).isNotNull();
+    }
+
+    private void rebuildAllUnderAPrimary() {
+        venue.replicas.forEach(this::restartWithoutIndex);
+        venue.replicas.forEach(replica -> replica.loop().setWorkerLatency("index", SECOND, SECOND));
+        runUntil("a primary", 120 * SECOND, () -> venue.primaryOf(0).isPresent());
     }
 
     private void restartWithoutIndex(SimulatedReplica replica) {

@@ -6,6 +6,7 @@ import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
 import halyard.orders.RiskReceipt;
 import java.util.Optional;
+import halyard.book.Books;
 import java.util.function.Consumer;
 
 /** Finds what would become of a firm's request now. The history knows the repeats that the books have forgotten. */
@@ -35,10 +36,13 @@ public final class RiskForecast extends DiskWait {
 
     @Override
     public boolean getAsBoolean() {
-        Verdict verdict = parts.matcher().state().books.forecastOn(request);
-        IdState receipt = verdict == Verdict.REPEATED
-                ? IdState.SEQUENCED
-                : parts.history().lookUp(standIn.account, standIn.instrument, standIn.clientId);
+        Books books = parts.matcher().state().books;
+        Verdict verdict = books.forecastOn(request);
+        if (verdict == Verdict.REPEATED || !books.obeyedRequests().mayHaveForgottenAnyOf(request.firm())) {
+            listener.accept(Optional.of(verdict));
+            return true;
+        }
+        IdState receipt = parts.history().lookUp(standIn.account, standIn.instrument, standIn.clientId);
         if (receipt == IdState.PENDING) {
             return false;
         }
