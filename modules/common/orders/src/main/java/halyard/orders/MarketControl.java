@@ -273,7 +273,9 @@ public sealed interface MarketControl extends Control {
     /** The day began at this position. The firm may be {@link #EVERY}. */
     record BeginRecount(long id, long dayStart, int firm) implements Recount {
         public BeginRecount {
-            require(id > 0 && dayStart >= 0 && firm >= EVERY && firm <= SessionKey.MAX_FIRM, "there is no such recount");
+            require(
+                    id > 0 && dayStart >= 0 && firm >= EVERY && firm <= SessionKey.MAX_FIRM,
+                    "there is no such recount");
         }
     }
 

@@ -181,7 +181,8 @@ final class Exposures {
 
     private void addBought(int firm, long key, long bought) {
         int session = SessionKey.of(firm, 0);
-        if (!firms.sharesRoom(firm) || (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm)))) {
+        if (!firms.sharesRoom(firm)
+                || (!firms.hasLapsed(firm) && (find(session, key) != NONE || firms.admitsRowOf(firm)))) {
             add(session, key, POSITION, bought >> (Long.SIZE - 1), bought);
         }
     }

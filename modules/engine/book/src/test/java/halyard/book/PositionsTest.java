@@ -7,6 +7,9 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
+import halyard.orders.MarketControl.AddToRecount;
+import halyard.orders.MarketControl.BeginRecount;
+import halyard.orders.MarketControl.EndRecount;
 import halyard.orders.Outcome;
 import halyard.orders.SessionKey;
 import halyard.orders.TimeInForce;
@@ -14,9 +17,6 @@ import java.util.stream.IntStream;
 import org.agrona.ExpandableArrayBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import halyard.orders.MarketControl.AddToRecount;
-import halyard.orders.MarketControl.BeginRecount;
-import halyard.orders.MarketControl.EndRecount;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PositionsTest {

@@ -2,6 +2,7 @@ package halyard.journal;
 
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
+import halyard.runtime.FileIdentity;
 import halyard.runtime.Loop;
 import halyard.runtime.Worker;
 import java.io.UncheckedIOException;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import org.agrona.BitUtil;
 import org.agrona.concurrent.UnsafeBuffer;
-import halyard.runtime.FileIdentity;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -95,7 +95,8 @@ public final class JournalDevice {
     }
 
     private static List<String> keptLogsAndClaimsIn(Disk folder) {
-        return Stream.concat(KeptLogs.namesOn(folder).stream(), LogClaim.namesOn(folder).stream()).toList();
+        return Stream.concat(KeptLogs.namesOn(folder).stream(), LogClaim.namesOn(folder).stream())
+                .toList();
     }
 
     private static List<String> ownersIn(Disk folder) {

@@ -20,7 +20,9 @@ final class KeptLogs {
     private KeptLogs() {}
 
     static List<String> namesOn(Disk disk) {
-        return disk.list().stream().filter(name -> name.matches(PREFIX + "[0-9]{1,9}")).toList();
+        return disk.list().stream()
+                .filter(name -> name.matches(PREFIX + "[0-9]{1,9}"))
+                .toList();
     }
 
     /** Blocks. Copies the log as far as it reached when it was found, and returns the copy's number. */
@@ -50,7 +52,8 @@ final class KeptLogs {
         LoggedBatches.Tagged fullest = present.under(tag);
         for (String name : namesOn(disk)) {
             try (DiskFile file = disk.open(name)) {
-                boolean vouches = file.size() >= present.size() && claim.isKeptIn(Integer.parseInt(name.substring(PREFIX.length())));
+                boolean vouches = file.size() >= present.size()
+                        && claim.isKeptIn(Integer.parseInt(name.substring(PREFIX.length())));
                 fullest = fullest.orFuller(LoggedBatches.read(disk, file).under(tag), vouches);
             }
         }

@@ -63,6 +63,8 @@ final class LogClaim {
     }
 
     private List<String> names() {
-        return namesOn(logFolder).stream().filter(name -> name.startsWith(ofShard)).toList();
+        return namesOn(logFolder).stream()
+                .filter(name -> name.startsWith(ofShard))
+                .toList();
     }
 }

@@ -4,12 +4,12 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Era;
 import halyard.orders.Site;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import halyard.fakeruntime.KnownBug;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** North is lost, and only a broken link keeps the others from electing. It returns while an operator overrides. */

@@ -12,11 +12,14 @@ import halyard.client.FeedListener;
 import halyard.client.FeedUpdate;
 import halyard.client.FillReport;
 import halyard.client.GatewayAddress;
+import halyard.client.Reply;
 import halyard.client.Subscription;
 import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Action;
 import halyard.orders.CancelCause;
+import halyard.orders.ClientId;
 import halyard.orders.InstrumentStatus;
+import halyard.orders.RiskChange;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.orders.StepKind;
@@ -27,9 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import halyard.client.Reply;
-import halyard.orders.ClientId;
-import halyard.orders.RiskChange;
 import java.util.stream.LongStream;
 
 /** A session on the Java library, that writes down what it is told. */
@@ -77,7 +77,6 @@ final class ReportLog implements ClientListener, FeedListener {
         venue.world.runFor(20 * SimulatedVenue.MS);
         return LongStream.rangeClosed(first, lastTag).mapToObj(answers::get).toList();
     }
-
 
     void changeRisk(String id, RiskChange change, List<Boolean> wereNew) {
         core.changeRisk(ClientId.of(id), change, new Reply<>() {

@@ -4,17 +4,17 @@ import static halyard.simulator.SimulatedVenue.MS;
 import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.client.Cursors;
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
+import halyard.orders.RiskChange;
+import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.shardprotocol.sbe.Phase;
-import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import halyard.orders.Site;
-import halyard.client.Cursors;
-import halyard.orders.RiskChange;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A replica that is rebuilding its ID index leads only if no other can. */

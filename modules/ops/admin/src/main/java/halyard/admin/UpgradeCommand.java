@@ -2,6 +2,7 @@ package halyard.admin;
 
 import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
+import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import picocli.CommandLine.Command;
-import halyard.orders.MarketControl;
 import picocli.CommandLine.Option;
 
 @Command(name = "upgrade", description = "Shows how far a rolling upgrade has come, or finishes it.")

@@ -1,6 +1,7 @@
 package halyard.admin;
 
 import halyard.orders.Directory;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.Notice;
@@ -34,7 +35,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import halyard.orders.FeatureLevel;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the rules of a running venue, on all its shards at once. Failures are {@link ClusterException}s. */
@@ -319,8 +319,7 @@ public final class VenueOperator {
                     && shard.featureLevel() >= FeatureLevel.COUNTED_POSITIONS) {
                 new DayPositions(history).restore(row.firm());
             }
-            if (history
-                    .journalAndRead(
+            if (history.journalAndRead(
                             control, event -> event.control instanceof Notice.Declined declined ? declined : null)
                     .isPresent()) {
                 throw new ClusterException("shard " + shard.shard() + " has all the limits or blocks that it takes");

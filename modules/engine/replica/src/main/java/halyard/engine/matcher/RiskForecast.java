@@ -1,12 +1,12 @@
 package halyard.engine.matcher;
 
+import halyard.book.Books;
 import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
 import halyard.orders.RiskReceipt;
 import java.util.Optional;
-import halyard.book.Books;
 import java.util.function.Consumer;
 
 /** Finds what would become of a firm's request now. The history knows the repeats that the books have forgotten. */
