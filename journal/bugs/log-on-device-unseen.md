@@ -11,7 +11,7 @@ An engine that started without a shard's folder also wrote over that shard's las
 **Fix.** A start that misses a journal's state now does two things.
 
 - It looks for signs of use on the engine's other storage: a written log of its own on the device, or its archived events. Either marks the new folder, so the shard [halts](lost-shard-begins-again.md). Empty files beside each log name its replicas, since engines and venues may share a device. A log of 0.3.0 has none, and counts for every engine.
-- It keeps a copy of the log that it is about to reuse (`KeptLogs`), where a returning folder finds its entries. Only the present log can vouch that the folder is recent.
+- It keeps a copy of the log that it is about to reuse (`KeptLogs`), where a returning folder finds its entries. It can also [vouch that the folder is recent](returned-folders-stay-halted.md).
 
 **What no fix can do.** If all three sites lose their data folders, logs and archives, nothing is left to tell that from a first start.
 

@@ -4,7 +4,7 @@
 
 **How it shows.** Orders get no ack until a rebuild ends, or the whole replica is back. No answer is wrong. Each case takes a fault in all three sites.
 
-- All three replicas have lost their ID index, and the order's ID is random or the ranges are lost too.
+- All three replicas have lost their ID index, and the order's ID is random or the ranges are lost too. A [risk change](block-waits-for-index.md) may wait as well, once its firm has made 4,096.
 - Two emptied replicas are still fetching older events, and the third is lost.
 
 **Cause.** An order is sequenced only once its ID is known to be new, which takes the index or the events.

@@ -13,3 +13,4 @@ The era itself can't be saved. One replica must promise it first, and the other 
 **Cost.** Four bytes of that answer.
 
 **Test.** `OverrideOfSoundReplicasTest.oneThatIsWithdrawnDuringItsElectionTellsOfTheEraThatFollows` and `ResumptionTest.oneThatIsWithdrawnDuringItsElectionIsUnfinishedAndNamesTheEraThatItUsedUp`.
+`OverrideOfSoundReplicasTest.andUsesUpNoEra` shows the era, and is expected to fail.
