@@ -67,6 +67,9 @@ public final class FeatureLevel {
     /** A session gets no reports of an account that its firm has lost, and its disconnect spares that account's orders. */
     public static final int SEALED_ACCOUNTS = 7;
 
+    /** A snapshot has the phase that the feed last told, and any notice of a phase stands for one that is owed. */
+    public static final int TOLD_PHASES = 7;
+
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 

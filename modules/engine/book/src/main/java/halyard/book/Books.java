@@ -303,7 +303,7 @@ public final class Books {
                 .distinct()
                 .sorted()
                 .mapToObj(instrument ->
-                        rules().statusOf(instrument).in(markets.of(instrument).publicPhase()))
+                        rules().statusOf(instrument).in(parts.phases().lastTold(markets.of(instrument))))
                 .filter(status -> !status.equals(InstrumentStatus.unrestricted(status.instrument())))
                 .toList();
     }

@@ -200,6 +200,7 @@ final class Desk {
     }
 
     private void tellState(Market market) {
+        phases.onTold(market);
         long sequence = Book.sequence(resting.book(market.instrument));
         steps.listener.onNotice(new Notice.StateChange(
                 market.instrument, sequence, rules.stateOf(market.instrument), market.publicPhase()));

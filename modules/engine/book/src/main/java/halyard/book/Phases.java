@@ -10,6 +10,7 @@ import halyard.orders.Setting;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import org.agrona.collections.IntArrayList;
+import halyard.orders.MarketPhase;
 import org.agrona.collections.IntHashSet;
 
 /** Begins and leaves calls, keeps their time, and announces each change of an instrument's phase. */
@@ -133,6 +134,15 @@ final class Phases {
         announce(market, book);
     }
 
+    /** The feed tells that a wider band has released a call only at a later position. */
+    MarketPhase lastTold(Market market) {
+        return market.owesStateChange && rules.featureLevel() >= FeatureLevel.TOLD_PHASES ? MarketPhase.HELD : market.publicPhase();
+    }
+
+    void onTold(Market market) {
+        market.owesStateChange &= rules.featureLevel() < FeatureLevel.TOLD_PHASES;
+    }
+
     void holdForBand(Market market, long book) {
         market.isHeldByBand = true;
         announce(market, book);
@@ -180,6 +190,7 @@ final class Phases {
     }
 
     private void announce(Market market, long book) {
+        onTold(market);
         market.indicatedSequence = Market.UNPUBLISHED;
         steps.listener.onNotice(new Notice.PhaseChange(
                 market.instrument,
