@@ -4,13 +4,13 @@ import halyard.orders.CallKind;
 import halyard.orders.CancelCause;
 import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
+import halyard.orders.MarketPhase;
 import halyard.orders.Notice;
 import halyard.orders.Rules;
 import halyard.orders.Setting;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
 import org.agrona.collections.IntArrayList;
-import halyard.orders.MarketPhase;
 import org.agrona.collections.IntHashSet;
 
 /** Begins and leaves calls, keeps their time, and announces each change of an instrument's phase. */
@@ -136,7 +136,9 @@ final class Phases {
 
     /** The feed tells that a wider band has released a call only at a later position. */
     MarketPhase lastTold(Market market) {
-        return market.owesStateChange && rules.featureLevel() >= FeatureLevel.TOLD_PHASES ? MarketPhase.HELD : market.publicPhase();
+        return market.owesStateChange && rules.featureLevel() >= FeatureLevel.TOLD_PHASES
+                ? MarketPhase.HELD
+                : market.publicPhase();
     }
 
     void onTold(Market market) {
