@@ -262,13 +262,13 @@ class Client:
             raise Invalid("only a client with a session can send actions")
         request = terms | dict(type=kind, account=account, instrument=symbol, client_id=_id_or_fresh(client_id))
         with self._session.overtaking.place_for(request) as place:
-            submission = Submission(self._session, request, place, self._patience_s, self._retry_rejected)
             # The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup.
             listed = self._listing.get(symbol.upper())
             shard = listed.shard if listed else self._new_symbols_shards.get(symbol.upper())
+            submission = Submission(self._session, request, place, shard, self._patience_s, self._retry_rejected)
             try:
                 async with asyncio.timeout(self._session.lateness.shorten(self._patience_s)):
-                    ack = await submission.run(shard)
+                    ack = await submission.run()
             except TimeoutError:
                 raise submission.failure() from None
             self._session.overtaking.on_ack(request, place, ack)

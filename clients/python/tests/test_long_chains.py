@@ -77,7 +77,6 @@ class LongChainTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([type(end) for end in ends], [Rejected, Ack])
         self.assertNotIn("r", self.gateway.ids())
 
-    @unittest.expectedFailure  # journal/bugs/cancel-passes-id-check.md
     async def test_a_cancel_that_names_a_replace_during_its_check_reaches_the_order(self) -> None:
         await self.fail_replaces(40)
 

@@ -256,7 +256,6 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
         self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
 
-    @unittest.expectedFailure  # journal/bugs/java-resend-follows-later-one.md
     async def test_nor_if_its_reject_comes_after_that_ones_ack(self) -> None:
         ends = await self.send(self.new("a"), self.new("b"))
         self.gateway.drop()
@@ -268,6 +267,63 @@ class ResendTest(unittest.IsolatedAsyncioTestCase):
         await ends
 
         self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
+
+    async def test_nor_if_the_later_one_may_have_been_taken(self) -> None:
+        ends = await self.send(self.new("a"), self.new("b"))
+        self.gateway.drop()
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.gateway.on_request = lambda request: self.gateway.ack(request["client_id"])
+        self.refuse(2, "reject")
+        self.refuse(3, "unknown")
+
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
+
+    async def test_nor_if_only_a_report_tells_of_the_later_one(self) -> None:
+        ends = await self.send(self.new("a"), self.new("b"))
+
+        self.gateway.on_request = lambda request: self.gateway.ack(request["client_id"])
+        self.refuse(1, "unknown")
+        await self.client.instruments()  # Its answer comes behind that one.
+        self.gateway.ack("b")
+        self.refuse(0, "unknown")
+
+        self.assertEqual([type(end) for end in await ends], [Unanswered, Ack])
+
+    async def test_nor_if_its_shard_is_not_known(self) -> None:
+        ends = await self.send(self.client.new(1, "Y", "buy", 1, 1, client_id="a"), self.new("b"))
+        self.gateway.drop()
+        await until(lambda: len(self.gateway.requests) == 4)
+
+        self.refuse(2, "reject")
+        self.gateway.ack("b")
+        await ends
+
+        self.assertEqual(self.gateway.ids(), ["a", "b", "a", "b"])
+
+    async def test_nor_behind_a_quote_that_was_on_its_way(self) -> None:
+        quote = self.client.mass_quote(1, [Quote(instrument="X", bid_price=1, bid_quantity=1)], client_id="q")
+        ends = await self.send(self.new("a"), quote)
+
+        self.refuse(0, "unknown")
+        quoted = {"type": "quoted", "instrument": "X", "shard": 0, "repeat": False}
+        self.gateway.send({"type": "mass_quoted", "request": self.number(1), "quotes": [quoted]})
+
+        self.assertEqual([type(end) for end in await ends], [Unanswered, list])
+        self.assertEqual(self.gateway.ids(), ["a", "q"])
+
+    async def test_another_books_order_that_leaves_during_the_doubt_stops_no_resend(self) -> None:
+        ends = await self.send(self.new("a"))
+        self.refuse(0, "unknown")
+        await until(lambda: len(self.gateway.requests) == 2)
+        other = await self.send(self.new("other", account=2))
+        self.gateway.report("ack", client_id="other", account=2, fill_count=0)
+        await other
+
+        self.gateway.on_request = lambda request: self.gateway.ack("a")
+        self.refuse(1, "reject")
+
+        self.assertIsInstance((await ends)[0], Ack)
 
     async def test_a_cancel_is_resent_while_an_earlier_order_has_no_answer(self) -> None:
         ends = await self.send(self.new("a"), self.client.cancel(1, "X", "z", client_id="c"))

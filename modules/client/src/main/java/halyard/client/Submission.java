@@ -48,6 +48,12 @@ final class Submission {
     boolean blocks;
     /** A later request about its order has been sent, which sending this one could undo. */
     boolean overtaken;
+    /** Its shard's next round of {@link Resends} waits for its answer. */
+    boolean isAwaited;
+    /** A gateway rejected its latest attempt. */
+    boolean wasRejected;
+    /** A resend could be sequenced behind a later action. */
+    boolean isPassed;
     /** It is queued only to end, should no report have settled it by then. */
     boolean retired;
     /** Its caller has been told that its fate is unknown. It keeps its place in the window until the gateway answers. */

@@ -6,15 +6,18 @@ import halyard.orders.AttemptTags;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each submitted action to one answer within the patience. An action leaves at once or is rejected: the gateway has
- * the only queue. Only what {@link Retries} names is sent again, and only as {@link Overtaking} allows.
+ * the only queue. Only what {@link Retries} names is sent again, and only as {@link Overtaking} and {@link Resends} allow.
  */
 final class Submissions {
     /** Lets the resumed report stream settle what it can before anything is resubmitted. */
@@ -34,13 +37,16 @@ final class Submissions {
     private final Patience patience;
     private final ClientListener listener;
     private final AttemptObserver observer;
+    private final IntUnaryOperator shardOf;
     private final IntPredicate maySendFor;
     private final SubmissionTable table;
     private final Rejects rejects = new Rejects();
     /** Rejected in the next turn, so that no callback runs inside {@code submit}. */
     private final ArrayDeque<Submission> unsendable = new ArrayDeque<>();
 
-    private final PriorityQueue<Submission> resends =
+    private final List<Resends> resendsByShard = new ArrayList<>();
+    /** Those that wait only for their time: cancels, rejected actions and retired ones. */
+    private final PriorityQueue<Submission> delayed =
             new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
                     .thenComparingLong(submission -> submission.serial));
     private final Doubted doubted = new Doubted();
@@ -61,6 +67,7 @@ final class Submissions {
             Patience patience,
             ClientListener listener,
             AttemptObserver observer,
+            IntUnaryOperator shardOf,
             IntPredicate maySendFor,
             IntConsumer onActed) {
         this.onActed = onActed;
@@ -69,6 +76,7 @@ final class Submissions {
         this.patience = patience;
         this.listener = listener;
         this.observer = observer;
+        this.shardOf = shardOf;
         this.maySendFor = maySendFor;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
@@ -111,6 +119,7 @@ final class Submissions {
         submission.attempts = 0;
         submission.wasSent = false;
         submission.inDoubt = false;
+        submission.isPassed = false;
         submission.retired = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
@@ -159,6 +168,7 @@ final class Submissions {
                 wasUsed = true;
                 if (!ack.repeat && ack.kind != ActionKind.CANCEL) {
                     onActed.accept(ack.instrument);
+                    resendsOf(answered).onSequenced(answered);
                 }
                 if (close(answered)) {
                     table.recycle(answered);
@@ -172,6 +182,7 @@ final class Submissions {
     void onReject(long request, RejectCause cause, int retryAfterMs) {
         Submission submission = answeredBy(request);
         if (submission != null) {
+            resendsOf(submission).onRejected(submission);
             reject(submission, cause, retryAfterMs);
         }
     }
@@ -246,26 +257,52 @@ final class Submissions {
         submission.sentNs = nowNs;
         submission.wasSent = true;
         overtaking.onSent(submission);
+        resendsOf(submission).onSent(submission);
         observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
         return true;
     }
 
+    private Resends resendsOf(Submission sent) {
+        int shard = shardOf.applyAsInt(sent.action.instrument);
+        while (resendsByShard.size() <= shard) {
+            resendsByShard.add(new Resends());
+        }
+        return resendsByShard.get(shard);
+    }
+
     private long resend(long nowNs) {
-        for (Submission head = resends.peek(); head != null; head = resends.peek()) {
+        long dueNs = NEVER;
+        for (int shard = 0; shard < resendsByShard.size() && connection != null; shard++) {
+            Resends resends = resendsByShard.get(shard);
+            if (resends.beginsRound(nowNs)) {
+                for (Submission next = resends.next(nowNs); next != null; next = resends.next(nowNs)) {
+                    takeTurn(next, nowNs);
+                }
+            }
+            dueNs = Math.min(dueNs, resends.dueNs());
+        }
+        return Math.min(dueNs, sendDelayed(nowNs));
+    }
+
+    private long sendDelayed(long nowNs) {
+        for (Submission head = delayed.peek(); head != null; head = delayed.peek()) {
             if (head.state != Submission.State.DONE && (connection == null || nowNs < head.notBeforeNs)) {
                 return connection == null ? NEVER : head.notBeforeNs;
             }
-            resends.remove();
-            if (!takeFromQueue(head)) {
-                continue;
-            }
-            if (head.overtaken) {
-                retire(head, nowNs);
-            } else if (!trySend(head, nowNs)) {
-                rejectUnsent(head, nowNs);
-            }
+            takeTurn(delayed.remove(), nowNs);
         }
         return NEVER;
+    }
+
+    private void takeTurn(Submission submission, long nowNs) {
+        if (!takeFromQueue(submission)) {
+            return;
+        }
+        if (submission.overtaken || (submission.isPassed && settings.retries() != Retries.ALL)) {
+            retire(submission, nowNs);
+        } else if (!trySend(submission, nowNs)) {
+            rejectUnsent(submission, nowNs);
+        }
     }
 
     /** If it was sequenced, the report stream brings its ack. Nothing needs to wait for it meanwhile. */
@@ -315,6 +352,7 @@ final class Submissions {
             giveUp(submission);
         } else if (!submission.overdue) {
             doubted.remove(submission);
+            resendsOf(submission).stopAwaiting(submission);
             submission.overdue = true;
             overdue++;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
@@ -362,6 +400,7 @@ final class Submissions {
         observer.onUnknown(submission.tag, submission.action, submission.attempts);
         submission.inDoubt = true;
         doubted.add(submission);
+        resendsOf(submission).onUnknown(submission);
         if (settings.retries() == Retries.NONE) {
             stopSending(submission);
         } else {
@@ -377,7 +416,11 @@ final class Submissions {
         }
         submission.state = Submission.State.QUEUED;
         submission.notBeforeNs = notBeforeNs;
-        resends.add(submission);
+        if (submission.inDoubt && !submission.retired && Resends.takesPart(submission)) {
+            resendsOf(submission).add(submission);
+        } else {
+            delayed.add(submission);
+        }
     }
 
     private void stopSending(Submission submission) {
@@ -418,6 +461,9 @@ final class Submissions {
     private boolean close(Submission submission) {
         boolean queued = submission.state == Submission.State.QUEUED;
         doubted.remove(submission);
+        if (submission.wasSent) {
+            resendsOf(submission).stopAwaiting(submission);
+        }
         overtaking.close(submission);
         table.close(submission);
         return !queued;

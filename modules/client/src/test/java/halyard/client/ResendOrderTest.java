@@ -7,6 +7,7 @@ import static halyard.orders.ActionKind.REPLACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -65,6 +66,80 @@ class ResendOrderTest {
 
         assertThat(north.attemptedIds()).containsExactly("first", "second");
         assertThat(scene.answers).containsExactly("1 first REJECTED");
+    }
+
+    @Test
+    void rejectedResendsKeepTheirOrderHoweverTheRejectsCome() {
+        resend("a", "b", "c");
+        for (int i : List.of(2, 1, 0)) {
+            south.reject(south.attempts.get(i));
+            scene.run(50);
+        }
+
+        assertThat(south.attemptedIds()).containsExactly("a", "b", "c", "a", "b", "c");
+    }
+
+    @Test
+    void aResendWhoseRejectComesAfterALaterOnesAckIsNotSentAgain() {
+        resend("a", "b");
+        south.ack(south.last());
+        scene.run(50);
+        south.reject(south.attempts.get(0));
+        scene.run(1800);
+
+        assertThat(south.attemptedIds()).containsExactly("a", "b");
+        assertThat(scene.answers).containsExactly("2 b acked", "1 a UNKNOWN");
+    }
+
+    @Test
+    void aRejectedResendIsNotSentBehindALaterOneThatMayHaveBeenTaken() {
+        resend("a", "b");
+        south.reject(south.attempts.get(0));
+        south.unknown(south.last());
+        scene.run(300);
+
+        assertThat(south.attemptedIds()).containsExactly("a", "b", "b");
+    }
+
+    @Test
+    void anOrderInDoubtIsNotSentBehindALaterOneThatWasOnItsWay() {
+        scene.start().order("a");
+        scene.order("b");
+        scene.run(1);
+        north.unknown(north.attempts.get(0));
+        scene.run(50);
+        north.ack(north.attempts.get(1));
+        scene.run(300);
+
+        assertThat(north.attemptedIds()).containsExactly("a", "b");
+    }
+
+    /** North rejected the first and took the second, and then died with both answers. */
+    @Test
+    @KnownBug("java-resend-follows-later-one")
+    void anOrderWhoseRejectWasLostIsNotSequencedBehindALaterOneInDoubt() {
+        south.onAttempt = attempt -> {
+            south.sequencedTag = attempt.tag();
+            south.ack(attempt, 0, attempt.clientId().equals("b"));
+        };
+        resend("a", "b");
+
+        assertThat(scene.answers).contains("2 b acked").doesNotContain("1 a acked");
+    }
+
+    @Test
+    void neitherAnotherShardNorAnOrderThatLeavesDuringTheDoubtStopsAResend() {
+        scene.start().order("a");
+        scene.submit(action(NEW, 1, 2, "elsewhere"));
+        moveSouth();
+        scene.submit(action(NEW, 2, 1, "acked"));
+        scene.submit(action(NEW, 2, 1, "slow"));
+        scene.run(1);
+        south.ack(south.attempts.get(2));
+        south.reject(south.attempts.get(0));
+        scene.run(50);
+
+        assertThat(south.attemptedIds()).containsExactly("a", "elsewhere", "acked", "slow", "a");
     }
 
     @Test
@@ -127,6 +202,12 @@ class ResendOrderTest {
         scene.run(1);
 
         assertThat(north.last().deadlineNs() - north.last().atNs()).isBetween(1_490_000_000L, 1_500_000_000L);
+    }
+
+    private void resend(String... ids) {
+        scene.start();
+        List.of(ids).forEach(scene::order);
+        moveSouth();
     }
 
     private void moveSouth() {

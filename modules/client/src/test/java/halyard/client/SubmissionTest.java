@@ -98,7 +98,6 @@ class SubmissionTest {
     }
 
     @Test
-    @KnownBug("java-resend-follows-later-one")
     void aRejectedResendIsNotSentBehindALaterOneThatWasTaken() {
         scene.start();
         List.of("a", "b").forEach(scene::order);
