@@ -32,6 +32,8 @@ _RESUBSCRIBE_S = 1.0
 _RELISTING_S = 5.0
 # Longer than a takeover, which no other gateway would get through sooner.
 _CUT_OFF_LIMIT_S = 1.0
+# No caller waits, and thousands of sessions may be asking while a shard is down.
+_STAKES_RETRY_S = 1.0
 _FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.25
 
 # Account, instrument in upper case, and client ID.
@@ -137,6 +139,7 @@ class Session:
 
     async def run(self) -> None:
         """Ends when it is cancelled or refused, or when a listener raises."""
+        listing = asyncio.create_task(self._list_stakes())
         try:
             while True:
                 gateway, socket = await self._finder.connect()
@@ -156,6 +159,7 @@ class Session:
             self._failure = Refused(f"the client stopped on {problem!r}")
             log.exception("stopped")
         finally:
+            listing.cancel()
             self._finder.close()
             self._scout.close()
             self._failure = self._failure or Refused("the client is closed")
@@ -262,6 +266,20 @@ class Session:
                 self._finder.abandon_logon(socket)
             self._on_left()
             self.save_points.save_if_due()
+
+    async def _list_stakes(self) -> None:
+        """A gateway of 0.3.0 calls it invalid, and the stakes then go by the reports alone."""
+        with contextlib.suppress(Invalid, Refused):
+            while self.logon.get("cancel_on_disconnect_ms"):
+                socket = await self.wait_until(lambda: True)
+                self.stakes.on_asked()
+                try:
+                    outcome = await self.attempt(socket, {"type": "open_orders", "own_session": True})
+                    if isinstance(outcome, list):
+                        return self.stakes.on_listed(outcome)
+                finally:
+                    self.stakes.on_asking_ended()
+                await asyncio.sleep(_STAKES_RETRY_S * random.uniform(1, 2))
 
     async def _end_run(self) -> None:
         """Lets the pings out."""

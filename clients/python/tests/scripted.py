@@ -42,6 +42,9 @@ class ScriptedGateway:
         self.reachable = [True, True]
         self.listing = LISTING
         self.missing_shards: list[Json] = []
+        # The session's open orders, by shard.
+        self.own_orders: dict[int, list[Json]] = {}
+        self.before_own_orders: Callable[[], object] = lambda: None
         self.stale_ns = 0
         self.frozen = False
         self.silence_ms = 0
@@ -101,6 +104,15 @@ class ScriptedGateway:
         clock_ns = str(time.monotonic_ns() - self.stale_ns)
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
+    def _list_own_orders(self, peer: Peer, request: str) -> None:
+        if not all(self.reachable):
+            peer.send({"type": "reject", "request": request, "cause": "unreachable"})
+            return
+        self.before_own_orders()
+        for shard in range(len(self.reachable)):
+            part = {"shard": shard, "orders": self.own_orders.get(shard, []), "last": shard == len(self.reachable) - 1}
+            peer.send({"type": "open_orders_part", "request": request, **part})
+
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(0.1)
@@ -143,6 +155,8 @@ class ScriptedGateway:
             self.generations.append(int(request["generation"]))
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
+        elif request.get("own_session"):
+            self._list_own_orders(peer, request["request"])
         elif request["type"] != "ping":
             self.requests.append(request)
             self.on_request(request)

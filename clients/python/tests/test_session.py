@@ -196,6 +196,18 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         await until(lambda: self.south.sessions)
 
+    async def test_after_a_restart_it_learns_which_shards_still_have_orders(self) -> None:
+        saved = {"venue_id": "1", "cursors": [{"shard": shard, "report_number": 1} for shard in (0, 1)]}
+        self.north.own_orders = {0: [{"instrument": "X", "order_id": "1"}], 1: [{"instrument": "Y", "order_id": "1"}]}
+        self.north.before_own_orders = lambda: self.north.report("fill", order_id="1", open_quantity="0", maker=True)
+        await self.connect(
+            [self.north.url, self.south.url], cancel_on_disconnect_ms=3000, resume_from=json.dumps(saved)
+        )
+
+        self.north.reachable, self.south.reachable = [True, False], [False, True]
+
+        await until(lambda: self.south.sessions)
+
     async def test_one_that_shares_its_session_leaves_a_gateway_to_the_other(self) -> None:
         await self.connect([self.north.url, self.south.url, self.west.url], share_session=True)
         self.south.on_logon = lambda peer: self.south.accept(peer) if peer.is_probe else peer.send(SUPERSEDED)

@@ -143,6 +143,9 @@ public final class ClientCore implements Duty {
     public void cancelOnDisconnect(long graceMs) {
         onNews.run();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
+        if (this.graceMs == 0 && !closed) {
+            queries.listOrdersFor(reports.stakes, listing::shardOf);
+        }
         this.graceMs = (int) graceMs;
         reports.stakes.startCounting();
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));

@@ -10,6 +10,7 @@ import halyard.clientprotocol.sbe.OrderStatusRequestEncoder;
 import halyard.clientprotocol.sbe.RiskChangedDecoder;
 import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
+import halyard.orders.AccountRanges;
 import halyard.orders.AccountRisk;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
@@ -23,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,9 @@ final class Queries {
     static final int MAX_OPEN = 1024;
 
     private static final long RETRY_NS = 20_000_000;
+    /** No caller waits, and thousands of sessions may be asking while a shard is down. */
+    private static final long STAKES_RETRY_NS = 1_000_000_000;
+
     private static final long OWED_CHECK_NS = 10_000_000;
 
     private final Loop loop;
@@ -72,6 +77,21 @@ final class Queries {
 
     void openOrders(int account, int instrument, Reply<List<RestingOrder>> reply) {
         ask(new OrdersQuery(account, instrument, reply));
+    }
+
+    /** A gateway of 0.3.0 calls it invalid, and the stakes then go by the reports alone. */
+    void listOrdersFor(Stakes stakes, IntUnaryOperator shardOf) {
+        start(new StakesQuery(stakes, new Reply<>() {
+            @Override
+            public void onAnswer(List<RestingOrder> orders) {
+                stakes.onListed(orders, shardOf);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                stakes.onAskingEnded();
+            }
+        }));
     }
 
     /** It leaves at once, so that it stays ahead of the orders that are submitted after it. */
@@ -198,8 +218,8 @@ final class Queries {
             query.setBack();
             query.lastCause = cause;
             query.notBeforeNs = loop.nanoTime()
-                    + Math.max(retryAfterNs, RETRY_NS)
-                    + loop.random().nextLong(RETRY_NS);
+                    + Math.max(retryAfterNs, query.retryNs)
+                    + loop.random().nextLong(query.retryNs);
         }
     }
 
@@ -283,6 +303,7 @@ final class Queries {
         /** 0 while it waits to be sent. */
         long request;
 
+        long retryNs = RETRY_NS;
         long notBeforeNs;
         boolean inDoubt;
         RejectCause lastCause = RejectCause.UNREACHABLE;
@@ -425,7 +446,30 @@ final class Queries {
         }
     }
 
-    private final class OrdersQuery extends Query<List<RestingOrder>> {
+    private final class StakesQuery extends OrdersQuery {
+        final Stakes stakes;
+
+        StakesQuery(Stakes stakes, Reply<List<RestingOrder>> reply) {
+            super(AccountRanges.OWN_SESSION, 0, reply);
+            this.stakes = stakes;
+            expiryNs = Long.MAX_VALUE;
+            retryNs = STAKES_RETRY_NS;
+        }
+
+        @Override
+        void send(Connection to) {
+            stakes.onAsked();
+            super.send(to);
+        }
+
+        @Override
+        void setBack() {
+            super.setBack();
+            stakes.onAskingEnded();
+        }
+    }
+
+    private class OrdersQuery extends Query<List<RestingOrder>> {
         final List<RestingOrder> orders = new ArrayList<>();
 
         OrdersQuery(int account, int instrument, Reply<List<RestingOrder>> reply) {

@@ -2,10 +2,13 @@ package halyard.client;
 
 import halyard.orders.ActionKind;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
+import org.jspecify.annotations.Nullable;
 
-/** The orders that cancel-on-disconnect would take on each shard, as far as the session's reports have shown. */
+/** The orders that cancel-on-disconnect would take on each shard: those that the venue listed at the start, as the reports have changed them. */
 final class Stakes {
     /** More than there are instruments. */
     private static final long BASE = 1 << 24;
@@ -18,8 +21,11 @@ final class Stakes {
     /** These may also have orders from before the counting began. */
     private final BitSet used = new BitSet();
 
-    /** An earlier program had reports on these, and may have left orders. */
+    /** An earlier program had reports on these, and may have left orders. Empty once the venue has listed them. */
     private final BitSet inherited = new BitSet();
+
+    /** While a list is awaited, which may be older than the reports. */
+    private @Nullable LongHashSet endedSinceAsked;
 
     private boolean isCounting;
 
@@ -29,6 +35,26 @@ final class Stakes {
 
     void onInherited(int shard) {
         inherited.set(shard);
+    }
+
+    void onAsked() {
+        endedSinceAsked = new LongHashSet();
+    }
+
+    void onAskingEnded() {
+        endedSinceAsked = null;
+    }
+
+    void onListed(List<RestingOrder> orders, IntUnaryOperator shardOf) {
+        for (RestingOrder order : orders) {
+            long key = keyOf(order.instrument(), order.orderId());
+            if (endedSinceAsked == null || !endedSinceAsked.contains(key)) {
+                ordersOn(shardOf.applyAsInt(order.instrument())).add(key);
+            }
+        }
+        used.or(inherited);
+        inherited.clear();
+        onAskingEnded();
     }
 
     /** An amendment may be of another session's order, whose end this one would never hear of. */
@@ -64,6 +90,9 @@ final class Stakes {
     private void remove(int shard, int instrument, long orderId) {
         if (isCounting) {
             ordersOn(shard).remove(keyOf(instrument, orderId));
+        }
+        if (endedSinceAsked != null) {
+            endedSinceAsked.add(keyOf(instrument, orderId));
         }
     }
 

@@ -6,7 +6,6 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.ActionKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -109,18 +108,41 @@ class GatewayChoiceTest {
 
     /** An earlier program has left its only order on shard 1. */
     @Test
-    @KnownBug("restart-forgets-stakes")
     void afterARestartItKnowsWhichOfItsShardsStillHaveOrders() {
         var saved = new Cursors(
                 ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 1, 2, 0, 1), new Cursors.Shard(1, 1, 1, 0, 1)));
+        scene.north.onQuery = request -> scene.north.openOrder(request, 2, "earlier", true);
         scene.start(settings -> settings.withCursors(saved)).client.cancelOnDisconnect(3000);
 
+        leaveEachShardToOneSite();
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    @Test
+    void itAsksUntilItKnowsAndCountsNoListedOrderThatHasEndedSince() {
+        ScriptedGateway north = scene.north;
+        north.onQuery = request -> north.reject(request, 0, SiteCode.NONE);
+        scene.start().client.cancelOnDisconnect(3000);
+        scene.run(60_000);
+        assertThat(north.queries).hasSizeBetween(30, 60);
+
+        north.onQuery = request -> {
+            north.fill("filled", 100, true, false);
+            north.openOrder(request, 1, "filled", false);
+            north.openOrder(request, 2, "open", true);
+        };
+        scene.run(2000);
+        leaveEachShardToOneSite();
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    private void leaveEachShardToOneSite() {
         scene.north.reachable[1] = false;
         scene.south.reachable[0] = false;
         scene.silence(WEST);
         scene.run(2000);
-
-        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
     }
 
     @Test

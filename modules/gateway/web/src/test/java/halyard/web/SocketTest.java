@@ -13,6 +13,7 @@ import halyard.orders.Site;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -92,6 +93,24 @@ class SocketTest extends VenueTest {
                     stream.ask("{'type':'reduce'," + name + "'r','ref_id':'a','quantity':'0.1'}"),
                     "{'open_quantity':'0.700'}");
             assertHas(stream.ask("{'type':'cancel'," + name + "'c','ref_id':'a'}"), "{'outcome':'cancelled'}");
+        }
+    }
+
+    @Test
+    void aSessionCanListOnlyItsOwnOrders() {
+        try (Stream own = north.session(61);
+                Stream other = north.session(62)) {
+            own.ask(with(order(161, "I3", "own", "buy", "1", "1"), NEW));
+            other.ask(with(order(161, "I3", "other", "buy", "1", "1"), NEW));
+
+            JsonNode part = own.ask("{'type':'open_orders','own_session':true}");
+            var ids = new ArrayList<>(part.findValuesAsText("client_id"));
+            while (!part.path("last").asBoolean()) {
+                part = own.next();
+                ids.addAll(part.findValuesAsText("client_id"));
+            }
+
+            assertThat(ids).containsExactly("own");
         }
     }
 

@@ -34,6 +34,7 @@ public enum Field {
     DEADLINE_NS,
     ATTEMPT_TAG,
     SESSION,
+    OWN_SESSION,
     SCOPE,
     CANCEL_ON_DISCONNECT_MS,
     STARTED_MICROS,

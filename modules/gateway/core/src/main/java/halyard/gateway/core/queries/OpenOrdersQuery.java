@@ -24,11 +24,11 @@ final class OpenOrdersQuery {
     /** On the busy clock. It stands still while a view is open, since a long list or a slow reader takes as long as it takes. */
     private long beginByNs;
 
-    OpenOrdersQuery(Session session, long request, AccountRanges accounts, int[] instruments, List<Shard> shards) {
+    OpenOrdersQuery(Session session, long request, AccountRanges accounts, View.Scope scope, List<Shard> shards) {
         this.accounts = accounts;
         this.session = session;
         this.request = request;
-        scope = new View.Scope(accounts.lowest(), accounts.highest(), instruments);
+        this.scope = scope;
         shards.forEach(shard -> unread.add(new ShardView(shard)));
         unconfirmed = shards.size();
     }

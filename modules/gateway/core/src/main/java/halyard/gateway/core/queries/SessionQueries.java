@@ -49,16 +49,23 @@ public final class SessionQueries {
     }
 
     public void openOrders(long request, int account, int instrument, Deadline deadline) {
+        boolean isOfSession = account == AccountRanges.OWN_SESSION;
+        boolean isOfAccount = account != 0 && !isOfSession;
+        if (isOfSession && instrument != 0) {
+            session.client.onInvalid(request, "a query for the session's orders can't name an instrument");
+            return;
+        }
         if (!permissions.admitReading(request)
-                || (account != 0 && !permissions.admitAccount(request, account))
+                || (isOfAccount && !permissions.admitAccount(request, account))
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
             return;
         }
         List<Shard> shards = core.shardsOf(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
-        AccountRanges accounts = account == 0 ? session.login.firm().accounts() : AccountRanges.of(account, account);
+        AccountRanges accounts = isOfAccount ? AccountRanges.of(account, account) : session.login.firm().accounts();
+        View.Scope scope = isOfSession ? View.Scope.ofSession(session.key) : new View.Scope(accounts.lowest(), accounts.highest(), instruments);
         if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, accounts, instruments, shards)
+            new OpenOrdersQuery(session, request, accounts, scope, shards)
                     .start(core.context.answerByNs(deadline));
         }
     }
