@@ -37,6 +37,8 @@ what was *sent*. Once a later request about an order has been sent, no earlier o
 
 The cost: of several actions on one order that a lost gateway swallowed, only the last is sent again. If the first was the new order, the last finds no order.
 
+Actions on different orders are resent [in rounds](bugs/java-resend-follows-later-one.md). That rule does ask what was heard, or only a shard's last action could be sent again.
+
 ### Why the fences don't ease it
 
 A new connection now [fences](fences.md) the old one's input. So could a client look up each action in doubt, and resend in order those that no sequenced later action overtook? Not safely.

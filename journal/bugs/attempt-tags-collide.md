@@ -13,5 +13,6 @@ The journal and the ack are the same in both, and the right flags differ.
 | --- | --- |
 | A longer tag. | It makes a collision rarer, and doesn't end it. It changes both protocols, and lengthens every stored action. Not built. |
 | Tags that the venue gives out. | They must be unique for as long as IDs are remembered, so they would be longer too, and a logon would have to wait for a primary. Not built. |
+| Call an ack a repeat if the reports had passed its position before the call. | It leaves the collisions in a race. Positions are also given out again after a cut, so it risks a commoner wrong flag. Not built. |
 
 **Test.** `SubmissionTest.soItIsIfThatAttemptHadDrawnTheSameTag` forces the collision, and is expected to fail.

@@ -4,13 +4,12 @@
 
 **How it showed.** Against scripted gateways, a client resumed with cursors that had reports only on shard 2. It stayed at a gateway that reached shards 0 and 1, though another reached shard 2, so cancel-on-disconnect would take its orders.
 
-**Cause.** `Stakes` knows only the orders whose reports it has seen.
+**Cause.** `Stakes` knew only the orders whose reports it had seen.
 
-**Fix.** In both libraries, the shards on which the saved cursors have reports count next after those with known orders.
+**Fix.** A first one counted the shards on which the saved cursors have reports. It couldn't tell which of those still had orders, and without cursors it knew of none.
+Now a library with cancel-on-disconnect also asks once for its session's open orders, and leaves out those whose end it hears meanwhile.
+A thousand sessions must not each fetch their whole firm's, so both protocols got a form of the query for one session. The engines already had it, for FIX.
 
-**Cost.** In a cut, such a client may choose a gateway that reaches fewer shards.
+**Cost.** One query at each start, repeated every 1 to 2 s while a shard is out of reach. Until its answer the cursors still decide. That holds for a program that starts during the cut, or at a gateway of 0.3.0.
 
-**Still open.** It can't tell which of those shards still have orders, and without cursors it knows of none. Asking for the open orders at each start was weighed, and not built.
-That query lists a whole firm's, so a thousand sessions that restart would each fetch them all. It needs a query for one session, which the protocols lack.
-
-**Test.** `GatewayChoiceTest`, whose `afterARestartItKnowsWhichOfItsShardsStillHaveOrders` is expected to fail, and Python's `test_or_those_that_it_may_have_from_before_a_restart`.
+**Test.** `GatewayChoiceTest.afterARestartItKnowsWhichOfItsShardsStillHaveOrders` and the one after it, `SocketTest.aSessionCanListOnlyItsOwnOrders`, and Python's `test_after_a_restart_it_learns_which_shards_still_have_orders`.

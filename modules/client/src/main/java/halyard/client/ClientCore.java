@@ -70,7 +70,8 @@ public final class ClientCore implements Duty {
         this.listener = listener;
         generations = new Generations(loop);
         patience = new Patience(settings);
-        submissions = new Submissions(loop, settings, patience, listener, observer, listing::shardOf, this::maySendFor, this::onActed);
+        submissions = new Submissions(
+                loop, settings, patience, listener, observer, listing::shardOf, this::maySendFor, this::onActed);
         savePoints = new SavePoints(loop, listener, () -> onNews.run());
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck, savePoints);
         queries = new Queries(

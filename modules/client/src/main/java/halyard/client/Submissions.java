@@ -49,6 +49,7 @@ final class Submissions {
     private final PriorityQueue<Submission> delayed =
             new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
                     .thenComparingLong(submission -> submission.serial));
+
     private final Doubted doubted = new Doubted();
     private final Overtaking overtaking;
     private final AttemptTags attemptTags;

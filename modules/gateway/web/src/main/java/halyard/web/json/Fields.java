@@ -42,7 +42,8 @@ public final class Fields {
             Arrays.stream(Field.values()).collect(Collectors.toMap(Field::toString, field -> field));
     private static final Set<Field> FLAGS = EnumSet.of(
             Field.DEFERS_START,
-            Field.RESTATEMENTS, Field.OWN_SESSION,
+            Field.RESTATEMENTS,
+            Field.OWN_SESSION,
             Field.RESUBMISSION,
             Field.SNAPSHOT,
             Field.STATUS,

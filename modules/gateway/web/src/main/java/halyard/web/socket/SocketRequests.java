@@ -7,8 +7,8 @@ import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
-import halyard.orders.Action;
 import halyard.orders.AccountRanges;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
@@ -93,7 +93,9 @@ final class SocketRequests {
                 session.queryOrder(number, name.account(), name.instrument().id(), name.clientId(), deadline);
             }
             case "open_orders" -> {
-                Requests.Scope scope = fields.flag(Field.OWN_SESSION, false) ? new Requests.Scope(AccountRanges.OWN_SESSION, 0) : Requests.scope(fields, core);
+                Requests.Scope scope = fields.flag(Field.OWN_SESSION, false)
+                        ? new Requests.Scope(AccountRanges.OWN_SESSION, 0)
+                        : Requests.scope(fields, core);
                 fields.requireAllRead();
                 session.queryOpenOrders(request, scope.account(), scope.instrument(), deadline);
             }

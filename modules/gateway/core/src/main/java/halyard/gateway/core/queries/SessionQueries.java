@@ -62,11 +62,14 @@ public final class SessionQueries {
         }
         List<Shard> shards = core.shardsOf(instrument);
         int[] instruments = instrument == 0 ? new int[0] : new int[] {instrument};
-        AccountRanges accounts = isOfAccount ? AccountRanges.of(account, account) : session.login.firm().accounts();
-        View.Scope scope = isOfSession ? View.Scope.ofSession(session.key) : new View.Scope(accounts.lowest(), accounts.highest(), instruments);
+        AccountRanges accounts = isOfAccount
+                ? AccountRanges.of(account, account)
+                : session.login.firm().accounts();
+        View.Scope scope = isOfSession
+                ? View.Scope.ofSession(session.key)
+                : new View.Scope(accounts.lowest(), accounts.highest(), instruments);
         if (admit(request, shards.get(0))) {
-            new OpenOrdersQuery(session, request, accounts, scope, shards)
-                    .start(core.context.answerByNs(deadline));
+            new OpenOrdersQuery(session, request, accounts, scope, shards).start(core.context.answerByNs(deadline));
         }
     }
 
