@@ -21,6 +21,8 @@ import halyard.runtime.Duty;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ChannelLink;
+import halyard.shardprotocol.EventFanOut;
+import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
@@ -129,9 +131,14 @@ final class ScriptedReplica implements Duty {
 
     boolean ignoresDefinitions;
     boolean ignoresViews;
+    /** When it is followed again, the rest of the earlier stream is still on its way. */
+    boolean sendsLateEvents;
+    /** Otherwise it sends more than is asked for, as a replica may. */
+    boolean cutsExcerpts;
 
     int pagesRead;
     int pings;
+    int linksClosed;
     /** By session. */
     final Map<Integer, PresenceEntry> presence = new HashMap<>();
 
@@ -228,7 +235,9 @@ final class ScriptedReplica implements Duty {
         private final Map<Long, ArrayDeque<byte[]>> views = new HashMap<>();
         private final long[] taken = new long[2];
         private final long[] released = new long[2];
+        private final LinkFilter filter = new LinkFilter(new EventFanOut());
         private int following = -1;
+        private int stoppedAt = -1;
         private long aheadNs;
 
         private long leastAheadNs;
@@ -240,6 +249,7 @@ final class ScriptedReplica implements Duty {
 
         @Override
         public void onClosed(Link closed) {
+            linksClosed++;
             peers.removeIf(peer -> peer.carrier.equals(this));
         }
 
@@ -262,25 +272,21 @@ final class ScriptedReplica implements Duty {
                             .forEach(shard.books.rules()::apply);
                     shard.replicas.forEach(ScriptedReplica::publishRules);
                 }
-                case UnfollowDecoder.TEMPLATE_ID, StopEventsDecoder.TEMPLATE_ID -> following = -1;
-                case FilterDecoder.TEMPLATE_ID -> {
-                    // It sends more than is asked for, as a replica may.
-                    long version =
-                            new FilterDecoder().wrapAndApplyHeader(frame, 0, in).version();
-                    send(echo -> new FilteredEncoder()
-                            .wrapAndApplyHeader(echo, 0, out)
-                            .version(version)
-                            .limit());
+                case UnfollowDecoder.TEMPLATE_ID, StopEventsDecoder.TEMPLATE_ID -> {
+                    stoppedAt = following;
+                    following = -1;
                 }
+                case FilterDecoder.TEMPLATE_ID -> onFilter(new FilterDecoder().wrapAndApplyHeader(frame, 0, in));
                 case SubmitsDecoder.TEMPLATE_ID -> take(new SubmitsDecoder().wrapAndApplyHeader(frame, 0, in));
                 case SubmitMassCancelDecoder.TEMPLATE_ID ->
                     attempts.add("mass cancel@"
                             + new SubmitMassCancelDecoder()
                                     .wrapAndApplyHeader(frame, 0, in)
                                     .epoch());
-                // Their blocks are alike. A whole page is an excerpt too.
-                case ReadHistoryDecoder.TEMPLATE_ID, ReadExcerptsDecoder.TEMPLATE_ID ->
-                    read(new ReadHistoryDecoder().wrap(frame, in.encodedLength(), in.blockLength(), in.version()));
+                case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in), null);
+                // Their blocks are alike.
+                case ReadExcerptsDecoder.TEMPLATE_ID ->
+                    readExcerpts(new ReadHistoryDecoder().wrap(frame, in.encodedLength(), in.blockLength(), in.version()));
                 case QueryFreshDecoder.TEMPLATE_ID ->
                     confirm(new QueryFreshDecoder()
                             .wrapAndApplyHeader(frame, 0, in)
@@ -383,11 +389,12 @@ final class ScriptedReplica implements Duty {
         void sendEvents() {
             while (following >= 0 && following < matchedLength) {
                 int end = shard.endOfPage(following, PAGE_BYTES, matchedLength);
+                DirectBuffer blocks = blocksFor(filter, following, end);
                 send(frame -> new EventsEncoder()
                         .wrapAndApplyHeader(frame, 0, out)
                         .historyOffset(following)
                         .onlyTopics(Bool.NO)
-                        .putBlocks(shard.history, following, end - following)
+                        .putBlocks(blocks, 0, blocks.capacity())
                         .limit());
                 following = end;
             }
@@ -495,7 +502,39 @@ final class ScriptedReplica implements Duty {
             }
         }
 
-        private void read(ReadHistoryDecoder read) {
+        private void onFilter(FilterDecoder change) {
+            if (sendsLateEvents && following < 0) {
+                following = stoppedAt;
+                sendEvents();
+                following = -1;
+            }
+            change.added().forEach(each -> filter.add(each.topic()));
+            change.removed().forEach(each -> filter.remove(each.topic()));
+            send(echo -> new FilteredEncoder()
+                    .wrapAndApplyHeader(echo, 0, out)
+                    .version(change.version())
+                    .limit());
+        }
+
+        private DirectBuffer blocksFor(@Nullable LinkFilter wanted, int first, int end) {
+            if (wanted == null || !cutsExcerpts) {
+                return new UnsafeBuffer(shard.history, first, end - first);
+            }
+            var excerpts = new ExpandableArrayBuffer();
+            wanted.eventFanOut.load(first, shard.history, first, end - first);
+            int length = wanted.eventFanOut.deal(wanted.bit, excerpts, 0);
+            return new UnsafeBuffer(excerpts, 0, length);
+        }
+
+        private void readExcerpts(ReadHistoryDecoder read) {
+            var wanted = new LinkFilter(new EventFanOut());
+            for (ByteReader topics = bytesAt(read.buffer(), read.limit()); topics.hasMore(); ) {
+                wanted.add((int) topics.readWord(Integer.BYTES));
+            }
+            read(read, wanted);
+        }
+
+        private void read(ReadHistoryDecoder read, @Nullable LinkFilter wanted) {
             if (read.position() < unreadableBefore) {
                 fail(read.request());
                 return;
@@ -507,11 +546,12 @@ final class ScriptedReplica implements Duty {
             // A page may start shortly before the position.
             int first = read.historyOffset() >= 0 ? (int) read.historyOffset() : shard.offsetOf(read.position() - 2);
             int end = shard.endOfPage(first, PAGE_BYTES, matchedLength);
+            DirectBuffer blocks = blocksFor(wanted, first, end);
             send(frame -> new HistoryPageEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .request(read.request())
                     .historyOffset(first)
-                    .putBlocks(shard.history, first, end - first)
+                    .putBlocks(blocks, 0, blocks.capacity())
                     .limit());
         }
 
