@@ -6,9 +6,14 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.KnownBug;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.Control;
 import halyard.orders.FeatureLevel;
+import halyard.orders.OpenOrder;
 import halyard.orders.Outcome;
+import halyard.orders.SessionKey;
+import halyard.orders.Side;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,6 +49,47 @@ class EarlierEventsTest {
     @KnownBug("known-07-reports-lack-history")
     void soHasOneFromBeforeTrails(@TempDir Path folder) throws IOException {
         assertThat(testCancels(FeatureLevel.FIRST, folder, HAS_AVERAGE_PRICE)).doesNotContain(false);
+    }
+
+    @Test
+    void aBustHasItsOpenOrdersQuantities() {
+        assertThat(quantitiesAtABust(FeatureLevel.DESCRIBED_BUSTS)).containsExactly("70 open, 0 filled");
+    }
+
+    @Test
+    @KnownBug("live-bust-tells-the-future")
+    void soHasOneFromBeforeTheRaise() {
+        assertThat(quantitiesAtABust(FeatureLevel.MARKETS)).containsExactly("70 open, 0 filled");
+    }
+
+    /** An order for 100 trades 30, which is then busted. */
+    private static List<String> quantitiesAtABust(int level) {
+        var busts = new ArrayList<Control>();
+        var told = new ArrayList<String>();
+        var shard = new OfflineShard(level, event -> {
+            if (event.kind == EventKind.FILL) {
+                busts.add(event.bustOfFill(0));
+            } else if (event.kind == EventKind.BUST) {
+                OpenOrder buy = event.bustedOrders == null ? null : event.bustedOrders.buy();
+                told.add(buy == null ? "none" : buy.openQuantity + " open, " + buy.filledQuantity + " filled");
+            }
+        });
+        shard.match(1, order(1, Side.BUY, 100)::write);
+        shard.match(2, order(2, Side.SELL, 30)::write);
+        shard.match(3, busts.get(0)::write);
+        return told;
+    }
+
+    private static Action order(int account, Side side, long quantity) {
+        var order = new Action();
+        order.session = SessionKey.of(1, account);
+        order.account = account;
+        order.instrument = 1;
+        order.clientId.setText("order");
+        order.side = side;
+        order.quantity = quantity;
+        order.price = 90;
+        return order;
     }
 
     private static List<Boolean> testCancels(int format, Path folder, Predicate<EventReader> test) throws IOException {
