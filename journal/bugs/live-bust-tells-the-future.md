@@ -10,6 +10,8 @@
 
 **Cost.** A new form of the event, and of the question. A bust of an ended order no longer repeats its terms. That also made two bugs, of [expired](expired-order-called-cancelled.md) and of [decremented](bust-after-decrement-lacks-quantity.md) orders.
 
-**What remains.** A bust that was journaled before the raise is reported as before, since no index leads to an open order's earlier states.
+**Still open.** A bust that was journaled before the raise is reported as before. Its event must replay to the same bytes, and no index leads to an open order's earlier states.
+Each such report would need a read of the history from its order's entry to the bust. That has not been tried.
 
 **Test.** `TextMarketTest.aBustHasItsOrderAsItLeftItHoweverLateItIsHeard`. The simulator took any later state of the order, and now checks each field at the bust.
+`EarlierEventsTest.soHasOneFromBeforeTheRaise` is expected to fail. It looks at the event, since a simulated venue starts at the latest level.

@@ -16,6 +16,12 @@ Walking every chain at the logon would cost a market maker a lookup for each rep
 Without that shard, the gateway has the same state whether the order is live there or was lost on its way, and the manual promises a lost order that answer. Waiting would let one shard's outage stop another's reports.
 [No other answer](known-06-live-order-rejected.md) fits both.
 
+**Tried and undone.** The gateway searched before it sequenced an amendment whose own shard had no such order, and gave a retryable reject if the search couldn't finish. The failing test then passed.
+But a lost order's cancel under the right symbol looks the same. It was rejected on a sound shard for all of another's outage, with its ID unreserved, so the order could still arrive and trade.
+A replay of an earlier refusal also still had OrdStatus 8.
+
+**Not tried.** Sequencing the cancel, answering `IN_DOUBT`, and sending its refusal once the search ends. That ack would come behind its shard's later reports.
+
 **Cost.** In such a session, the answer for an unknown ID and its shard's later reports wait for the lookups.
 
 **Test.** `OrderStateTest.soDoesAMiddleIdFromBeforeTheLogon`, and `WrongSymbolTest`, whose last case is expected to fail.

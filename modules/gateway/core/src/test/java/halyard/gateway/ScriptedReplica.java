@@ -283,10 +283,12 @@ final class ScriptedReplica implements Duty {
                             + new SubmitMassCancelDecoder()
                                     .wrapAndApplyHeader(frame, 0, in)
                                     .epoch());
-                case ReadHistoryDecoder.TEMPLATE_ID -> read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in), null);
+                case ReadHistoryDecoder.TEMPLATE_ID ->
+                    read(new ReadHistoryDecoder().wrapAndApplyHeader(frame, 0, in), null);
                 // Their blocks are alike.
                 case ReadExcerptsDecoder.TEMPLATE_ID ->
-                    readExcerpts(new ReadHistoryDecoder().wrap(frame, in.encodedLength(), in.blockLength(), in.version()));
+                    readExcerpts(
+                            new ReadHistoryDecoder().wrap(frame, in.encodedLength(), in.blockLength(), in.version()));
                 case QueryFreshDecoder.TEMPLATE_ID ->
                     confirm(new QueryFreshDecoder()
                             .wrapAndApplyHeader(frame, 0, in)
