@@ -10,6 +10,9 @@
 Now a library with cancel-on-disconnect also asks once for its session's open orders, and leaves out those whose end it hears meanwhile.
 A thousand sessions must not each fetch their whole firm's, so both protocols got a form of the query for one session. The engines already had it, for FIX.
 
-**Cost.** One query at each start, repeated every 1 to 2 s while a shard is out of reach. Until its answer the cursors still decide. That holds for a program that starts during the cut, or at a gateway of 0.3.0.
+**Cost.** One query at each start, repeated every 1 to 2 s while a shard is out of reach.
+
+**Still open.** Until the answer, the cursors still decide. The query needs every shard, so a program that starts during the cut gets none. Nor does one that starts at a gateway of 0.3.0. Asking each shard by itself has not been tried.
 
 **Test.** `GatewayChoiceTest.afterARestartItKnowsWhichOfItsShardsStillHaveOrders` and the one after it, `SocketTest.aSessionCanListOnlyItsOwnOrders`, and Python's `test_after_a_restart_it_learns_which_shards_still_have_orders`.
+`aProgramThatStartsDuringTheCutGoesToItsOrdersToo` is expected to fail.

@@ -6,6 +6,7 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.ActionKind;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -133,6 +134,20 @@ class GatewayChoiceTest {
             north.openOrder(request, 2, "open", true);
         };
         scene.run(2000);
+        leaveEachShardToOneSite();
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    /** No gateway reaches every shard, so none can list the order on shard 1. */
+    @Test
+    @KnownBug("restart-forgets-stakes")
+    void aProgramThatStartsDuringTheCutGoesToItsOrdersToo() {
+        var saved = new Cursors(
+                ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 1, 2, 0, 1), new Cursors.Shard(1, 1, 1, 0, 1)));
+        scene.north.onQuery = request -> scene.north.reject(request, 0, SiteCode.NONE);
+        scene.start(settings -> settings.withCursors(saved)).client.cancelOnDisconnect(3000);
+
         leaveEachShardToOneSite();
 
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
