@@ -453,8 +453,8 @@ class Session:
             case "invalid":
                 attempt.settle(Invalid(message["reason"]))
             case "reject" | "unknown":
-                self._finder.last_problem = message.get("cause", "no answer from the primary")
-                cause = message["cause"] if message["type"] == "reject" else None
+                cause = (message.get("exact_cause") or message["cause"]) if message["type"] == "reject" else None
+                self._finder.last_problem = cause or "no answer from the primary"
                 attempt.in_doubt |= cause is None
                 attempt.settle(Setback(cause, message.get("retry_after_ms", 0) / 1000))
                 if message.get("try_site"):

@@ -75,6 +75,13 @@ class SubmissionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((rejected.cause, rejected.client_id, rejected.retry_after_s), ("overload", "a", 0.02))
         self.assertEqual(len(self.gateway.actions), 2)
 
+    async def test_a_reject_has_its_exact_cause(self) -> None:
+        self.gateway.answer = lambda: REJECT | {"exact_cause": "recovering"}
+        with self.assertRaises(Rejected) as raised:
+            await self.client.new(1, "X", "buy", 1, 1)
+
+        self.assertEqual(raised.exception.cause, "recovering")
+
     async def test_a_rejected_cancel_is_sent_again_for_under_two_seconds(self) -> None:
         self.gateway.answer = lambda: REJECT
         with self.assertRaises(Rejected):

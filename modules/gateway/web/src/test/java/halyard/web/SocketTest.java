@@ -119,6 +119,8 @@ class SocketTest extends VenueTest {
         try (Stream stream = north.session(2)) {
             stream.sendAnything("{'colour':{'a':[1]},'type':'open_orders','request':7}");
             assertHas(stream.next(), "{'type':'invalid','request':'7'}");
+            stream.sendAnything("{'quotes':[null,[{}]],'type':'mass_quote','request':8}");
+            assertHas(stream.next(), "{'type':'invalid','request':'8'}");
             stream.sendAnything("[");
             assertHas(stream.next(), "{'type':'invalid','request':null}");
             assertHas(

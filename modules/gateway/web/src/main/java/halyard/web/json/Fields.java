@@ -197,7 +197,7 @@ public final class Fields {
 
     private static Fields readObject(JsonParser parser, boolean outermost) throws IOException {
         if (!parser.isExpectedStartObjectToken()) {
-            throw new BadRequest((outermost ? "a request" : "a cursor or quote") + " must be a JSON object");
+            throw new BadRequest("a request must be a JSON object");
         }
         var fields = new Fields();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
@@ -247,10 +247,15 @@ public final class Fields {
         }
     }
 
-    private static List<Fields> readObjects(JsonParser parser) throws IOException {
+    private List<Fields> readObjects(JsonParser parser) throws IOException {
         List<Fields> objects = new ArrayList<>();
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-            objects.add(readObject(parser, false));
+            if (parser.isExpectedStartObjectToken()) {
+                objects.add(readObject(parser, false));
+            } else {
+                note("a cursor or quote must be a JSON object");
+                parser.skipChildren();
+            }
         }
         return objects;
     }
