@@ -73,7 +73,7 @@ The numbers decide, unless the bounds prove them the wrong way round:
 | One estimate of the start | No. A logon that a paused gateway reads late would overrule ranks that are right. We also thought that no program could then be later than itself, [wrongly](bugs/program-is-its-own-rival.md). |
 | Bounds in the primary's memory | Taken. Gateways name their sessions to a new primary anyway. |
 | Journal the start with the generation | [Added](bugs/replaced-program-outlives-successor.md) for programs that have ended, once primaries had an agreed clock. |
-| Journal the ranks that were found not to be earlier | [Added](bugs/corrected-clock-stops-later-program.md), since that clock may be set between two primaries. They share the start's 64 bits, so a session's row still fits a cache line. |
+| Journal the highest rank that was found not to be earlier | [Added](bugs/corrected-clock-stops-later-program.md), since that clock may be set between two primaries. It shares the start's 64 bits, so a session's row still fits a cache line. |
 
 A suspended machine's monotonic clock stands still, so its program would seem young. A library whose wall clock has gained 1 s on that clock gives no age.
 

@@ -7,7 +7,7 @@
 - A program starts while the shard's machines are down, within 10 s of its predecessor's start. When they have rebooted, it is stopped as the earlier one, so cancel-on-disconnect would take its orders.
 - A connection at a cut-off gateway asks for cancel-on-disconnect within 10 s of the session's last order, and ends. After the heal its request seems the older, and the orders stay.
 
-By the code, a step forward makes the opposite mistakes. And a [replaced FIX connection's receipt](future-logon-hides-takeover.md) still counts if its successor's last mark was before the step, and the next logon comes after the right time has passed the successor's. Neither has been run.
+By the code, a step forward makes the opposite mistakes. A program that has yet to act on a shard counts as unheard there once a later one has logged on. And a [replaced FIX connection's receipt](future-logon-hides-takeover.md) still counts if its successor's last mark was before the step, and the next logon comes after the right time has passed the successor's. None of these has been run.
 
 **Cause.** The journal has one of the two events by the old clock, and a new primary dates the other by the new one.
 

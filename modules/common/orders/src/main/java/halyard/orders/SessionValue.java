@@ -89,7 +89,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
             case RANK -> rank(session, Math.max(version, lastVersion + 1));
             case GENERATION ->
                 (version > lastVersion
-                                || (version == lastVersion && holderStart().clearedRanks() > 0))
+                                || (version == lastVersion && holderStart().clearedRank() > 0))
                         ? this
                         : null;
             case GUARD_DATE -> null;

@@ -172,6 +172,23 @@ final class RankedProgramsTest extends PlainScenario {
         assertTradesAfterRestart(newer);
     }
 
+    @Test
+    void aThirdProgramDoesNotBringBackAnOlderThatWasRankedBelowIt() {
+        Program older = startInCutOffWest();
+        var newer = new Program(Site.NORTH, 0);
+        assertThat(newer.buys(1)).isTrue();
+        newer.loop.kill();
+        setShardRunning(0, false);
+        heal();
+        var third = new Program(Site.NORTH, 0);
+        network.isolate(WEST);
+        setShardRunning(0, true);
+        run(3000);
+        third.loop.kill();
+        heal();
+        assertThat(older.buys(1)).isFalse();
+    }
+
     private void assertTradesAfterRestart(Program program) {
         run(10_000);
         setShardRunning(0, false);

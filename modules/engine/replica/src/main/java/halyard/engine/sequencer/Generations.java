@@ -63,17 +63,17 @@ final class Generations {
         Program holder = programOf(attempt);
         var start = new HolderStart(
                 clock.microsAt(holder.earliestStartNs()) / 1000,
-                holder.owns(of(session)) ? bySession.startOf(session).clearedRanks() : 0);
+                holder.owns(of(session)) ? bySession.startOf(session).clearedRank() : 0);
         for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
             if (!holder.startedAfter(member.program)) {
-                start = start.clearing(ranksUpTo(member.program, attempt.generation));
+                start = start.clearing(relativeRank(member.program, attempt.generation));
             }
         }
         return SessionValue.generation(session, attempt.generation, start);
     }
 
-    /** Counts from the holder's rank. It is 0 unless the program is another one, with a higher generation. */
-    private static long ranksUpTo(Program program, long holdersGeneration) {
+    /** Counts the holder's rank as 1. It is 0 unless the program is another one, with a higher generation. */
+    private static long relativeRank(Program program, long holdersGeneration) {
         return program.generation() > holdersGeneration && !program.owns(holdersGeneration)
                 ? Generation.rankOf(program.generation()) - Generation.rankOf(holdersGeneration) + 1
                 : 0;
@@ -104,7 +104,7 @@ final class Generations {
             news.add(SessionValue.rank(session, rank));
         }
         HolderStart start = bySession.startOf(session);
-        HolderStart cleared = start.clearing(ranksUpTo(member.program, of(session)));
+        HolderStart cleared = start.clearing(relativeRank(member.program, of(session)));
         if (!cleared.equals(start) && !hasLaterHolder(session, member.program)) {
             news.add(SessionValue.generation(session, of(session), cleared));
         }
@@ -186,10 +186,10 @@ final class Generations {
     /** Whatever the clocks say, a program that has started under this primary is later than any that only an earlier one knew. */
     private boolean startedBeforeJournaled(int session, Program program) {
         HolderStart start = bySession.startOf(session);
-        long ranksToClear = ranksUpTo(program, of(session));
+        long rank = relativeRank(program, of(session));
         long holdersMicros = start.millis() * 1000 - SKEW_MICROS;
         return holdersMicros > 0
-                && (ranksToClear == 0 || ranksToClear > start.clearedRanks())
+                && (rank == 0 || rank != start.clearedRank())
                 && holdersMicros < clock.microsAt(ledSinceNs)
                 && holdersMicros > shardMicrosAt(program.latestStartNs());
     }

@@ -34,7 +34,7 @@ final class RisingNumbers {
         return value != null ? value.holderStart() : HolderStart.unpack(matchedStarts.applyAsLong(session));
     }
 
-    /** Raises its session's number to a value's version, or clears more ranks at that version. Returns whether the number rose. */
+    /** Raises its session's number to a value's version, or clears a higher rank at that version. Returns whether the number rose. */
     boolean raise(SessionValue value) {
         forgetMatched();
         long last = of(value.session());
