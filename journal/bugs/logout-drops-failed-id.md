@@ -9,8 +9,11 @@
 **Fix.** A failed ID is owed until it is stored, or its order can't become known. A Logout waits for that, up to its usual second.
 A closed connection's logs go on for a minute, but stop if a later connection has written a page.
 
-**Still open.** If the shard is away for longer than that, or for the whole connection, only the client's resent messages have the ID.
+What is left then, or never reached its shard, waits until every shard answers (`LeftoverIds`). It is stored unless some shard has the mark of a later logon.
 
-**Cost.** A Logout just after a reject takes 50 ms longer, or a second in an outage. A closed connection that owes an ID stays in memory for up to a minute.
+**Still open.** If the session logs on again with a reset during the outage, a cancel by that ID can miss its order. Storing the ID regardless was tried: the later connection may have given it
+to a new order, and a cancel of that one then ended the old order. The ID is also dropped if too many closed connections are waiting.
 
-**Test.** `OwedFailedIdsTest.aLogoutWaitsUntilItsOrderIsKnown` and `evenIfItsConnectionHasEndedByThen`. `orEndedOverAMinuteBefore` and `orNeverReachedTheShard` are expected to fail.
+**Cost.** A Logout just after a reject takes 50 ms longer, or a second in an outage. A closed connection that owes an ID stays in memory for a minute, and up to 320 at a gateway stay until the outage ends.
+
+**Test.** `OwedFailedIdsTest`, of which `orTheSessionHasLoggedOnAgainInTheOutage` is expected to fail.

@@ -54,7 +54,6 @@ final class OwedFailedIdsTest extends FixScenario {
     }
 
     @Test
-    @KnownBug("logout-drops-failed-id")
     void orEndedOverAMinuteBefore() {
         TextCaller client = placeTheOrder();
         rejectBothInAnOutage(client);
@@ -66,19 +65,31 @@ final class OwedFailedIdsTest extends FixScenario {
     }
 
     @Test
-    @KnownBug("logout-drops-failed-id")
     void orNeverReachedTheShard() {
-        placeTheOrder().sendFix(1, "5", "58=bye");
-        run(3000);
-        beginAnOutage();
-        TextCaller client = logOnByFix(Site.NORTH, 1);
-        reject(client, "11=r1|41=a");
-        reject(client, "11=r2|41=r1");
-        client.sendFix(1, "5", "58=bye");
-        run(3000);
+        rejectBothInAConnectionWithinAnOutage();
         endTheOutage();
 
         assertTheCancelWorks(logOnByFix(Site.SOUTH, 1));
+    }
+
+    @Test
+    @KnownBug("logout-drops-failed-id")
+    void orTheSessionHasLoggedOnAgainInTheOutage() {
+        rejectBothInAConnectionWithinAnOutage();
+        TextCaller later = logOnByFix(Site.SOUTH, 1);
+        endTheOutage();
+
+        assertTheCancelWorks(later);
+    }
+
+    @Test
+    void butNotIfALaterConnectionHasGivenItToAnotherOrder() {
+        serveFix(Site.SOUTH);
+        rejectBothInAConnectionWithinAnOutage();
+        assertThat(ask(logOnByFix(Site.SOUTH, 1), "D", "11=r2" + TERMS)).contains("|35=j|");
+        endTheOutage();
+
+        assertThat(ask(logOnByFix(Site.WEST, 1), "F", "11=c|41=r2|1=1|55=I1")).contains("|20007=RESERVED|");
     }
 
     @ParameterizedTest
@@ -124,6 +135,17 @@ final class OwedFailedIdsTest extends FixScenario {
         beginAnOutage();
         reject(client, "11=r1|41=a");
         reject(client, "11=r2|41=r1");
+        run(3000);
+    }
+
+    private void rejectBothInAConnectionWithinAnOutage() {
+        placeTheOrder().sendFix(1, "5", "58=bye");
+        run(3000);
+        beginAnOutage();
+        TextCaller client = logOnByFix(Site.NORTH, 1);
+        reject(client, "11=r1|41=a");
+        reject(client, "11=r2|41=r1");
+        client.sendFix(1, "5", "58=bye");
         run(3000);
     }
 

@@ -176,7 +176,7 @@ public final class OrderEntry extends QuietClient {
 
     public void close() {
         marks.finishWithdrawals();
-        marks.failedIds.onClosed();
+        marks.finishFailedIds();
         session.close();
         orders.clear();
         heldReports.clear();

@@ -145,7 +145,11 @@ final class FailedIdLog {
     }
 
     boolean isSettled() {
-        return !isAsking && !(isRead && isWritable && (owesLatestPage || !waiting.isEmpty()));
+        return !isAsking && !(isRead && owesAny());
+    }
+
+    boolean owesAny() {
+        return (isWritable || !isRead) && (owesLatestPage || !waiting.isEmpty());
     }
 
     void onFullDisk() {

@@ -19,9 +19,6 @@ public final class FailedIds {
     /** How many answered messages a client may be asked for again. Its new requests wait behind them. */
     public static final int MAX_REREAD = 1000;
 
-    /** A closed connection stays in memory meanwhile, and the session may give its IDs to other orders. */
-    private static final long AFTER_CLOSE_NS = 60_000_000_000L;
-
     private static final int MAX_UNLISTED = 256;
 
     private final SessionContext context;
@@ -91,19 +88,13 @@ public final class FailedIds {
         }
     }
 
-    /** The logs go on for a while without their connection. */
-    public void onClosed() {
+    void onClosed() {
         logs.forEach(FailedIdLog::onClosed);
-        finishBy(context.server().loop.nanoTime() + AFTER_CLOSE_NS);
     }
 
-    private void finishBy(long limitNs) {
-        if (!areSettled() && context.server().loop.recentNanoTime() < limitNs) {
-            context.server().atNextTick(() -> {
-                advance();
-                finishBy(limitNs);
-            });
-        }
+    /** Unlike {@link #areSettled}, it counts those whose shard has yet to answer at all. */
+    boolean areOwed() {
+        return !unlisted.isEmpty() || logs.stream().anyMatch(FailedIdLog::owesAny);
     }
 
     /** A Logon is answered without a shard that is late. */

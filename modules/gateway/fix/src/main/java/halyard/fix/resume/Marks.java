@@ -261,6 +261,14 @@ public final class Marks {
         }
     }
 
+    /** For a connection that has ended. See {@link LeftoverIds}. */
+    public void finishFailedIds() {
+        failedIds.onClosed();
+        if (origin != null) {
+            new LeftoverIds(context, failedIds, origin.logonMicros()).advance();
+        }
+    }
+
     private void withdrawReceipts() {
         confirmedNumber = 0;
         awaitsReceipt = false;

@@ -19,6 +19,7 @@ public final class SharedCaches {
     private static final long MAX_OPEN_ORDERS = Runtime.getRuntime().maxMemory() / 4096;
     private static final int PLACES_FOR_ANY_FIRM = (int) (MAX_OPEN_ORDERS * 4 / 5);
     private static final long MAX_RECENT_NAMES = Math.min(100_000, MAX_OPEN_ORDERS / 4);
+    private static final int MAX_OWING_CONNECTIONS = 256;
 
     private record SessionId(int firm, int number, boolean dropCopy) {}
 
@@ -29,6 +30,8 @@ public final class SharedCaches {
     public final FairPlaces openOrders;
     /** Of open orders. Each takes about a fifth of an order's memory. */
     public final FairPlaces laterIds;
+    /** Closed connections that wait for a shard, to store their failed IDs. */
+    public final FairPlaces owingConnections;
 
     /** A resume may have given up what was remembered in an earlier era of the order's shard. */
     private record Recent(Order order, int era) {}
@@ -50,6 +53,7 @@ public final class SharedCaches {
         heldReports = limits.placesOf("held FIX reports", (int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
         openOrders = limits.placesOf("open FIX orders", PLACES_FOR_ANY_FIRM);
         laterIds = limits.placesOf("later IDs of FIX orders", PLACES_FOR_ANY_FIRM);
+        owingConnections = limits.placesOf("closed FIX connections", MAX_OWING_CONNECTIONS);
         mostRecentNames = MAX_RECENT_NAMES / Math.max(1, workers);
         this.seed = seed;
     }
