@@ -7,7 +7,8 @@
 **Cause.** Until two sites agree, [`AgreedClock`](fast-clock-expires-orders.md) took the earliest clock.
 
 **Fix.** It passes over a clock that is behind the shard's own stamps, if another isn't.
+That allowed 1 s, and a tester who checked a record then saw dated orders trade late under a clock that was 0.9 s slow. So the later clock also counts if it is within 100 ms of the stamps.
 
-**Cost.** None. If the two have rebooted, and the error is less than the time since the last stamp, the earlier still counts.
+**Cost.** None. If the two have rebooted, and the error is less than the time since the last stamp, the earlier still counts. So does one that is under about 1 s slow, if the shard has stamped nothing for over a minute.
 
-**Test.** `ShardTimeTest.oneSlowClockKeepsNoOrderAliveAfterARestart`.
+**Test.** `ShardTimeTest.oneSlowClockKeepsNoOrderAliveAfterARestart`, and `AgreedClockTest`.

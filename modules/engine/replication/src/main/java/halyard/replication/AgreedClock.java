@@ -60,8 +60,8 @@ public final class AgreedClock {
                 offsetMicros = shared;
             }
         } else if (!wasAgreed) {
-            long least = stamps.reachedBy(nowNs).micros() - nowNs / 1000 - MAX_BEHIND_STAMPS_MICROS;
-            offsetMicros = likelier(first, likelier(second, own, least), least);
+            long reached = stamps.reachedBy(nowNs).micros() - nowNs / 1000;
+            offsetMicros = likelier(first, likelier(second, own, reached), reached);
         }
     }
 
@@ -78,12 +78,14 @@ public final class AgreedClock {
     }
 
     /** The earlier, since an order that expires too soon can't be brought back, unless the shard has been past that. */
-    private static long likelier(Peer peer, long offset, long least) {
+    private static long likelier(Peer peer, long offset, long reached) {
         if (!peer.tellsTime()) {
             return offset;
         }
         long earlier = Math.min(peer.clockOffsetMicros(), offset);
         long later = Math.max(peer.clockOffsetMicros(), offset);
-        return earlier < least && later >= least ? later : earlier;
+        long least = reached - MAX_BEHIND_STAMPS_MICROS;
+        boolean stampsAgree = Math.abs(later - reached) <= AGREE_MICROS;
+        return (stampsAgree || (earlier < least && later >= least)) ? later : earlier;
     }
 }

@@ -18,6 +18,7 @@ class AgreedClockTest {
     private final FakeLoop rightClock = world.newLoop("right", 0);
     private final FakeLoop north = world.newLoop("north", 0);
     private final Peer south = new Peer(Site.SOUTH);
+    private final StampTimeline stamps = new StampTimeline();
     private final AgreedClock clock = new AgreedClock(north, new Peer[] {south, new Peer(Site.WEST)});
 
     @Test
@@ -55,13 +56,22 @@ class AgreedClockTest {
         assertThat(behindMs()).isBetween(1490L, 1510L);
     }
 
+    @Test
+    void afterAStartTheClockThatTheStampsBearOutBeatsOneThatIsALittleSlow() {
+        stamps.note(1, rightClock.wallMicros() - 40_000, north.nanoTime());
+
+        hearSouthBehindBy(900);
+
+        assertThat(behindMs()).isBetween(-10L, 10L);
+    }
+
     private void hearSouthBehindBy(long ms) {
         var status = new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + StatusEncoder.BLOCK_LENGTH]);
         new StatusEncoder()
                 .wrapAndApplyHeader(status, 0, new MessageHeaderEncoder())
                 .wallMicros(rightClock.wallMicros() - ms * 1000);
         south.remember(status, new MessageHeaderDecoder().wrap(status, 0), north.nanoTime());
-        clock.compare(north.nanoTime(), new StampTimeline());
+        clock.compare(north.nanoTime(), stamps);
     }
 
     private long behindMs() {
