@@ -295,11 +295,17 @@ final class Campaign {
 
     private void appendStartRecord(int positionsInDoubt) {
         // Only a new shard starts higher. Otherwise a takeover would leave the other sites' releases behind.
-        int level = journal.end() == 0 ? Levels.knownToAll(peers) : FeatureLevel.OLDEST_PEER;
+        int level = journal.end() == 0 ? firstLevel() : FeatureLevel.OLDEST_PEER;
         MutableDirectBuffer record =
                 Batch.newStartRecord(level, positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
         journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch, loop.nanoTime()));
         self.startRecordEnd = journal.end();
+    }
+
+    /** A site that is left out can't say what it knows. But no node can go back from a level that any shard has. */
+    private int firstLevel() {
+        int known = Levels.knownToAll(peers);
+        return self.waived == Standing.NO_SITE ? known : Math.max(known, journal.highestFormatOnNode());
     }
 
     private boolean hasIncompleteVoter() {
