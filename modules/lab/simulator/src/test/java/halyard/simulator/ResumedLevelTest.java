@@ -38,7 +38,8 @@ final class ResumedLevelTest {
         pair.forEach(SimulatedReplica::startIfDown);
         world.runFor(3 * SECOND);
 
-        pair.forEach(replica -> assertThat(Operator.resume(venue, replica, Site.WEST)).isEmpty());
+        pair.forEach(replica ->
+                assertThat(Operator.resume(venue, replica, Site.WEST)).isEmpty());
         venue.await("the resume", 5 * SECOND, () -> pair.stream().allMatch(SimulatedReplica::isServing));
         world.runFor(SECOND);
         return pair.get(0).replica().journal().state().format();
