@@ -526,6 +526,33 @@ class LongChainTest {
     }
 
     @Test
+    void aChainIsSoundThoughACopyWasReadBeforeTheRequestThatItNames() {
+        RequestNote cancel = cancelOfAReplaceWhoseCopyCameEarly();
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).containsExactly("other");
+    }
+
+    @Test
+    @KnownBug("copy-overtakes-its-link")
+    void soItIsIfThatCopyWasInDoubtAndIsSequencedLate() {
+        RequestNote cancel = cancelOfAReplaceWhoseCopyCameEarly();
+        sequenceUnheard(replace("b", "a"));
+        client.send(cancel("b"), cancel);
+
+        assertThat(endedOrders()).as(client.answers::toString).containsExactly("other");
+    }
+
+    private RequestNote cancelOfAReplaceWhoseCopyCameEarly() {
+        shed("b", "a");
+        shed("a", "other");
+        shed("b", "a");
+        RequestNote cancel = client.read(cancel("b"));
+        venue.run(300);
+        return cancel;
+    }
+
+    @Test
     void aCancelThatTakesAnIdByWayOfALiveOneDoesNotPassThoseThatNamedIt() {
         RequestNote first = client.read(replace("b", "r0"));
         RequestNote second = client.read(replace("c", "b"));
