@@ -28,6 +28,9 @@ final class Submissions {
 
     private static final long SWEEP_INTERVAL_NS = 10_000_000;
     private static final long NEVER = Long.MAX_VALUE;
+    private static final Comparator<Submission> BY_TIME_DUE = Comparator.<Submission>comparingLong(
+                    submission -> submission.notBeforeNs)
+            .thenComparingLong(submission -> submission.serial);
 
     private final Loop loop;
     /** Hears the instrument of each action that this client's own attempt made, cancels aside. */
@@ -46,9 +49,7 @@ final class Submissions {
 
     private final List<Resends> resendsByShard = new ArrayList<>();
     /** Those that wait only for their time: cancels, rejected actions and retired ones. */
-    private final PriorityQueue<Submission> delayed =
-            new PriorityQueue<>(Comparator.<Submission>comparingLong(submission -> submission.notBeforeNs)
-                    .thenComparingLong(submission -> submission.serial));
+    private final PriorityQueue<Submission> delayed = new PriorityQueue<>(BY_TIME_DUE);
 
     private final Doubted doubted = new Doubted();
     private final Overtaking overtaking;
@@ -277,12 +278,22 @@ final class Submissions {
             Resends resends = resendsByShard.get(shard);
             if (resends.beginsRound(nowNs)) {
                 for (Submission next = resends.next(nowNs); next != null; next = resends.next(nowNs)) {
+                    sendDelayedBefore(next, nowNs);
                     takeTurn(next, nowNs);
                 }
             }
             dueNs = Math.min(dueNs, resends.dueNs());
         }
         return Math.min(dueNs, sendDelayed(nowNs));
+    }
+
+    /** A cancel stays ahead of the orders that followed it, which could otherwise meet the one that it ends. */
+    private void sendDelayedBefore(Submission next, long nowNs) {
+        for (Submission head = delayed.peek();
+                head != null && head.notBeforeNs <= nowNs && BY_TIME_DUE.compare(head, next) < 0;
+                head = delayed.peek()) {
+            takeTurn(delayed.remove(), nowNs);
+        }
     }
 
     private long sendDelayed(long nowNs) {

@@ -1,6 +1,7 @@
 package halyard.client;
 
 import static halyard.client.Scene.action;
+import static halyard.orders.ActionKind.CANCEL;
 import static halyard.orders.ActionKind.NEW;
 import static halyard.orders.ActionKind.REDUCE;
 import static halyard.orders.ActionKind.REPLACE;
@@ -66,6 +67,16 @@ class ResendOrderTest {
 
         assertThat(north.attemptedIds()).containsExactly("first", "second");
         assertThat(scene.answers).containsExactly("1 first REJECTED");
+    }
+
+    @Test
+    void aCancelInDoubtKeepsItsPlaceAmongTheResends() {
+        scene.start().order("a");
+        scene.submit(action(CANCEL, 1, 1, "c"));
+        scene.order("b");
+        moveSouth();
+
+        assertThat(south.attemptedIds()).containsExactly("a", "c", "b");
     }
 
     @Test
