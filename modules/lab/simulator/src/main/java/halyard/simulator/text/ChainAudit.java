@@ -236,6 +236,8 @@ final class ChainAudit {
         }
         return uses.stream()
                 .filter(use -> isKnownTo(request, use))
+                // One that drops a stop is invalid, even if an outage made its answer a reject.
+                .filter(use -> cameBefore(use, request) || !mayDropAStop(use))
                 .findFirst()
                 .map(this::promisedOrder)
                 .orElse(null);
