@@ -9,6 +9,8 @@ import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.StatusEncoder;
 import halyard.shardprotocol.StampTimeline;
+import halyard.fakeruntime.KnownBug;
+import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,17 @@ class AgreedClockTest {
     @Test
     void afterAStartTheClockThatTheStampsBearOutBeatsOneThatIsALittleSlow() {
         stamps.note(1, rightClock.wallMicros() - 40_000, north.nanoTime());
+
+        hearSouthBehindBy(900);
+
+        assertThat(behindMs()).isBetween(-10L, 10L);
+    }
+
+    @Test
+    @KnownBug("slow-clock-wins-after-restart")
+    void alsoIfTheShardHasStampedNothingForLong() {
+        stamps.note(1, rightClock.wallMicros() - 40_000, north.nanoTime());
+        world.runFor(TimeUnit.MINUTES.toNanos(5));
 
         hearSouthBehindBy(900);
 
