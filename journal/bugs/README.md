@@ -54,6 +54,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel took a new order that had used the ID of a waiting replace](new-orders-ack-taken-for-replaces.md)
 - [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
 - [`desk cancel` said that a quote was cancelled, and its kept side then traded](desk-cancel-leaves-kept-side.md)
+- [Open: a chain is called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
 
 ## Firms, keys and listings from copied files
 
@@ -195,6 +196,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Of two calls with one ID, the later took the earlier's answer](python-twin-takes-others-answer.md) †
 - [A resubmission that a replayed report answered was not called a repeat](replayed-report-is-no-repeat.md)
 - [An order with a quote's ID got the bid's ack](order-gets-a-quotes-ack.md)
+- [An invalid WebSocket request lost its number](bad-list-loses-request-number.md)
 
 ## FIX's view of an order
 
@@ -253,7 +255,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The Logout for too many ResendRequests did not wait for a false receipt to be taken back](resend-flood-logout-keeps-false-receipt.md) †
 - [A restart from cursors that lacked a shard missed its reports](saved-cursors-lack-a-shard.md)
 - [An interrupted ReplayAll lost the rest of its reports](replay-all-interrupted.md)
-- [A gateway's fast clock made the libraries drop fills](fast-clock-loses-fills.md)
+- [A wrong clock made the libraries drop fills](fast-clock-loses-fills.md)
 - [After a second logon, a new fill waited behind the session's whole history](second-logon-delays-fills.md)
 - [At a cut-off gateway, "from now" meant from the start of the cut](cut-off-gateway-starts-early.md)
 - [A session numbered from 64,001 lost its orders though it was back in time](high-session-loses-grace.md)
@@ -323,6 +325,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One firm's lists of open orders got another's refused](one-firms-lists-refuse-anothers.md)
 - [After many sessions had ended, a takeover stalled its shard](past-sessions-stall-takeover.md)
 - [Repeats used up the rate limit](repeats-use-up-rate-limit.md)
+- [A replica kept a sighting for each millisecond that it had to catch up](early-sightings-have-no-limit.md) †
 
 ## Replication, storage and disaster recovery
 
@@ -393,6 +396,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
+- [A start on an older folder wrote over the latest one's last entries](older-copy-overwrites-log.md)
+- [A shard that `resume` began again empty ran at level 6](resumed-shard-falls-to-level-6.md)
 
 ## Offline tools that judge whether a folder is current
 
@@ -450,6 +455,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [JSON and FIX clients of 0.2.0 got codes that they didn't know](new-codes-reach-released-clients.md)
 - [A client of 0.2.0 had no sign of a bust](bust-untold-to-released-clients.md)
 - [A bust could undo the neighbouring trade](bust-counts-fills-from-one.md)
+- [Python called a recovering venue overloaded](python-hides-recovering.md) †
 
 ## Auctions and prices
 
@@ -483,7 +489,10 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Setting two slow clocks right ended calls and timed freezes early](corrected-setback-ends-calls.md)
 - [A library of 0.2.0 could drop the fills of a shard whose clock its gateway had never heard](released-library-cuts-by-unheard-clock.md)
 - [Clocks that were briefly a little ahead prolonged calls and freezes](small-clock-error-prolongs-calls.md) †
-- [Open: after two fast clocks are set right, a session's only program is stopped](corrected-clock-stops-later-program.md) †
+- [After two fast clocks were set right, a session's only program was stopped](corrected-clock-stops-later-program.md) †
+- [Open: a shard misdates what it couldn't hear while two sites' clocks were set](clock-set-while-unheard.md) †
+- [After fast clocks were set right, a replaced FIX connection could confirm fills](future-logon-hides-takeover.md) †
+- [A status that was held up could make one slow clock the shard's](late-status-seconds-slow-clock.md) †
 
 ## Feeds and streams
 
@@ -501,6 +510,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [After an order with over 100 fills, the trades stream started empty](trades-stream-starts-empty.md)
 - [A quiet stream came seconds late through ordinary HTTP clients](unchunked-stream-comes-late.md)
 - [Every primary dropped every feed node's link, many times a second](primaries-drop-every-feed-node.md) †
+- [A snapshot showed a call's phase before the feed did](snapshot-ahead-of-feed-phase.md)
 
 ## Busts and cuts
 
@@ -525,6 +535,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The ticker kept an official price that a bust had withdrawn](ticker-keeps-busted-official-price.md)
 - [After a sweep of 100 fills was busted, the ticker had no last price](busted-sweep-empties-ticker.md)
 - [An `upgrade --finish` that was stopped could leave a busted price for good](stopped-finish-keeps-busted-price.md)
+- [Open: on a withdrawn account, drop copies and pages of fills part a fill from its bust](withdrawn-account-hides-bust.md) †
 
 ## Quotes and terms
 
@@ -560,6 +571,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A trip that reached a shard late cancelled a quote from after the unfreeze](late-trip-takes-fresh-quote.md)
 - [An uncross by name that tripped a protection could make replicas diverge](uncross-fences-at-stale-position.md) †
 - [An engine's heap had no room set aside for trips and fences](trips-outside-heap-budget.md)
+- [A firm's `block` got no answer while the ID index was rebuilt](block-waits-for-index.md)
+- [`journal controls` listed a pull of quotes that never happened](controls-list-ignored-trip.md)
 
 ## The libraries' restarts and order
 
@@ -581,6 +594,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One session's takeover ended its whole `ClientGroup`](takeover-kills-whole-group.md)
 - [Python's resends for a new symbol went out of order](python-new-symbol-resends-out-of-order.md)
 - [After a restart, a library stayed where its earlier orders were out of reach](restart-forgets-stakes.md)
+- [The Java library resent a cancel behind the orders that had followed it](java-resends-cancel-last.md) †
 
 ## Single causes
 
@@ -679,7 +693,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One firm's questions about the market got another's rejected](one-firm-takes-market-questions.md)
 - [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
 - [The scrub skipped the headers of events files and stubs](scrub-skips-headers.md)
-- [Open: a shard stays halted after its folders are brought back](returned-folders-stay-halted.md)
-- [Open: the Java library sends a rejected resend behind a later one](java-resend-follows-later-one.md)
+- [A shard stayed halted after its folders were brought back](returned-folders-stay-halted.md)
+- [The libraries sent a rejected resend behind a later one](java-resend-follows-later-one.md)
 - [After a brief epoch, reports "from now" started before the logon](brief-epoch-starts-reports-early.md)
-- [Open: a Python cancel misses its order while a replace's IDs are checked](cancel-passes-id-check.md) †
+- [A Python cancel missed its order while a replace's IDs were checked](cancel-passes-id-check.md) †
+- [The chain audit expected another connection to know an invalid replace](audit-expects-invalid-link.md)

@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.StatusEncoder;
 import halyard.shardprotocol.StampTimeline;
-import halyard.fakeruntime.KnownBug;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
