@@ -398,6 +398,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
 - [A start on an older folder wrote over the latest one's last entries](older-copy-overwrites-log.md)
 - [A shard that `resume` began again empty ran at level 6](resumed-shard-falls-to-level-6.md)
+- [Open: a wrong claim on the log keeps a shard halted after its folders return](former-folder-takes-claim.md) †
 
 ## Offline tools that judge whether a folder is current
 
@@ -573,6 +574,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An engine's heap had no room set aside for trips and fences](trips-outside-heap-budget.md)
 - [A firm's `block` got no answer while the ID index was rebuilt](block-waits-for-index.md)
 - [`journal controls` listed a pull of quotes that never happened](controls-list-ignored-trip.md)
+- [Open: a firm's limit of `none` on one account makes the operator's limit skip its recount](limit-of-none-skips-recount.md) †
 
 ## The libraries' restarts and order
 

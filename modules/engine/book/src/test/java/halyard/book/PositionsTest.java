@@ -88,6 +88,18 @@ class PositionsTest {
     }
 
     @Test
+    @KnownBug("limit-of-none-skips-recount")
+    void aLimitOfNoneOnOneAccountKeepsNoOtherFromItsRecount() {
+        buy(ACCOUNT, 800_000, 1);
+        var none = new MarketControl.RiskLimit(MarketControl.UNLIMITED, MarketControl.UNLIMITED);
+        apply(new MarketControl.LimitRisk(MarketControl.Authority.FIRM, FIRM, ACCOUNT + 1, 0, none));
+        apply(new BeginRecount(1, 0, FIRM), new AddToRecount(1, FIRM, ACCOUNT, 1, 1), new EndRecount(1));
+        limit(500);
+
+        assertThat(longUse()).isEqualTo(1);
+    }
+
+    @Test
     void aRecountOfItsOwnLetsItHaveOne() {
         buy(ACCOUNT, 800_000, 1);
         apply(new BeginRecount(1, 0, FIRM), new AddToRecount(1, FIRM, ACCOUNT, 1, 1));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
+import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -241,6 +242,20 @@ final class LossTest {
         own.restart();
         Anchor end = stopWithTheLastBatchOnlyInTheLog();
         writeAndStop(startOn(disk.folder("under the mount")), 1);
+
+        assertWholeUpTo(end);
+    }
+
+    @Test
+    @KnownBug("former-folder-takes-claim")
+    void alsoIfThatOneRanOnUntilTheLogWasReused() {
+        own.loop.kill();
+        TestJournal former = startOn(disk.folder("under the mount"));
+        former.journal.state().setIncomplete(false);
+        writeAndStop(former, 0);
+        own.restart();
+        Anchor end = stopWithTheLastBatchOnlyInTheLog();
+        writeAndStop(startOn(disk.folder("under the mount")), 200);
 
         assertWholeUpTo(end);
     }
