@@ -396,6 +396,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
+- [`halyard up` returned while its gateways were losing their links](up-returns-before-gateways-settle.md)
 - [A start on an older folder wrote over the latest one's last entries](older-copy-overwrites-log.md)
 - [A shard that `resume` began again empty ran at level 6](resumed-shard-falls-to-level-6.md)
 - [Open: a wrong claim on the log keeps a shard halted after its folders return](former-folder-takes-claim.md) †

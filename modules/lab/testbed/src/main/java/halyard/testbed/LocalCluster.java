@@ -103,9 +103,10 @@ public final class LocalCluster {
     public List<Node> up(Duration patience) {
         List<Node> started = startMissing(patience);
         Readiness readiness = new Readiness(this, processes, started);
-        List<ShardState> shards = readiness.await(patience);
+        readiness.await(patience);
         if (started.size() == nodes.size() && faults().equals(NetworkFaults.NONE)) {
-            shards.parallelStream().forEach(this::sendHome);
+            Settling.await(this, started);
+            readiness.await(patience).parallelStream().forEach(this::sendHome);
             readiness.await(patience);
         }
         return started;

@@ -8,8 +8,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 
 /**
  * The gateways and feed nodes that have no link to a replica, so that nobody knows their release.
@@ -19,16 +17,6 @@ import java.util.function.Supplier;
  */
 record UnheardNodes(List<String> stopped, List<String> silent) {
     private static final int CONNECT_LIMIT_MS = 2_000;
-    private static final long LINK_LIMIT_NS = 10_000_000_000L;
-    private static final long PAUSE_NS = 100_000_000;
-
-    /** A node that has just started listens before it has a link. */
-    static void awaitLinks(List<? extends ClientNode> nodes, Supplier<Set<String>> heard) {
-        long startNs = System.nanoTime();
-        while (!among(nodes, heard.get()).silent().isEmpty() && System.nanoTime() - startNs < LINK_LIMIT_NS) {
-            LockSupport.parkNanos(PAUSE_NS);
-        }
-    }
 
     static UnheardNodes among(List<? extends ClientNode> nodes, Set<String> heard) {
         List<? extends ClientNode> unheard =

@@ -3,15 +3,11 @@ package halyard.admin;
 import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
 import halyard.orders.MarketControl;
-import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,39 +20,12 @@ public final class UpgradeCommand extends RulesCommand {
 
     @Override
     void run(Venue venue, VenueOperator operator, PrintWriter out) {
-        if (finish) {
-            UnheardNodes.awaitLinks(venue.clientNodes(), () -> heardNodes(venue, operator));
-        }
-        var rows = new ArrayList<List<String>>();
-        var obstacles = new LinkedHashSet<String>();
-        var behind = new TreeSet<Integer>();
-        Set<String> heard = heardNodes(venue, operator);
-        rows.add(List.of("shard", "site", "level in force", "its engine knows", "all its gateways know"));
-        for (int shard : operator.shards()) {
-            var itsObstacles = new LinkedHashSet<String>();
-            int inForce = 0;
-            for (Site site : Site.values()) {
-                ReplicaLink.Levels levels =
-                        ReplicaLink.askLevels(venue, shard, site).orElseGet(() -> new ReplicaLink.Levels(0, 0, 0));
-                rows.add(List.of(
-                        Integer.toString(shard),
-                        site.toString(),
-                        cell(levels.inForce()),
-                        cell(levels.engine()),
-                        cell(levels.gateways())));
-                inForce = Math.max(inForce, levels.inForce());
-                noteObstacles(venue.engineOf(shard, site).name(), levels, itsObstacles);
-            }
-            if (inForce < FeatureLevel.CURRENT) {
-                behind.add(shard);
-                obstacles.addAll(itsObstacles);
-            }
-        }
-        UnheardNodes unheard = UnheardNodes.among(behind.isEmpty() ? List.of() : venue.clientNodes(), heard);
-        unheard.silent()
-                .forEach(node -> obstacles.add("no replica hears " + node
-                        + ", which may run an earlier release: mend it, stop it, or take it out of the venue file"));
-        unheard.stopped()
+        Supplier<UpgradeSurvey> look = () -> UpgradeSurvey.take(venue, operator.shards());
+        UpgradeSurvey survey = finish ? UpgradeSurvey.onceLinked(look) : look.get();
+        Set<Integer> behind = survey.behind();
+        Set<String> obstacles = survey.obstacles();
+        survey.unheard()
+                .stopped()
                 .forEach(node -> out.println(node + " isn't listening. After --finish, it needs this release."));
         String level = "feature level " + FeatureLevel.CURRENT;
         if (!behind.isEmpty() && behind.size() < venue.shardCount()) {
@@ -64,7 +33,7 @@ public final class UpgradeCommand extends RulesCommand {
         }
         String notReady = level + " must wait: " + String.join("; ", obstacles);
         if (!finish) {
-            print(out, rows);
+            print(out, survey.rows());
             out.println(
                     behind.isEmpty()
                             ? "This release's " + level + " is in force."
@@ -91,29 +60,5 @@ public final class UpgradeCommand extends RulesCommand {
     @Override
     String adviceInDoubt() {
         return "give --finish again until it succeeds, since it also restores prices and positions";
-    }
-
-    private static Set<String> heardNodes(Venue venue, VenueOperator operator) {
-        var heard = new HashSet<String>();
-        for (int shard : operator.shards()) {
-            for (Site site : Site.values()) {
-                heard.addAll(ReplicaLink.linkedNodes(venue, shard, site));
-            }
-        }
-        return heard;
-    }
-
-    private static void noteObstacles(String engine, ReplicaLink.Levels levels, Set<String> obstacles) {
-        if (levels.engine() < FeatureLevel.CURRENT) {
-            obstacles.add(
-                    engine + (levels.engine() == 0 ? " doesn't answer this release" : " runs an earlier release"));
-        }
-        if (levels.gateways() != 0 && levels.gateways() < FeatureLevel.CURRENT) {
-            obstacles.add("a gateway or feed node runs an earlier release");
-        }
-    }
-
-    private static String cell(int level) {
-        return level == 0 ? "-" : Integer.toString(level);
     }
 }

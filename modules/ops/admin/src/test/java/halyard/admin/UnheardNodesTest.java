@@ -27,12 +27,6 @@ class UnheardNodesTest {
                     gateway("frozen", neverAccepting.getLocalPort()),
                     gateway("stopped", notListening.getLocalPort()));
 
-            var answers = List.of(Set.of("heard"), Set.of("heard", "frozen")).iterator();
-            UnheardNodes.awaitLinks(gateways, answers::next);
-            assertThat(answers.hasNext())
-                    .as("it asks until the last one has a link")
-                    .isFalse();
-
             assertThat(UnheardNodes.among(gateways, Set.of("heard")))
                     .isEqualTo(new UnheardNodes(List.of("stopped"), List.of("frozen")));
         }
