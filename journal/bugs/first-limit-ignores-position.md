@@ -17,7 +17,7 @@ A shard counted a firm's trades only from its first limit.
 From level 7 every firm's trades are counted (`CountedFirms`).
 
 A venue need never set a limit or end a day, so counting without a bound would fill its memory and disks. Firms without limits therefore share about a million positions on each shard. One that passes its share is not counted until the day ends.
-Meanwhile its own first limit is refused, since it could not hold. Its own default of `"none"` is still taken, and begins the count anew.
+Meanwhile its own first limit is refused, since it could not hold. A limit of `"none"` is still taken, and [leaves the day unknown](limit-of-none-skips-recount.md).
 
 On the day of an upgrade, `upgrade --finish` journals the earlier trades from the history (`DayPositions`). From its first entry the books count every trade aside, and its last entry makes that count the positions.
 So a run that dies changes no limit's effect, and the next begins anew. Adding the missing trades in place would have shown limits half a day.

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * Whose trades {@link Exposures} counts, and from when. A firm without limits is counted too, so that its first limit knows its day. Such
  * firms share a fixed room, since a venue need never end a day. One that passes its share has lapsed until the day ends,
- * or it is recounted.
+ * or it is recounted. A limit of none has it counted again from then on, but does not end the lapse.
  */
 final class CountedFirms {
     static final int ROWS_WITHOUT_LIMITS = 1 << 20;
@@ -94,7 +94,8 @@ final class CountedFirms {
             everyFirmFrom = recountFrom;
             limitedFrom.replaceAll((firm, later) -> recountFrom);
         } else {
-            onFirstLimit(recountedFirm, recountFrom);
+            limitFrom(recountedFirm, recountFrom);
+            lapsed.clear(recountedFirm);
         }
     }
 
@@ -120,9 +121,12 @@ final class CountedFirms {
     }
 
     void onFirstLimit(int firm, long position) {
-        limitedFrom.put(firm, countsNow(firm) ? everyFirmFrom : position);
+        limitFrom(firm, countsNow(firm) ? everyFirmFrom : position);
+    }
+
+    private void limitFrom(int firm, long position) {
+        limitedFrom.put(firm, position);
         limited.set(firm);
-        lapsed.clear(firm);
         rowsWithoutLimits.freeAllOf(firm);
     }
 

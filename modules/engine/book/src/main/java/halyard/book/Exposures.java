@@ -75,7 +75,7 @@ final class Exposures {
         firms.countEveryFirmFrom(position);
     }
 
-    /** A limit can't hold if its firm's day is unknown. One that limits nothing may begin the count anew. */
+    /** A limit can't hold if its firm's day is unknown. One that limits nothing is taken, and leaves the day unknown. */
     boolean canEnforce(MarketControl.LimitRisk row) {
         MarketControl.RiskLimit limit = row.limit();
         return limit == null
@@ -84,13 +84,8 @@ final class Exposures {
     }
 
     void onLimit(int firm, long position) {
-        if (firms.hasLapsed(firm)) {
-            if (firms.recounts(firm)) {
-                dropRecount();
-            }
-            clearPositionsOf(firm);
-        }
         if (!firms.isLimited(firm)) {
+            dropLapsedPositionsOf(firm);
             firms.onFirstLimit(firm, position);
             areAllSummed = false;
         }
@@ -138,9 +133,7 @@ final class Exposures {
     boolean recount(MarketControl.Recount step) {
         if (step instanceof MarketControl.BeginRecount begin && firms.needsRecountOf(begin.firm())) {
             dropRecount();
-            if (begin.firm() != MarketControl.EVERY) {
-                clearPositionsOf(begin.firm()); // No limit reads them, and they hold shared room.
-            }
+            dropLapsedPositionsOf(begin.firm());
             firms.beginRecount(begin);
         } else if (!firms.isRecounting(step.id())) {
             return false;
@@ -227,8 +220,11 @@ final class Exposures {
         clearPositions(at -> true);
     }
 
-    private void clearPositionsOf(int firm) {
-        clearPositions(at -> Memory.getHalf(at, FIRM_HALF) == firm);
+    /** They are out of date, and hold shared room. */
+    private void dropLapsedPositionsOf(int firm) {
+        if (firms.hasLapsed(firm) && !firms.isLimited(firm)) {
+            clearPositions(at -> !isAside(at) && Memory.getHalf(at, FIRM_HALF) == firm);
+        }
     }
 
     private void clearPositions(LongPredicate takesRowAt) {

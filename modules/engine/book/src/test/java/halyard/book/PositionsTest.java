@@ -22,6 +22,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PositionsTest {
     private static final int FIRM = 3;
     private static final int ACCOUNT = 1;
+    private static final MarketControl NONE_FOR_ANOTHER_ACCOUNT = new MarketControl.LimitRisk(
+            MarketControl.Authority.FIRM,
+            FIRM,
+            ACCOUNT + 1,
+            0,
+            new MarketControl.RiskLimit(MarketControl.UNLIMITED, MarketControl.UNLIMITED));
 
     private TestMarket market = new TestMarket();
 
@@ -62,17 +68,16 @@ class PositionsTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aFirstLimitThatCannotKnowTheDayIsDeclinedUntilTheCountBeginsAnew(boolean endsDay) {
+    void aFirstLimitThatCannotKnowTheDayIsDeclinedUntilItEnds(boolean followsNone) {
         buy(ACCOUNT, 800_000, 1);
+        if (followsNone) {
+            assertThat(limit(MarketControl.UNLIMITED)).isTrue();
+        }
         reload();
         assertThat(limit(500)).isFalse();
 
-        if (endsDay) {
-            market.books.endDay(5);
-        } else {
-            limit(MarketControl.UNLIMITED);
-        }
-        buy(ACCOUNT, 1, 7);
+        market.books.endDay(5);
+        buy(ACCOUNT, followsNone ? 800_000 : 1, 7);
 
         assertThat(limit(500)).isTrue();
         assertThat(longUse()).isEqualTo(7);
@@ -88,15 +93,26 @@ class PositionsTest {
     }
 
     @Test
-    @KnownBug("limit-of-none-skips-recount")
     void aLimitOfNoneOnOneAccountKeepsNoOtherFromItsRecount() {
         buy(ACCOUNT, 800_000, 1);
-        var none = new MarketControl.RiskLimit(MarketControl.UNLIMITED, MarketControl.UNLIMITED);
-        apply(new MarketControl.LimitRisk(MarketControl.Authority.FIRM, FIRM, ACCOUNT + 1, 0, none));
+        apply(NONE_FOR_ANOTHER_ACCOUNT);
         apply(new BeginRecount(1, 0, FIRM), new AddToRecount(1, FIRM, ACCOUNT, 1, 1), new EndRecount(1));
         limit(500);
 
         assertThat(longUse()).isEqualTo(1);
+    }
+
+    @Test
+    void norDoesItEndARecountThatHasBegun() {
+        buy(ACCOUNT, 800_000, 1);
+        apply(new BeginRecount(1, 0, FIRM), new AddToRecount(1, FIRM, ACCOUNT, 1, 1));
+        buy(ACCOUNT, 1, 20);
+        apply(NONE_FOR_ANOTHER_ACCOUNT);
+        buy(ACCOUNT, 1, 300);
+        apply(new EndRecount(1));
+
+        assertThat(limit(500)).isTrue();
+        assertThat(longUse()).isEqualTo(321);
     }
 
     @Test
