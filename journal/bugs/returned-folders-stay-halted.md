@@ -6,7 +6,7 @@
 
 **Cause.** A folder was whole only if the present commit log had a record with its tag, and the other shard had written over the last. A [kept log](log-on-device-unseen.md) couldn't vouch for it, since the folder that stood in might have confirmed entries meanwhile.
 
-**Fix.** An empty file beside the log names the shard's last whole folder, and then the copy that was kept for it (`LogClaim`). That copy vouches for that folder alone. A stand-in takes the file over before its state says that it is whole, which ends the vouching. By then its peers have stored its [run number](former-folder-passes-for-current.md) too.
+**Fix.** An empty file beside the log names the shard's last whole folder, and then the copy that was kept for it (`LogClaim`). That copy vouches for that folder alone. A stand-in takes the file over [as it recovers](former-folder-takes-claim.md), which ends the vouching. By then its peers have stored its [run number](former-folder-passes-for-current.md) too.
 
 A log that 0.3.0 wrote last names no folder, so its copy vouches for none.
 

@@ -107,6 +107,9 @@ public final class Journal {
             witness.erase();
         }
         claim.onStart(!state.isIncomplete(), log::keep);
+        if (!claim.isTaken() && witness.life() == Witness.NO_LIFE) {
+            state.awaitRecovery(); // With a witness it may go on at any moment, so its first write takes the claim.
+        }
         witness.setState(state.promised(), state.incarnation());
         witness.setSynced(end, lastChecksum);
         state.promise(lastEpoch);

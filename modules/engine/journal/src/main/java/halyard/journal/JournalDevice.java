@@ -59,6 +59,7 @@ public final class JournalDevice {
             disk.syncFolder();
         }
         if (moves) {
+            deleteClaimsBesideLink(dataFolder);
             for (String name : keptLogsAndClaimsIn(new FileDisk(present))) {
                 copyLog(name, present, wanted);
             }
@@ -66,6 +67,7 @@ public final class JournalDevice {
         }
         if (device != null) {
             link(dataFolder, wanted);
+            deleteClaimsBesideLink(dataFolder);
         }
         if (isOwn && moves) {
             deleteFormerLog(present);
@@ -158,6 +160,15 @@ public final class JournalDevice {
             disk.rename(DRAFT, name);
         }
         disk.syncFolder();
+    }
+
+    /** They no longer follow the log, so they could vouch for a former folder once it is here again. */
+    private static void deleteClaimsBesideLink(Path dataFolder) {
+        if (Files.isSymbolicLink(dataFolder.resolve(CommitLog.NAME))) {
+            var disk = new FileDisk(dataFolder);
+            LogClaim.namesOn(disk).forEach(disk::delete);
+            disk.syncFolder();
+        }
     }
 
     /** Nothing else goes, since a setting may have put this node's new log in the same folder, or another node's. */

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.IntSupplier;
 
 /**
- * An empty file beside the {@link CommitLog} that names the last whole folder of a shard to use it. A start on any other folder
- * {@linkplain KeptLogs keeps} the log, and adds the copy's number to the name. That copy vouches for the named folder until one is
- * whole again, since an incomplete one confirms nothing.
+ * An empty file beside the {@link CommitLog} that names a whole folder of a shard that has used it. A start on any other folder
+ * {@linkplain KeptLogs keeps} the log, and adds the copy's number to the name. That copy vouches for the named folder until one has
+ * recovered, since none confirms anything before. A former folder can pass for whole, so until then several may have a claim.
  */
 final class LogClaim {
     private static final String PREFIX = CommitLog.NAME + ".shard-";
@@ -30,35 +30,43 @@ final class LogClaim {
         return logFolder.list().stream().filter(name -> name.startsWith(PREFIX)).toList();
     }
 
-    /** Blocks. Whether this folder left the log as that copy has it, and no whole one has run since. */
+    /** Blocks. Whether this folder left the log as that copy has it, and none has recovered since. */
     boolean isKeptIn(int copy) {
-        return names().equals(List.of(own + KEPT + copy));
+        return names().contains(own + KEPT + copy);
     }
 
     /** Blocks. Comes before a start's first write to the log, which may have the last acked batches of another folder. */
     void onStart(boolean isWhole, IntSupplier keepLog) {
         List<String> names = names();
-        isTaken = isWhole && names.equals(List.of(own));
         // A log of 0.3.0 names nobody.
         List<String> claims = names.isEmpty() && !isWhole ? List.of(ofShard + "unknown") : names;
-        claims.stream()
-                .filter(name -> !name.contains(KEPT) && !(isWhole && name.equals(own)))
-                .findFirst()
-                .ifPresent(former -> replaceAllWith(former + KEPT + keepLog.getAsInt()));
+        for (String former : claims) {
+            if (!former.contains(KEPT) && !(isWhole && former.equals(own))) {
+                replace(List.of(former), former + KEPT + keepLog.getAsInt());
+            }
+        }
+        if (isWhole && !names.contains(own)) {
+            replace(List.of(), own);
+        }
+        isTaken = names().equals(List.of(own));
     }
 
-    /** Blocks, but only once. Comes before a run writes a state that calls its folder whole. */
+    boolean isTaken() {
+        return isTaken;
+    }
+
+    /** Blocks, but only once. Ends every other claim, which must come before a run confirms anything. */
     void take() {
         if (!isTaken) {
-            replaceAllWith(own);
+            replace(names(), own);
             isTaken = true;
         }
     }
 
-    private void replaceAllWith(String name) {
+    private void replace(List<String> others, String name) {
         logFolder.open(name).close();
         logFolder.syncFolder();
-        names().stream().filter(other -> !other.equals(name)).forEach(logFolder::delete);
+        others.stream().filter(other -> !other.equals(name)).forEach(logFolder::delete);
         logFolder.syncFolder();
     }
 

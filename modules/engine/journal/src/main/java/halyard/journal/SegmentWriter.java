@@ -27,7 +27,7 @@ final class SegmentWriter {
     private long stagedOffset;
     private long stagedPosition;
     private boolean stagedState;
-    private boolean stagedWhole;
+    private boolean takesClaim;
     private int stagedPromised;
     private int stagedIncarnation;
     private boolean busy;
@@ -91,7 +91,7 @@ final class SegmentWriter {
 
     void start(long end) {
         stagedState = state.stage();
-        stagedWhole = stagedState && !state.isIncomplete();
+        takesClaim = stagedState && state.letsReplicaConfirm();
         stagedPromised = state.promised();
         stagedIncarnation = state.incarnation();
         long from = written & -Disk.BLOCK_SIZE;
@@ -114,7 +114,7 @@ final class SegmentWriter {
 
     private void write() {
         try {
-            if (stagedWhole) {
+            if (takesClaim) {
                 claim.take();
             }
             if (stagedState) {

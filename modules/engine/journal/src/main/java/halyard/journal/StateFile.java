@@ -61,6 +61,7 @@ public final class StateFile {
     private FileIdentity stamp = FileIdentity.UNKNOWN;
     private long disputedPosition;
     private long runs;
+    private boolean awaitsRecovery;
     private boolean dirty = true;
     private boolean writing;
     /** Whether a change waits that the journal's writes may pass. */
@@ -125,8 +126,23 @@ public final class StateFile {
         return has(INCOMPLETE | COPIED);
     }
 
+    /** Every recovery with the peers ends by setting it to false, and counts only once that is durable. */
     public void setIncomplete(boolean incomplete) {
         set(incomplete ? INCOMPLETE : INCOMPLETE | COPIED | REPLACES_LOST, incomplete);
+        if (awaitsRecovery && !incomplete) {
+            awaitsRecovery = false;
+            dirty = true;
+        }
+    }
+
+    /** Has the end of this run's recovery wait for a write, even if the folder is whole. It is not stored. */
+    void awaitRecovery() {
+        awaitsRecovery = true;
+    }
+
+    /** Whether the replica may confirm entries once the state is written as it is now. */
+    boolean letsReplicaConfirm() {
+        return !isIncomplete() && !awaitsRecovery;
     }
 
     /** Whether it began empty on a node that was in use, and has not been filled since. Its shard is then not new. */

@@ -60,6 +60,30 @@ class JournalDeviceTest {
     }
 
     @Test
+    void aMoveLeavesNoClaimInTheDataFolder() {
+        setting = null;
+        TestJournal own = startWithABatch(data);
+        assertThat(LogClaim.namesOn(new FileDisk(data))).hasSize(1);
+
+        setting = mount;
+        assertRestartsWhole(own);
+
+        assertThat(LogClaim.namesOn(new FileDisk(data))).isEmpty();
+    }
+
+    @Test
+    void norDoesOneThatWasLeftThereJoinTheLogWhenItIsBack() throws IOException {
+        TestJournal own = startWithABatch(data);
+        List<String> claims = LogClaim.namesOn(new FileDisk(folderOfLog(data)));
+        Files.createFile(data.resolve(CommitLog.NAME + ".shard-1-abc-kept-1"));
+
+        setting = null;
+        assertRestartsWhole(own);
+
+        assertThat(LogClaim.namesOn(new FileDisk(data))).isEqualTo(claims);
+    }
+
+    @Test
     void noSettingDeletesALog() throws IOException {
         TestJournal own = startWithABatch(data);
         setting = folderOfLog(data);

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -247,7 +246,6 @@ final class LossTest {
     }
 
     @Test
-    @KnownBug("former-folder-takes-claim")
     void alsoIfThatOneRanOnUntilTheLogWasReused() {
         own.loop.kill();
         TestJournal former = startOn(disk.folder("under the mount"));
@@ -257,6 +255,44 @@ final class LossTest {
         Anchor end = stopWithTheLastBatchOnlyInTheLog();
         writeAndStop(startOn(disk.folder("under the mount")), 200);
 
+        assertWholeUpTo(end);
+    }
+
+    @Test
+    void butNotOnceAFolderThatPassedForWholeHasRecovered() {
+        stopWithTheLastBatchOnlyInTheLog();
+        TestJournal moved = startOn(movedCopy());
+        moved.settle();
+        moved.journal.state().setIncomplete(false);
+        assertThat(moved.journal.state().isDurable())
+                .as("may confirm before it has ended the other's claim")
+                .isFalse();
+        writeAndStop(moved, 200);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void norOnceItHasStartedWithAWitness() {
+        stopWithTheLastBatchOnlyInTheLog();
+        TestJournal moved = startOn(movedCopy());
+        moved.journal.witness().vouchFor(77);
+        moved.restart();
+        writeAndStop(moved, 200);
+
+        assertThat(isIncompleteAtAStart()).isTrue();
+    }
+
+    @Test
+    void untilThenAKeptLogVouchesForEitherFolder() {
+        Anchor end = stopWithTheLastBatchOnlyInTheLog();
+        TestJournal moved = startOn(movedCopy());
+        writeAndStop(moved, 50);
+        writeAndStop(startOn(disk.folder("empty")), 200);
+        moved.restart();
+
+        assertThat(moved.journal.state().isIncomplete()).isFalse();
+        moved.loop.kill();
         assertWholeUpTo(end);
     }
 
@@ -298,6 +334,13 @@ final class LossTest {
         assertThat(own.journal.filed()).isLessThan(end.offset());
         own.loop.kill();
         return end;
+    }
+
+    private FakeDisk movedCopy() {
+        FakeDisk copy = disk.copy();
+        copy.restoreFiles(disk);
+        copy.open(Stamp.MOVED).close();
+        return copy;
     }
 
     private TestJournal startOn(Disk folder) {
