@@ -47,7 +47,7 @@ final class Settling {
             return NodeMetrics.parse(NodeMetrics.fetch(cluster, gateway)).sum("halyard_gateway_shards_out_of_reach")
                     > 0;
         } catch (UncheckedIOException unreadable) {
-            return false; // The operator's key need not be in the folder.
+            return true;
         }
     }
 }
