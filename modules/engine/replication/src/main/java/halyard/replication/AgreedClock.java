@@ -24,6 +24,9 @@ public final class AgreedClock {
     private volatile long offsetMicros;
 
     private boolean wasAgreed;
+    /** Its own clock alone is no reason to leave a time that was chosen from two. */
+    private boolean wasCompared;
+
     private long peersBehindSinceNs = Long.MAX_VALUE;
 
     AgreedClock(Loop loop, Peer[] peers) {
@@ -48,6 +51,7 @@ public final class AgreedClock {
         Peer second = peers[1];
         long behindSinceNs = Math.min(peersBehindSinceNs, nowNs);
         peersBehindSinceNs = Long.MAX_VALUE;
+        boolean hearsAPeer = first.tellsTime() || second.tellsTime();
         boolean isOwnShared = agrees(first, own) || agrees(second, own);
         if (isOwnShared || (first.tellsTime() && agrees(second, first.clockOffsetMicros()))) {
             long shared = isOwnShared ? own : Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
@@ -59,7 +63,8 @@ public final class AgreedClock {
                 wasAgreed = true;
                 offsetMicros = shared;
             }
-        } else if (!wasAgreed) {
+        } else if (!wasAgreed && (hearsAPeer || !wasCompared)) {
+            wasCompared = hearsAPeer;
             long reached = stamps.reachedBy(nowNs).micros() - nowNs / 1000;
             offsetMicros = likelier(first, likelier(second, own, reached), reached);
         }

@@ -78,6 +78,17 @@ class AgreedClockTest {
         assertThat(behindMs()).isBetween(-10L, 10L);
     }
 
+    @Test
+    void afterAStartAFastClockDoesNotWinWhenTheOnlyPeersLinkCloses() {
+        north.jumpWallClock(TimeUnit.HOURS.toMicros(1));
+        hearSouthBehindBy(0);
+
+        south.forget();
+        clock.compare(north.nanoTime(), stamps);
+
+        assertThat(behindMs()).isBetween(-10L, 10L);
+    }
+
     private void hearSouthBehindBy(long ms) {
         var status = new UnsafeBuffer(new byte[MessageHeaderEncoder.ENCODED_LENGTH + StatusEncoder.BLOCK_LENGTH]);
         new StatusEncoder()
