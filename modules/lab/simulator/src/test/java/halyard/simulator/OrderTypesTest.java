@@ -184,6 +184,21 @@ final class OrderTypesTest extends MarketScenario {
         assertThat(owner.send(buy(1, "id", 1, 100))).containsExactly("RESTED 0");
     }
 
+    @Test
+    void aGatewaysWrongClockDoesNotMoveThatLimit() {
+        ReportLog owner = session(1);
+        long limitMicros = nowMicros() + OrderTerms.MAX_LIFE_MICROS;
+        Action longest = with(buy(1, "longest", 1, 100), terms -> terms.expiresMicros = limitMicros);
+        assertThat(owner.send(longest)).containsExactly("RESTED 0");
+
+        venue.gateways.forEach(gateway -> gateway.loop().jumpWallClock(-60 * MINUTE_MICROS));
+        assertThat(owner.send(longest)).containsExactly("again RESTED 0");
+
+        venue.gateways.forEach(gateway -> gateway.loop().jumpWallClock(120 * MINUTE_MICROS));
+        assertThat(owner.send(with(buy(1, "far", 1, 100), terms -> terms.expiresMicros = limitMicros + MINUTE_MICROS)))
+                .containsExactly("the expiry must be at most 360 days ahead");
+    }
+
     private void assertEveryReaderHas(ReportLog live, List<String> reports, List<String> releasedAcks) {
         assertThat(live.reports).isEqualTo(reports);
         var replay = new ReportLog(venue, Site.WEST, 1, venue.firstCursors());

@@ -281,6 +281,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         return rules.isKnown() && replicas.isCurrent();
     }
 
+    /** The time of day by which to judge expiries, so that one gateway's wrong clock changes no answer. */
+    public long marketMicros() {
+        return replicas.correctedMicros(
+                context.loop().wallMicros(), context.loop().nanoTime());
+    }
+
     @Override
     public void log(String line) {
         context.loop().log("shard " + index + ": " + line);

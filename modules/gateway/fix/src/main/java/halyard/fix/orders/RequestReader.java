@@ -81,7 +81,10 @@ public final class RequestReader {
             } else {
                 readClOrdId(message, action.clientId);
                 OrderFields.readOrder(
-                        message, action, instrument, context.server().loop.wallMicros());
+                        message,
+                        action,
+                        instrument,
+                        context.core().shardOf(instrument.id()).marketMicros());
             }
         } catch (Invalid e) {
             request.flaw = new Request.Flaw(e, Echo.of(message));

@@ -493,7 +493,7 @@ public final class Session {
     private @Nullable String problemOf(Action action) {
         String problem = action.problem();
         return problem == null && action.hasTerms()
-                ? action.terms().problem(action, core.context.loop().wallMicros())
+                ? action.terms().problem(action, core.shardOf(action.instrument).marketMicros())
                 : problem;
     }
 

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides which of a shard's replicas is the primary, and which to take events from. */
 public final class Replicas {
+    private static final long LONGEST_STATUS_TRIP_MICROS = 2_000_000;
+
     private final AwakeClock clock;
     private final EventFilter eventFilter;
     private final ReplicaListener listener;
@@ -204,6 +206,14 @@ public final class Replicas {
                                 .filter(link -> link.timeMicrosAt(0) != Long.MAX_VALUE)
                                 .count()
                         >= 2;
+    }
+
+    /** This machine's time of day, corrected where the shard's shows it to be wrong. */
+    public long correctedMicros(long ownMicros, long loopNs) {
+        long leastMicros = primaryMicrosAt(loopNs);
+        return knowsTime() && leastMicros != Long.MAX_VALUE
+                ? Math.min(Math.max(ownMicros, leastMicros), leastMicros + LONGEST_STATUS_TRIP_MICROS)
+                : ownMicros;
     }
 
     /** Why there is no primary to send to. */
