@@ -393,7 +393,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A slice that bad memory made wrong was copied to a peer](wrong-index-slice-spreads.md)
 - [A shard began again though its commit logs survived](log-on-device-unseen.md)
 - [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
-- [A takeover made `journal backup` call a sound folder damaged](takeover-makes-backup-cry-damage.md)
+- [A takeover made the journal's tools call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
 - [`halyard up` returned while its gateways were losing their links](up-returns-before-gateways-settle.md)

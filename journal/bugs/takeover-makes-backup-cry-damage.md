@@ -1,13 +1,16 @@
-# A takeover made `journal backup` call a sound folder damaged
+# A takeover made the journal's tools call a sound folder damaged
 
-**Found by** the model tester of the operator's tools.
+**Found by** the model tester of the operator's tools, and after the first fix by the next one.
 
-**How it showed.** The site that was being backed up led a shard, was cut off with an unconfirmed order, and rejoined. The command exited with 3: `the journal and the history disagree`. Nothing was lost.
+**How it showed.** The site that was being read led a shard, was cut off with an unconfirmed order, and rejoined. `journal backup` exited with 3: `the journal and the history disagree`.
+With the command paused during the rejoin, `backup`, `verify` and `trades` all said that the journal ended before what was synced. Nothing was lost.
 
-**Cause.** The journal is copied first, with its unconfirmed end. The new epoch replaced that end before the history was copied.
+**Cause.** The tools read the commit log, the journal and the history in turn. The new epoch replaced the unconfirmed end between two of them.
 
-**Fix.** If the copy fails its check and the original has reached a later epoch, the shard is copied again.
+**An attempt that fell short.** `backup` copied a shard again if its copy failed the last check and the original had reached a later epoch. That missed the earlier readings, and the other commands.
 
-**Cost.** That second copy.
+**Fix.** All of them read through `Replay.retrying`, which now believes damage only when a second reading finds it too.
 
-**Test.** `BackupTest.anUnconfirmedEndThatATakeoverReplacesMeanwhileIsNoDamage`.
+**Cost.** Real damage takes longer to report: the journal is read again, and a backup copies that shard twice.
+
+**Test.** `BackupTest.anUnconfirmedEndThatATakeoverReplacesMeanwhileIsNoDamage`, and `VerifierTest.anEndThatIsMissingForOneReadingIsNoDamage`.

@@ -90,7 +90,7 @@ public final class Backup {
             for (Replica replica : replicas) {
                 saved.add(Replay.retrying(() -> {
                     try (var from = new ReadOnlyDisk(replica.folder())) {
-                        return new Backup(replica, from, draft, after).save(id, asIs);
+                        return new Backup(replica, from, draft, after).saveOrUndo(id, asIs);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }
@@ -103,6 +103,15 @@ public final class Backup {
             draft.finish();
         }
         return saved.stream().map(Saved::report).toList();
+    }
+
+    private Saved saveOrUndo(UUID id, boolean asIs) throws IOException {
+        try {
+            return save(id, asIs);
+        } catch (Replay.OvertakenException | DamageException e) {
+            FolderTree.delete(copy.folder());
+            throw e;
+        }
     }
 
     private Saved save(UUID id, boolean asIs) throws IOException {
@@ -128,10 +137,6 @@ public final class Backup {
         Set<String> indexPaths = copyHistory(end.historyOffset(), indexSource == null);
         Verifier.Report report = Verifier.verifyAfter(
                 copy, known, inherited.stream().collect(Collectors.toMap(Manifest.Entry::path, Manifest.Entry::bytes)));
-        if (!report.findings().isEmpty() && hasLeftEpoch(end.anchor().epoch())) {
-            FolderTree.delete(copy.folder());
-            throw new Replay.OvertakenException(original);
-        }
         if (!report.findings().isEmpty()) {
             throw original.damage(report.findings().get(0));
         }
@@ -151,13 +156,6 @@ public final class Backup {
         }
         long indexSavedAt = indexSource == null ? end.historyOffset() : indexSource.indexSavedAt();
         return new Saved(report, new Manifest.Shard(original.owner(), report.verified(), files, indexSavedAt, index));
-    }
-
-    /** A takeover may have replaced the journal's unconfirmed end, between its copy and the history's. */
-    private boolean hasLeftEpoch(int epoch) {
-        try (var replay = new Replay(original)) {
-            return Math.max(replay.state.anchor().epoch(), replay.lastEpoch()) > epoch;
-        }
     }
 
     /** A replica matches what is final elsewhere before its own disk has it, so its history may be ahead. */

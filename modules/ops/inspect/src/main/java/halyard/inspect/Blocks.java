@@ -171,7 +171,7 @@ final class Blocks implements AutoCloseable {
                 history.refresh(); // A running replica's checkpoint may have passed the end that was seen before.
             }
             return findInHistory() ? isInJournalAsRead() : findWith(replay);
-        } catch (Replay.OvertakenException e) {
+        } catch (Replay.OvertakenException | DamageException e) {
             closeReplay();
             throw e;
         }

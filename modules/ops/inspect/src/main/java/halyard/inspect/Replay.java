@@ -51,8 +51,19 @@ final class Replay implements AutoCloseable {
         }
     }
 
-    /** Does something with a replay, again if the replica overtakes it. */
+    /**
+     * Does something with a replay, again if the replica overtakes it. Damage counts only when it is found twice, since a
+     * takeover that replaces the journal's unconfirmed end during a reading looks the same.
+     */
     static <T> T retrying(Supplier<T> attempt) {
+        try {
+            return untilNotOvertaken(attempt);
+        } catch (DamageException unconfirmed) {
+            return untilNotOvertaken(attempt);
+        }
+    }
+
+    private static <T> T untilNotOvertaken(Supplier<T> attempt) {
         for (int tries = 1; ; tries++) {
             try {
                 return attempt.get();

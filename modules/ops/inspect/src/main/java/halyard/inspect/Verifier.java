@@ -123,7 +123,7 @@ public final class Verifier {
                     int stored = start + block < history.end() ? history.find(start + block) : -1;
                     if (stored >= 0
                             && EventBlock.checksum(history.buffer(), stored) != EventBlock.checksum(made, block)) {
-                        return Optional.of("the journal and the history disagree from position "
+                        throw replica.damage("the journal and the history disagree from position "
                                 + EventBlock.position(made, block));
                     }
                 }

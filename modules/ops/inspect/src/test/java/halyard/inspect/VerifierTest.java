@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.history.StoredHistory;
 import halyard.orders.Site;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -95,6 +96,29 @@ class VerifierTest {
         }
 
         assertThat(findings()).singleElement().asString().contains("journal/segment-", "was synced up to");
+    }
+
+    @Test
+    void anEndThatIsMissingForOneReadingIsNoDamage() {
+        Replica replica = Replica.at(folder);
+        Path segment;
+        long end;
+        try (var replay = new Replay(replica)) {
+            end = replay.end();
+            segment = folder.resolve("journal").resolve(replay.journal.fileNameOf(end - 1));
+        }
+        File away = root.resolve("away").toFile();
+        assertThat(segment.toFile().renameTo(away)).isTrue();
+
+        long endAsRead = Replay.retrying(() -> {
+            try (var replay = new Replay(replica)) {
+                return replay.end();
+            } finally {
+                away.renameTo(segment.toFile());
+            }
+        });
+
+        assertThat(endAsRead).isEqualTo(end);
     }
 
     @Test
