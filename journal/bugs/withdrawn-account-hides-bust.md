@@ -1,13 +1,25 @@
-# Open: on a withdrawn account, drop copies and pages of fills part a fill from its bust
+# Open: on a withdrawn account, drop copies and pages of fills can part a fill from its bust
 
 **Found by** the model tester of clients, on real processes. It is a remainder of [an earlier fix](removed-accounts-still-reachable.md).
 
 **How it showed.** A firm booked a fill from its FIX drop copy or from `GET /v1/fills`. The account was withdrawn, and the trade busted. The order's session heard the bust, but neither of those did.
 And a drop copy that had skipped a fill during the withdrawal got its bust once the account was back.
 
-**Cause.** `OrderEntry.isToldOf` and `FillPage` ask whether the firm owns the account now, and not whether the fill was reported.
+**Cause.** Both asked whether the firm owned the account at the time of reading, which differs between a fill and its bust.
 
-**No fix has been tried.** Changing only busts would not do: a reader that starts after the withdrawal would get a bust without its fill.
-Both could go by the stored report number, as a session does. But a firm could then read a lost account's earlier fills again, and would never get those from between. Tests forbid both today.
+**Fix of the first.** On an account that the firm has lost, both get the bust of a fill that they may have had (`GatewayCore.isCopiedTo`). That is one which the order's session was told of,
+and which lies before the page's cursor or the copy's logon. An account that is another firm's stays hidden.
 
-**Test.** `LostAccountsBustTest` is expected to fail. It covers the pages, and the drop copy has none.
+**Cost.** A reader that came to a fill only after the withdrawal, and so skipped it, can now get its bust. Before, it got neither. It can ignore the bust of a trade that it lacks, and could not make up for a missing one.
+
+**Still open.** Neither a cursor nor a mark says which fills its reader skipped.
+
+- A reader can get the bust of a fill that it skipped, as above or once the account is back.
+- A fill from during a withdrawal can be read once the account is back. If that is withdrawn again, the fill's bust is left out.
+
+| option | why not |
+| --- | --- |
+| Give both just what the sessions were told, whenever they read. | Built, and it paired every fill with its bust. But a firm then reads a lost account's earlier fills again, which 0.3.0 promises that it can't, and never gets those from between. Undone. |
+| Keep in the cursor or mark what a reader has skipped. | It grows with each change of accounts. And a gateway can't know whether a FIX client got a fill that it never confirmed. Not built. |
+
+**Test.** `WithdrawnAccountTest`, of which four cases are expected to fail.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.events.EventKind;
 import halyard.orders.Action;
 import halyard.orders.Control;
+import halyard.orders.Directory;
+import halyard.orders.DirectoryChange;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.Site;
@@ -23,6 +25,18 @@ abstract class MarketScenario extends PlainScenario {
                 List.of(controls),
                 objection -> assertThat(objection).isEmpty());
         run(100);
+    }
+
+    final void changeDirectory(DirectoryChange.Edit edit) {
+        var directory = new Directory();
+        HistoryReader.read(venue, 0, event -> {
+            if (event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange change) {
+                directory.append(change.edit());
+            }
+        });
+        directory.append(edit);
+        command(directory.changesAfter(directory.number() - 1).get(0));
+        run(1000);
     }
 
     final List<Control> trades() {

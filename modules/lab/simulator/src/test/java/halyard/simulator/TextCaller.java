@@ -13,6 +13,7 @@ final class TextCaller implements LinkHandler {
 
     private final Link link;
     int nextFixNumber = 1;
+    String fixTarget = "HALYARD";
 
     TextCaller(SimulatedVenue venue, Site site) {
         this(venue, site, Service.HTTP);
@@ -59,8 +60,8 @@ final class TextCaller implements LinkHandler {
 
     /** Fields are parted by bars, here and in what it hears. */
     void sendFix(int session, String type, String fields) {
-        String body = "35=%s|49=%d|56=HALYARD|34=%d|52=20270101-00:00:00|%s|"
-                .formatted(type, session, nextFixNumber++, fields);
+        String body = "35=%s|49=%d|56=%s|34=%d|52=20270101-00:00:00|%s|"
+                .formatted(type, session, fixTarget, nextFixNumber++, fields);
         String message = ("8=FIX.4.4|9=" + body.length() + "|" + body).replace('|', '\1');
         write(message + "10=%03d\1".formatted(message.chars().sum() % 256));
     }

@@ -3,13 +3,11 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
-import halyard.events.EventKind;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Control;
-import halyard.orders.Directory;
 import halyard.orders.DirectoryChange;
 import halyard.orders.MarketControl;
 import halyard.orders.Site;
@@ -240,15 +238,7 @@ final class TextMarketTest extends MarketScenario {
         maker.send(sell(2, "a", 7, 90), sell(2, "b", 493, 90), buy(2, "c", 5, 100));
         maker.core.close();
         logOut(fix(1, EXACT), 1);
-        var directory = new Directory();
-        HistoryReader.read(venue, 0, event -> {
-            if (event.kind == EventKind.CONTROL && event.control instanceof DirectoryChange change) {
-                directory.append(change.edit());
-            }
-        });
-        directory.append(new DirectoryChange.Withdraw(1, new AccountRanges.Range(1, 1)));
-        command(directory.changesAfter(directory.number() - 1).get(0));
-        run(1000);
+        changeDirectory(new DirectoryChange.Withdraw(1, new AccountRanges.Range(1, 1)));
         TextCaller later = fix(1, EXACT);
         command(trades().get(0), trades().get(2));
 

@@ -252,7 +252,7 @@ public final class OrderEntry extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (!prepare(event, repeat) || !isToldOf(event.action.account)) {
+        if (!prepare(event, repeat) || !isToldOf(event.action.account, event, event.reportNumber)) {
             return;
         }
         if (heldReports.takes(event, null, writer.delivery)) {
@@ -285,7 +285,7 @@ public final class OrderEntry extends QuietClient {
     }
 
     private boolean goesNow(EventReader event, @Nullable OwnFill own, int account, boolean repeat) {
-        if (!prepare(event, repeat) || !isToldOf(account)) {
+        if (!prepare(event, repeat) || !isToldOf(account, event, own == null ? event.reportNumber : own.reportNumber)) {
             return false;
         }
         if (heldReports.takes(event, own, writer.delivery)) {
@@ -377,9 +377,12 @@ public final class OrderEntry extends QuietClient {
                         });
     }
 
-    /** A drop copy leaves out accounts that the firm has lost. A session always hears of the orders that it sent. */
-    private boolean isToldOf(int account) {
-        return !context.logon().dropCopy() || context.login().firm().owns(account);
+    private boolean isToldOf(int account, EventReader event, long reportNumber) {
+        if (!context.logon().dropCopy()) {
+            return true;
+        }
+        long mayHaveRead = marks.of(event.action.instrument).maybeSentUpTo();
+        return context.core().isCopiedTo(context.login().firm(), account, event, reportNumber, mayHaveRead);
     }
 
     private void addInvalid(Request request) {

@@ -229,6 +229,10 @@ public final class ShardCursor {
         return position <= maybeSentUpTo;
     }
 
+    public long maybeSentUpTo() {
+        return maybeSentUpTo;
+    }
+
     /** No connection of the session has been told of anything later. */
     public long toldUpTo() {
         return Math.max(maybeSentUpTo, lastReport);
