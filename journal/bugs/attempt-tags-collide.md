@@ -14,5 +14,6 @@ The journal and the ack are the same in both, and the right flags differ.
 | A longer tag. | It makes a collision rarer, and doesn't end it. It changes both protocols, and lengthens every stored action. Not built. |
 | Tags that the venue gives out. | They must be unique for as long as IDs are remembered, so they would be longer too, and a logon would have to wait for a primary. Not built. |
 | Call an ack a repeat if the reports had passed its position before the call. | It leaves the collisions in a race. Positions are also given out again after a cut, so it risks a commoner wrong flag. Not built. |
+| A call that was never in doubt believes the gateway's flag, whatever the tag. | It would leave only calls in doubt, and races. Tried in the Java library, where `SubmissionTest` and `OriginalAckTest` pass with it, but no run of the simulator was finished. Not kept: the gateway says `repeat` of any position that its stream has passed, even for its own attempt's tag, and nobody has shown that no resend across a takeover meets that. It is the next thing to try. |
 
 **Test.** `SubmissionTest.soItIsIfThatAttemptHadDrawnTheSameTag` forces the collision, and is expected to fail.
