@@ -394,6 +394,8 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A shard began again though its commit logs survived](log-on-device-unseen.md)
 - [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
 - [A takeover made the journal's tools call a sound folder damaged](takeover-makes-backup-cry-damage.md)
+- [An export took an end that a takeover had replaced for final](export-reads-deposed-tail.md)
+- [The manual offered a backup from before a `resume` for a new disk](backup-from-before-resume-raises-alarm.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
 - [`halyard up` returned while its gateways were losing their links](up-returns-before-gateways-settle.md)

@@ -192,9 +192,7 @@ final class Blocks implements AutoCloseable {
         if (reached >= tail.lastActionPosition() && history.endsWithinBlock(nextOffset)) {
             return false;
         }
-        while (nextOffset >= tail.state.historyOffset() && tail.isNextFinal(history.end())) {
-            tail.next();
-        }
+        while (nextOffset >= tail.state.historyOffset() && tail.nextFinal(history)) {}
         if (findInLastBatch(tail)) {
             return true;
         }

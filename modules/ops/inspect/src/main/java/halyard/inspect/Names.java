@@ -1,6 +1,5 @@
 package halyard.inspect;
 
-import halyard.history.StoredHistory;
 import halyard.orders.Definitions;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
@@ -92,13 +91,12 @@ public final class Names {
     }
 
     private static Definitions definitionsIn(Replica replica) {
-        long historyEnd = replica.ask(StoredHistory::end);
-        try (var replay = new Replay(replica)) {
-            while (replay.isNextFinal(historyEnd)) {
-                replay.next();
+        return replica.ask(history -> {
+            try (var replay = new Replay(replica)) {
+                while (replay.nextFinal(history)) {}
+                return replay.state.definitions();
             }
-            return replay.state.definitions();
-        }
+        });
     }
 
     /** A shard takes controls for an instrument that was never listed. It is shown by ID, in ticks and lots. */

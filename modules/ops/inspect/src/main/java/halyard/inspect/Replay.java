@@ -1,6 +1,8 @@
 package halyard.inspect;
 
 import halyard.engine.StoredState;
+import halyard.events.EventBlock;
+import halyard.history.StoredHistory;
 import halyard.journal.Batch;
 import halyard.journal.StoredJournal;
 import halyard.orders.MalformedDataException;
@@ -80,10 +82,24 @@ final class Replay implements AutoCloseable {
         return end;
     }
 
-    /** Whether the next batch is final. A batch says so only of earlier ones, but only final ones reach the history. */
-    boolean isNextFinal(long historyEnd) {
-        long offset = state.anchor().offset();
-        return offset < end && (offset < knownFinal || state.historyOffset() < historyEnd);
+    /**
+     * Like {@link #next}, if that batch is final. A batch says so only of earlier ones, but only final ones reach the
+     * history. Throws {@link DamageException} if the history has other events in its place.
+     */
+    boolean nextFinal(StoredHistory history) {
+        long start = state.historyOffset();
+        boolean isFinal = state.anchor().offset() < knownFinal || start < history.end();
+        if (!isFinal || !next()) {
+            return false;
+        }
+        for (int block = 0; block < length; block += EventBlock.length(blocks, block)) {
+            int stored = start + block < history.end() ? history.find(start + block) : -1;
+            if (stored >= 0 && EventBlock.checksum(history.buffer(), stored) != EventBlock.checksum(blocks, block)) {
+                throw replica.damage(
+                        "the journal and the history disagree from position " + EventBlock.position(blocks, block));
+            }
+        }
+        return true;
     }
 
     /** The position of the journal's last entry that is not a start record, or else the checkpoint's. */

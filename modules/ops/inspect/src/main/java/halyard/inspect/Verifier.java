@@ -10,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.agrona.DirectBuffer;
 
 /** Reads all that a replica needs of its folder, and checks that the parts agree with each other. */
 public final class Verifier {
@@ -116,18 +115,7 @@ public final class Verifier {
                 return Optional.of("its replica raised a divergence alarm");
             }
             history.refresh();
-            while (replay.isNextFinal(history.end()) && replay.next()) {
-                DirectBuffer made = replay.blocks();
-                long start = state.historyOffset() - replay.length();
-                for (int block = 0; block < replay.length(); block += EventBlock.length(made, block)) {
-                    int stored = start + block < history.end() ? history.find(start + block) : -1;
-                    if (stored >= 0
-                            && EventBlock.checksum(history.buffer(), stored) != EventBlock.checksum(made, block)) {
-                        throw replica.damage("the journal and the history disagree from position "
-                                + EventBlock.position(made, block));
-                    }
-                }
-            }
+            while (replay.nextFinal(history)) {}
             return Optional.empty();
         }
     }

@@ -69,6 +69,24 @@ class BackupTest {
     }
 
     @Test
+    void norIsItTakenForFinalOnceTheNewEpochsHistoryGoesPastIt() {
+        List<Action> flow = Flow.random(6, 11);
+        var shard = new TradingShard(root).trade(flow.subList(0, 10));
+        shard.strandInNorth(flow.get(10));
+        Replica north = shard.replica(Site.NORTH);
+        try (var stranded = new Replay(north)) {
+            shard.world.network().heal();
+            shard.rest();
+
+            assertThatThrownBy(() -> north.ask(history -> {
+                        while (stranded.nextFinal(history)) {}
+                        return stranded.state.position();
+                    }))
+                    .isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
     void aRestoredBackupCatchesUpFromItsPeers() throws IOException {
         List<Action> flow = Flow.random(7, 900);
         var shard = new TradingShard(root).trade(flow.subList(0, 300));
