@@ -6,10 +6,10 @@
 
 **Cause.** An empty shard starts at the level that all three replicas know, and the site that is left out can't say.
 
-**Fix.** It starts no lower than the other shards of its primary's engine, since no node can go back from a level that any shard has.
+**Fix.** It starts no lower than any other shard, since no node can go back from a level that a shard has. The command asks the two sites' replicas, and passes the highest level on with its override. A first fix looked only at the primary's own engine, which may have no other shard.
 
-**Still open.** If that engine has no other shard's folder, the shard runs at level 6 until `upgrade --finish`. Going by the two replicas alone would finish an upgrade unasked, and shut out nodes of 0.3.0. Having `resume` pass on another engine's level has not been tried.
+**Still open.** If no shard that answers has a folder, it runs at level 6 until `upgrade --finish`. Nothing then tells a venue that had level 7 from one that was halfway through its upgrade. Going by the two replicas alone would finish that upgrade unasked, and shut out nodes of 0.3.0. A record beside the venue file, like that of the eras, has not been tried.
 
-**Cost.** None.
+**Cost.** Four bytes of the override, and up to two questions for each shard before it.
 
-**Test.** `ResumedLevelTest`, whose `orThatOfAnotherEnginesShard` is expected to fail.
+**Test.** `ResumedLevelTest`, whose `orItsOwnIfNoShardHasAFolder` is expected to fail. It plays the command's part itself, so the command's questions were checked by hand on real processes.

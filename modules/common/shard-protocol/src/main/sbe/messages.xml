@@ -106,6 +106,7 @@
     <field name="missingSite" id="1" type="uint8"/>
     <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
     <field name="barsOrders" id="3" type="Bool" description="The era takes no order until a Reopening."/>
+    <field name="leastLevel" id="4" type="int32" sinceVersion="7" description="The highest feature level that any shard has. One that begins again empty starts no lower."/>
   </sbe:message>
   <sbe:message name="QueryOverride" id="130" description="An operator asks what has become of a Resume. Answered by OverrideState.">
     <field name="withdraw" id="1" type="Bool" description="First ends one that has not begun its era."/>

@@ -34,7 +34,6 @@ public final class CommitLog {
     private @Nullable LoggedBatches found;
     private int kept = KeptLogs.NONE;
     private int unsettledLanes;
-    private int highestFormat;
     private long wantedSize;
     private ByteBuffer filling;
     private ByteBuffer writing;
@@ -95,14 +94,6 @@ public final class CommitLog {
     /** What an earlier run left here under a tag. Only for a journal that is opening. */
     synchronized LoggedBatches.Tagged left(long tag, LogClaim claim) {
         return KeptLogs.fullest(disk, Objects.requireNonNull(found), tag, claim);
-    }
-
-    synchronized void noteFormat(int ofAJournal) {
-        highestFormat = Math.max(highestFormat, ofAJournal);
-    }
-
-    synchronized int highestFormat() {
-        return highestFormat;
     }
 
     LogClaim claimOf(int shard, FileIdentity stamp) {

@@ -23,7 +23,6 @@ public final class Journal {
     }
 
     private final Disk disk;
-    private final CommitLog log;
     private final JournalSettings settings;
     private final ReplicaIdentity identity;
     private final Witness witness;
@@ -61,12 +60,10 @@ public final class Journal {
             ReplicaIdentity identity,
             Anchor checkpoint) {
         this.disk = disk;
-        this.log = log;
         this.settings = settings;
         this.identity = identity;
         witness = new Witness(loop, disk, identity);
         state = new StateFile(disk, identity, settings.segment());
-        log.noteFormat(state.format());
         int logSize = settings.commitLogBeside(state.segmentSize());
         LoggedBatches.Tagged logged = log.left(state.logTag(), log.claimOf(identity.shard(), state.stamp()));
         if ((log.isShorterThan(logSize) && state.logTag() != 0) || logged.isLostTo(state)) {
@@ -123,11 +120,6 @@ public final class Journal {
 
     public StateFile state() {
         return state;
-    }
-
-    /** The highest {@link StateFile#format} that any of this node's journals had at its start. */
-    public int highestFormatOnNode() {
-        return log.highestFormat();
     }
 
     /** It has a life only if this disk held all that it names when the journal was opened. */

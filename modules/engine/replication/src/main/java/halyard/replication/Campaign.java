@@ -305,7 +305,7 @@ final class Campaign {
     /** A site that is left out can't say what it knows. But no node can go back from a level that any shard has. */
     private int firstLevel() {
         int known = Levels.knownToAll(peers);
-        return self.waived == Standing.NO_SITE ? known : Math.max(known, journal.highestFormatOnNode());
+        return self.waived == Standing.NO_SITE ? known : Math.max(known, self.leastLevel);
     }
 
     private boolean hasIncompleteVoter() {

@@ -59,6 +59,8 @@ final class Standing {
     int waived = NO_SITE;
     /** The operator's word that earlier eras may be taken. */
     int leastEra;
+    /** The operator's word that some shard has this feature level. */
+    int leastLevel;
 
     /** Whether the era that the operator's word begins is to take no orders. */
     boolean waiverBarsOrders;

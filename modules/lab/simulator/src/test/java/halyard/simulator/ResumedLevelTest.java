@@ -16,18 +16,23 @@ import org.junit.jupiter.api.Test;
 final class ResumedLevelTest {
     @Test
     void itTakesTheLevelOfItsEnginesOtherShard() {
-        assertThat(levelAfterTheResume(2)).isEqualTo(FeatureLevel.CURRENT);
+        assertThat(levelAfterTheResume(2, 2)).isEqualTo(FeatureLevel.CURRENT);
+    }
+
+    @Test
+    void orThatOfAnotherEnginesShard() {
+        assertThat(levelAfterTheResume(2, 1)).isEqualTo(FeatureLevel.CURRENT);
     }
 
     @Test
     @KnownBug("resumed-shard-falls-to-level-6")
-    void orThatOfAnotherEnginesShard() {
-        assertThat(levelAfterTheResume(1)).isEqualTo(FeatureLevel.CURRENT);
+    void orItsOwnIfNoShardHasAFolder() {
+        assertThat(levelAfterTheResume(1, 1)).isEqualTo(FeatureLevel.CURRENT);
     }
 
-    private static int levelAfterTheResume(int shardsInAnEngine) {
+    private static int levelAfterTheResume(int shards, int shardsInAnEngine) {
         var world = new FakeWorld(7);
-        var venue = new SimulatedVenue(world, 2, shardsInAnEngine, 1, ReplicaSettings.tiny(), line -> {});
+        var venue = new SimulatedVenue(world, shards, shardsInAnEngine, 1, ReplicaSettings.tiny(), line -> {});
         world.runFor(3 * SECOND);
         venue.acceptLoss();
         for (Site site : Site.values()) {

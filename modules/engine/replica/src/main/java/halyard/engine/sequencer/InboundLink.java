@@ -384,7 +384,11 @@ public final class InboundLink implements LinkHandler {
             case ResumeDecoder.TEMPLATE_ID -> {
                 ResumeDecoder resume = request.as(new ResumeDecoder());
                 replies.commandResult(desk.replication.waive(
-                        Site.at(resume.missingSite()), resume.leastEra(), resume.barsOrders() == Bool.YES, heardNs));
+                        Site.at(resume.missingSite()),
+                        resume.leastEra(),
+                        resume.leastLevel(),
+                        resume.barsOrders() == Bool.YES,
+                        heardNs));
             }
             case QueryOverrideDecoder.TEMPLATE_ID -> {
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {
