@@ -25,7 +25,7 @@ Trips of protection are [numbered and stored](bugs/unseen-trip-leaves-quotes.md)
 | --- | --- | --- |
 | A mass quote's answer | One message for all entries, with each one's epoch and sequence number. | FIX lists only entries in error, but nothing is accepted here without those numbers. A report for each side would be 200 messages. |
 | Does a FIX session track quotes? | Only sides that have traded. | Every other event describes its side in full. |
-| A bust's quantities over FIX | The event's for an open order, and else a query as of the bust. | The books keep no ended order. A session's own view [gave one ExecID two contents](bugs/live-bust-tells-the-future.md). |
+| A bust's quantities over FIX | The event's for an open order, and else a query as of the bust. For a bust from before level 7, a read from its trade on. | The books keep no ended order. A session's own view [gave one ExecID two contents](bugs/live-bust-tells-the-future.md). |
 | ExecRefID | The bust carries its trade's epoch. | A gateway would have had to read the history for it. |
 | Triggers on a WebSocket | A message of their own, on request. | Released programs take an ack without an ID for a cancel, and may count report numbers. They get the ack of someone else's replace. |
 | Busts in a page of fills | An array of their own. | A released reader would book one as a second fill. |

@@ -10,8 +10,12 @@
 
 **Cost.** A new form of the event, and of the question. A bust of an ended order no longer repeats its terms. That also made two bugs, of [expired](expired-order-called-cancelled.md) and of [decremented](bust-after-decrement-lacks-quantity.md) orders.
 
-**Still open.** A bust that was journaled before the raise is reported as before. Its event must replay to the same bytes, and no index leads to an open order's earlier states.
-Each such report would need a read of the history from its order's entry to the bust. That has not been tried.
+**Busts from before the raise.** Their events must replay to the same bytes, and no index leads to an open order's earlier states. But a bust names its trade's position, and that trade describes the order in full.
+So once level 7 is in force, the gateway reads the firm's reports from the trade to the bust, or to the order's end (`OrdersAtBusts`). One pass serves all the busts that wait.
+An order that has since been cancelled still gets no restatement, since [that would revive it](replay-all-revives-busted-order.md).
+
+**Their cost.** The session's later reports on that shard wait for the read, which is not measured. A [like one](known-07-reports-lack-history.md) did 3 million positions a second. If that history is unreadable, the session is logged out, as in any replay.
+Only a replay can meet such a bust, so no live report waits. That is why a connection that logged on before the raise reports it as 0.3.0 did.
 
 **Test.** `TextMarketTest.aBustHasItsOrderAsItLeftItHoweverLateItIsHeard`. The simulator took any later state of the order, and now checks each field at the bust.
-`EarlierEventsTest.soHasOneFromBeforeTheRaise` is expected to fail. It looks at the event, since a simulated venue starts at the latest level.
+`EarlierBustTest` tells each story at both levels, and compares what FIX reports. It took the place of a test that looked for the quantities in the old event itself.

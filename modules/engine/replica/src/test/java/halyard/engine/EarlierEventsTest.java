@@ -56,12 +56,6 @@ class EarlierEventsTest {
         assertThat(quantitiesAtABust(FeatureLevel.DESCRIBED_BUSTS)).containsExactly("70 open, 0 filled");
     }
 
-    @Test
-    @KnownBug("live-bust-tells-the-future")
-    void soHasOneFromBeforeTheRaise() {
-        assertThat(quantitiesAtABust(FeatureLevel.MARKETS)).containsExactly("70 open, 0 filled");
-    }
-
     /** An order for 100 trades 30, which is then busted. */
     private static List<String> quantitiesAtABust(int level) {
         var busts = new ArrayList<Control>();

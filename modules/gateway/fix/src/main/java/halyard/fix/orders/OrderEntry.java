@@ -9,6 +9,7 @@ import halyard.fix.reports.HeldReports;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.OrderQueries;
 import halyard.fix.reports.Orders;
+import halyard.fix.reports.OrdersAtBusts;
 import halyard.fix.reports.ReportWriter;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.reports.ReportedIds;
@@ -36,6 +37,7 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class OrderEntry extends QuietClient {
     private final ChainNotes notes;
     private final OrderQueries queries;
     private final EarlierIds earlierIds;
+    private final OrdersAtBusts ordersAtBusts;
     private final HeldReports heldReports;
     private final ReportedIds reportedIds;
     private final RequestReader reader;
@@ -91,7 +94,8 @@ public final class OrderEntry extends QuietClient {
         marks = new Marks(context, session, orders);
         queries = new OrderQueries(context, session);
         earlierIds = new EarlierIds(context, session, orders, queries);
-        heldReports = new HeldReports(context, orders, marks, queries, earlierIds, this::deliver);
+        ordersAtBusts = new OrdersAtBusts(context, this::onEnded);
+        heldReports = new HeldReports(context, orders, marks, queries, earlierIds, ordersAtBusts, this::deliver);
         reportedIds = new ReportedIds(context);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
@@ -165,6 +169,7 @@ public final class OrderEntry extends QuietClient {
     public boolean release() {
         boolean invalidWait = invalidRequests.advance();
         lists.advance();
+        ordersAtBusts.advance();
         boolean searchesWait = earlierIds.advance();
         boolean requestsWait = requests.release();
         return queries.advance() || searchesWait || requestsWait || invalidWait || lists.hasWork();
@@ -180,6 +185,7 @@ public final class OrderEntry extends QuietClient {
         session.close();
         orders.clear();
         heldReports.clear();
+        ordersAtBusts.close();
         notes.close();
     }
 
@@ -409,6 +415,8 @@ public final class OrderEntry extends QuietClient {
         writer.delivery = held.delivery;
         if (event.kind == EventKind.CUT) {
             reports.onCut(event);
+        } else if (held.own != null && held.recalled != null) {
+            reports.onRecalledBust(event, held.own, held.recalled, Objects.requireNonNull(held.order));
         } else if (held.own != null && event.kind == EventKind.BUST) {
             reports.onBust(event, held.own, held.order);
         } else if (held.own != null) {

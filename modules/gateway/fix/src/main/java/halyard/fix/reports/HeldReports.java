@@ -10,6 +10,8 @@ import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.Action;
+import halyard.orders.MarketControl;
+import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +44,12 @@ public final class HeldReports {
         @Nullable
         public Order order;
 
+        /** Of a bust from before level 7, once that is in force: its order as it left it. */
+        @Nullable
+        public Order recalled;
+
         private @Nullable BustLookup bust;
+        private MarketControl.@Nullable Bust tradeToRecall;
         private boolean awaitsOrder;
 
         /** What a refusal names, until that has been sought among the {@link EarlierIds}. */
@@ -59,6 +66,7 @@ public final class HeldReports {
     private final Marks marks;
     private final OrderQueries queries;
     private final EarlierIds earlierIds;
+    private final OrdersAtBusts ordersAtBusts;
     private final Consumer<Held> outlet;
     private final List<ArrayDeque<Held>> byShard;
     private final FairPlaces places;
@@ -71,12 +79,14 @@ public final class HeldReports {
             Marks marks,
             OrderQueries queries,
             EarlierIds earlierIds,
+            OrdersAtBusts ordersAtBusts,
             Consumer<Held> outlet) {
         this.context = context;
         this.orders = orders;
         this.marks = marks;
         this.queries = queries;
         this.earlierIds = earlierIds;
+        this.ordersAtBusts = ordersAtBusts;
         this.outlet = outlet;
         places = context.server().sharedCaches.heldReports;
         firm = context.login().firm().id();
@@ -124,8 +134,11 @@ public final class HeldReports {
             held.wasQueried = true;
             held.awaitsOrder = true;
             if (own != null) {
-                held.bust = new BustLookup(
-                        own.orderId, event.bustedOrders == null ? BustLookup.NOW : event.result.sequence);
+                boolean isDescribed = event.bustedOrders != null;
+                boolean isDated =
+                        isDescribed || marks.of(event.action.instrument).hasLevel7();
+                held.bust = new BustLookup(own.orderId, isDated ? event.result.sequence : BustLookup.NOW);
+                held.tradeToRecall = isDated && !isDescribed ? event.bust() : null;
             }
             askForFirstThatExists(names, held, line);
         }
@@ -144,6 +157,20 @@ public final class HeldReports {
                 return;
             }
             held.order = Order.asQueried(name, held.own == null ? state.side : held.own.side, status, state, 0);
+            if (held.tradeToRecall != null) {
+                recall(held.tradeToRecall, held.order, held, line);
+            } else {
+                held.awaitsOrder = false;
+                release(line);
+            }
+        });
+    }
+
+    /** The venue's answer is right only if the order had ended before the bust. */
+    private void recall(MarketControl.Bust trade, Order queried, Held held, ArrayDeque<Held> line) {
+        ordersAtBusts.ask(trade, queried.id, held.event.position, open -> {
+            held.recalled =
+                    open == null ? queried : Order.asQueried(queried.name, queried.side, OrderStatus.OPEN, open, 0);
             held.awaitsOrder = false;
             release(line);
         });

@@ -186,15 +186,12 @@ public final class Reports {
     /** {@code queried} is the venue's answer about an order that the event doesn't have. */
     public void onBust(EventReader event, OwnFill own, @Nullable Order queried) {
         Name name = sharedCaches.name(own.account, event.action.instrument, own.orderName.copy());
-        Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, own.orderId), orders.open(name));
+        Order known = undoFill(event, name, own.orderId);
         OpenOrder open = event.bustedOrders == null ? null : event.bustedOrders.of(own.side);
         Order order = open == null ? queried : Order.asQueried(name, own.side, OrderStatus.OPEN, open, event.position);
-        if (known != null && !known.isInherited) {
-            known.undoFill(event.bust().price(), event.bust().quantity());
-            // For a bust that describes no orders, the venue can only say how the order is now.
-            if (event.bustedOrders == null && (queried == null || !isOutdated(known, queried))) {
-                order = known;
-            }
+        // Before level 7, the venue can only say how the order is now.
+        if (known != null && event.bustedOrders == null && (queried == null || !isOutdated(known, queried))) {
+            order = known;
         }
         if (order == null || order.id != own.orderId) {
             order = new Order(name, own.orderId, own.side, event.position);
@@ -205,6 +202,26 @@ public final class Reports {
         if ((queried != null ? queried : order).quantity != Order.UNKNOWN && order.quantity != Order.UNKNOWN) {
             writer.restatedByBust(event, order, own);
         }
+    }
+
+    /** For a bust from before level 7, whose order has been found in the history. */
+    public void onRecalledBust(EventReader event, OwnFill own, Order recalled, Order queried) {
+        undoFill(event, recalled.name, own.orderId);
+        writer.bust(event, recalled, own);
+        // Before level 7 such an order got no restatement, so the client might take one as news.
+        if (queried.status != Order.CANCELLED && queried.status != Order.EXPIRED) {
+            writer.restatedByBust(event, recalled, own);
+        }
+    }
+
+    /** Returns the order, if the session's reports have followed it. */
+    private @Nullable Order undoFill(EventReader bust, Name name, long orderId) {
+        Order known = tradedQuotes.getOrDefault(new QuoteSide(name.instrument, orderId), orders.open(name));
+        if (known == null || known.isInherited) {
+            return null;
+        }
+        known.undoFill(bust.bust().price(), bust.bust().quantity());
+        return known;
     }
 
     /** A session's reports don't show another's cancel or amendment. Its own later amendment looks the same, and also gets the present state. */

@@ -1,0 +1,176 @@
+package halyard.simulator;
+
+import static halyard.simulator.MarketScenario.MINUTE_MICROS;
+import static halyard.simulator.MarketScenario.buy;
+import static halyard.simulator.MarketScenario.quote;
+import static halyard.simulator.MarketScenario.sell;
+import static halyard.simulator.MarketScenario.with;
+import static halyard.simulator.SimulatedVenue.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import halyard.client.Cursors;
+import halyard.fix.session.Logon;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.CallKind;
+import halyard.orders.FeatureLevel;
+import halyard.orders.LevelRaise;
+import halyard.orders.MarketControl;
+import halyard.orders.SelfTradeMode;
+import halyard.orders.Site;
+import halyard.orders.TradingState;
+import halyard.venue.Service;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** After the raise, FIX reports a bust from before level 7 as it does a later one. Session 1 hears of it only then. */
+final class EarlierBustTest {
+    private static final List<String> ORDER_TAGS = List.of("11", "54", "39", "38", "44", "151", "14", "6", "111");
+
+    @Test
+    void itHasNoneOfItsOrdersLaterFills() {
+        assertThat(bustsOf(day -> {
+                    day.send(1, buy(1, "order", 100, 90));
+                    day.send(2, sell(2, "a", 30, 90));
+                    day.bust(0);
+                    day.send(2, sell(2, "b", 20, 90));
+                    day.send(3, amend(ActionKind.REPLACE, "order", "later", 200, 91));
+                }))
+                .containsExactly("11=order 39=0 54=1 38=70 44=90 151=70 14=0 6=0");
+    }
+
+    @Test
+    void itHasWhatAnotherSessionAndEarlierBustsDid() {
+        assertThat(bustsOf(day -> {
+                    day.send(2, sell(2, "a", 30, 89));
+                    day.send(1, buy(1, "order", 100, 90));
+                    day.send(2, sell(2, "b", 10, 90), sell(2, "c", 5, 92));
+                    day.send(3, amend(ActionKind.REPLACE, "order", "moved", 200, 92));
+                    day.send(3, amend(ActionKind.REDUCE, "order", "less", 50, 0));
+                    day.send(2, with(sell(1, "own", 5, 92), terms -> terms.selfTrade = SelfTradeMode.DECREMENT));
+                    day.bust(1);
+                    day.bust(0);
+                    day.send(2, sell(2, "rest", 100, 92));
+                }))
+                .hasSize(2)
+                .endsWith("11=less 39=1 54=1 38=105 44=92 151=100 14=5 6=92");
+    }
+
+    @Test
+    void anOrderThatHadEndedHasNoLaterBust() {
+        assertThat(bustsOf(day -> {
+                    day.send(1, buy(1, "order", 30, 90));
+                    day.send(2, sell(2, "a", 10, 90), sell(2, "b", 20, 90));
+                    day.bust(0);
+                    day.bust(1);
+                }))
+                .hasSize(2);
+    }
+
+    @Test
+    void soItIsForAQuotesSideAndAnIcebergInAnAuction() {
+        assertThat(bustsOf(day -> {
+                    day.send(1, quote("q1", 1, 50));
+                    day.send(2, sell(2, "a", 7, 50));
+                    Action smaller = quote("q2", 1, 50);
+                    smaller.setQuote(50, 400, 0, 0);
+                    day.send(3, smaller);
+                    day.command(new MarketControl.StartCall(
+                            1, CallKind.REOPENING, MINUTE_MICROS, TradingState.OPEN, false));
+                    day.send(1, with(buy(3, "iceberg", 100, 90), terms -> terms.peak = 10), sell(4, "b", 40, 88));
+                    day.command(new MarketControl.Uncross(1));
+                    day.bust(0);
+                    day.bust(1);
+                    day.send(2, sell(2, "c", 70, 50));
+                }))
+                .hasSize(3);
+    }
+
+    /** An earlier report of the bust had none. So the client would take it as new, and drop the cancel behind it. */
+    @Test
+    void anOrderThatWasCancelledLaterGetsNoRestatement() {
+        var day = new Day(FeatureLevel.MARKETS);
+        day.send(1, buy(1, "order", 100, 90));
+        day.send(2, sell(2, "a", 30, 90));
+        day.bust(0);
+        day.send(3, amend(ActionKind.CANCEL, "order", "cancel", 0, 0));
+
+        String heard = day.replay("HALYARD");
+
+        assertThat(bustsIn(heard)).containsExactly("11=order 39=0 54=1 38=70 44=90 151=70 14=0 6=0");
+        assertThat(heard).doesNotContain("|150=D|");
+    }
+
+    /** Also checks that a session and a drop copy get the same at both levels. */
+    private static List<String> bustsOf(Consumer<Day> story) {
+        var earlier = new Day(FeatureLevel.MARKETS);
+        var later = new Day(FeatureLevel.CURRENT);
+        story.accept(earlier);
+        story.accept(later);
+        List<String> busts = bustsIn(earlier.replay("HALYARD"));
+        assertThat(busts).isEqualTo(bustsIn(later.replay("HALYARD")));
+        assertThat(bustsIn(earlier.replay(Logon.DROP_COPY))).isEqualTo(bustsIn(later.replay(Logon.DROP_COPY)));
+        return busts;
+    }
+
+    private static List<String> bustsIn(String heard) {
+        return Stream.of(heard.split("8=FIX"))
+                .filter(report -> report.contains("|150=H|"))
+                .map(report -> Stream.of(report.split("\\|"))
+                        .filter(field -> ORDER_TAGS.contains(field.split("=", 2)[0]))
+                        .collect(Collectors.joining(" ")))
+                .toList();
+    }
+
+    private static Action amend(ActionKind kind, String firstId, String id, long quantity, long price) {
+        Action amendment = buy(1, id, quantity, price);
+        amendment.kind = kind;
+        amendment.refId.setText(firstId);
+        return amendment;
+    }
+
+    /** A venue of its own, which begins at a level. */
+    private static final class Day extends MarketScenario {
+        Day(int level) {
+            SimulatedReplica west = venue.replica(Site.WEST, 0);
+            if (level < FeatureLevel.CURRENT) {
+                // A shard that begins without a site can't know that site's release.
+                west.kill();
+                world.runFor(3 * SECOND);
+                venue.acceptLoss();
+                Stream.of(Site.NORTH, Site.SOUTH)
+                        .forEach(site -> Operator.resume(venue, venue.replica(site, 0), Site.WEST));
+                world.runFor(3 * SECOND);
+                west.startIfDown();
+            }
+            open();
+            venue.gateway(Site.NORTH).serveText();
+            run(3000);
+            assertThat(west.replica().journal().state().format()).isEqualTo(level);
+        }
+
+        void send(int number, Action... actions) {
+            var session = new ReportLog(venue, Site.NORTH, number, Cursors.NONE);
+            session.send(actions);
+            session.core.close();
+            run(100);
+        }
+
+        void bust(int trade) {
+            command(trades().get(trade));
+        }
+
+        String replay(String target) {
+            command(new LevelRaise(FeatureLevel.CURRENT));
+            var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
+            caller.fixTarget = target;
+            run(5);
+            caller.sendFix(1, "A", "98=0|108=30|141=Y|20030=Y|20037=Y|554=" + SimulatedVenue.KEY);
+            run(3000);
+            return caller.heard.toString();
+        }
+    }
+}
