@@ -73,6 +73,9 @@ public final class FeatureLevel {
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 
+    /** A list of an order's names says which IDs of its chain it leaves out. */
+    public static final int LEFT_OUT_NAMES = 7;
+
     /**
      * The first that came with rolling upgrades. Until an operator raises it, this release writes only what that level had,
      * and works with nodes that know no later one.

@@ -3,6 +3,7 @@ package halyard.shardprotocol;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.ClientId;
+import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,10 +14,11 @@ import java.util.List;
  */
 public final class NameList {
     public static final int MAX_NAMES = 8;
+    public static final int MAX_LEFT_OUT = 8;
 
     public static final long UNDATED = Long.MIN_VALUE;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (72 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (72 + ClientId.MAX_ENCODED_LENGTH) + MAX_LEFT_OUT * (2 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
@@ -28,6 +30,8 @@ public final class NameList {
     private static final int HAS_LIMITS = 1;
     /** Only from a primary to its own matcher. */
     private static final int HAS_ESTIMATE = 2;
+
+    private static final int HAS_LEFT_OUT = 4;
 
     /** What had surely been sequenced by a time on the gateway's clock. */
     public interface Dates {
@@ -76,6 +80,9 @@ public final class NameList {
         /** The request that was named is an amendment, so the time counts only for an amendment. */
         boolean isOfAmendment;
 
+        /** The chain's IDs between this name and the next. Each was unused after it was named, so no use of it counts. */
+        final List<ClientId> leftOut = new ArrayList<>();
+
         private void set(ClientId newId, boolean limited, long position, long gatewayNs) {
             id.set(newId);
             hasLimits = limited;
@@ -98,6 +105,7 @@ public final class NameList {
 
     private final List<Name> names = new ArrayList<>();
     private int size;
+    private int leftOutCount;
 
     public int size() {
         return size;
@@ -109,6 +117,7 @@ public final class NameList {
 
     public void clear() {
         size = 0;
+        leftOutCount = 0;
         isCut = false;
         expected.clear();
         expectsNoOrder = false;
@@ -129,6 +138,22 @@ public final class NameList {
     public void dateOnlyAmendment() {
         if (!isCut) {
             get(size - 1).isOfAmendment = true;
+        }
+    }
+
+    /** Says that the chain goes on through an ID that can't name its order. The list keeps that very object, if it has room. */
+    public void leaveOut(ClientId id) {
+        if (leftOutCount < MAX_LEFT_OUT) {
+            get(size - 1).leftOut.add(id);
+            leftOutCount++;
+        }
+    }
+
+    /** Drops what a replica of that level could not read. */
+    public void fitToLevel(int featureLevel) {
+        if (featureLevel < FeatureLevel.LEFT_OUT_NAMES) {
+            names.forEach(name -> name.leftOut.clear());
+            leftOutCount = 0;
         }
     }
 
@@ -155,7 +180,7 @@ public final class NameList {
     }
 
     public void set(NameList other) {
-        size = 0;
+        clear();
         for (int i = 0; i < other.size; i++) {
             Name name = other.get(i);
             add(name.id, name.hasLimits, 0, name.namedNs);
@@ -163,6 +188,9 @@ public final class NameList {
             get(i).isOfAmendment = name.isOfAmendment;
             get(i).hasEstimate = name.hasEstimate;
             get(i).estimate.set(name.estimate);
+            for (int j = 0; j < name.leftOut.size(); j++) {
+                leaveOut(name.leftOut.get(j));
+            }
         }
         isCut = other.isCut;
         expected.set(other.expected);
@@ -185,7 +213,7 @@ public final class NameList {
         for (int i = 0; i < size; i++) {
             Name name = get(i);
             name.id.write(out);
-            out.writeByte((name.hasLimits ? HAS_LIMITS : 0) | (name.hasEstimate ? HAS_ESTIMATE : 0));
+            out.writeByte((name.hasLimits ? HAS_LIMITS : 0) | (name.hasEstimate ? HAS_ESTIMATE : 0) | (name.leftOut.isEmpty() ? 0 : HAS_LEFT_OUT));
             if (name.hasLimits) {
                 out.writeWord(name.proven.byPosition, Long.BYTES);
                 out.writeWord(name.proven.amendmentByPosition, Long.BYTES);
@@ -197,6 +225,10 @@ public final class NameList {
                 out.writeWord(name.estimate.byPosition, Long.BYTES);
                 out.writeWord(name.estimate.amendmentByPosition, Long.BYTES);
                 name.estimate.byStamp.write(out);
+            }
+            if (!name.leftOut.isEmpty()) {
+                out.writeByte(name.leftOut.size());
+                name.leftOut.forEach(id -> id.write(out));
             }
         }
     }
@@ -234,6 +266,11 @@ public final class NameList {
             if (name.hasEstimate) {
                 name.estimate.set(in.readWord(Long.BYTES), in.readWord(Long.BYTES), Stamp.read(in));
             }
+            for (int count = (parts & HAS_LEFT_OUT) == 0 ? 0 : in.readByte(); count > 0; count--) {
+                var id = new ClientId();
+                id.read(in);
+                leaveOut(id);
+            }
         }
     }
 
@@ -243,8 +280,8 @@ public final class NameList {
     }
 
     boolean hasAfter(int index, ClientId id) {
-        for (int i = index + 1; i < size; i++) {
-            if (idAt(i).equals(id)) {
+        for (int i = index; i < size; i++) {
+            if ((i > index && idAt(i).equals(id)) || get(i).leftOut.contains(id)) {
                 return true;
             }
         }
@@ -267,6 +304,8 @@ public final class NameList {
         if (size == names.size()) {
             names.add(new Name());
         }
-        return names.get(size++);
+        Name name = names.get(size++);
+        name.leftOut.clear();
+        return name;
     }
 }

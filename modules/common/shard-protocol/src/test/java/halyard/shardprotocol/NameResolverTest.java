@@ -11,6 +11,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NameResolverTest {
     private static final ClientId A = ClientId.of("a");
     private static final ClientId B = ClientId.of("b");
+    private static final ClientId UNUSED = ClientId.of("link");
 
     @ParameterizedTest
     @CsvSource({"NEW_ORDER, 10, SEQUENCED, b", "NEW_ORDER, 11, AMBIGUOUS, ", "AMENDMENT, 11, SEQUENCED, a"})
@@ -26,10 +27,29 @@ class NameResolverTest {
         assertThat(resolution.hasFirstId() ? firstId.toString() : null).isEqualTo(order);
     }
 
+    @ParameterizedTest
+    @CsvSource({"link, SEQUENCED, a", "another, AMBIGUOUS, "})
+    void aLaterUseThatMetNoOrderIsPassedOnlyIfItNamedALinkOfTheChain(String leftOut, Resolution resolution, @Nullable String order) {
+        var names = new NameList();
+        names.add(B, 10, NameList.UNDATED);
+        names.leaveOut(ClientId.of(leftOut));
+        names.add(A);
+        var copy = new NameList();
+        copy.set(names);
+        var firstId = new ClientId();
+
+        assertThat(new NameResolver().resolve(copy, new Uses(IdUses.Use.STRAY_AMENDMENT, 11), firstId))
+                .isEqualTo(resolution);
+        assertThat(resolution.hasFirstId() ? firstId.toString() : null).isEqualTo(order);
+    }
+
     private record Uses(IdUses.Use ofB, long positionOfB) implements IdUses {
         @Override
         public Use of(ClientId id, ClientId named) {
-            named.set(A);
+            named.set(ofB == Use.STRAY_AMENDMENT ? UNUSED : A);
+            if (id.equals(UNUSED)) {
+                return Use.NONE;
+            }
             return id.equals(B) ? ofB : Use.NEW_ORDER;
         }
 

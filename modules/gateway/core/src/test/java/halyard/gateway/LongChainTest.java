@@ -11,11 +11,13 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.names.RequestNote;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.FeatureLevel;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -534,13 +536,72 @@ class LongChainTest {
     }
 
     @Test
-    @KnownBug("copy-overtakes-its-link")
     void soItIsIfThatCopyWasInDoubtAndIsSequencedLate() {
         RequestNote cancel = cancelOfAReplaceWhoseCopyCameEarly();
         sequenceUnheard(replace("b", "a"));
         client.send(cancel("b"), cancel);
 
         assertThat(endedOrders()).as(client.answers::toString).containsExactly("other");
+    }
+
+    @Test
+    void soItIsIfItsLastLinksWereResentAtAPortThatKnewNoOthers() {
+        assertThat(endedByCancelAfterResendsFrom(193)).containsExactly("r0");
+    }
+
+    @Test
+    @KnownBug("long-resend-hides-its-link")
+    void soItIsIfManyWere() {
+        assertThat(endedByCancelAfterResendsFrom(192)).containsExactly("r0");
+    }
+
+    @Test
+    void aReplicaOfTheLastReleaseIsNotToldWhatAListLeavesOut() {
+        venue.shard.replicas.forEach(replica -> replica.featureLevel = FeatureLevel.OLDEST_PEER);
+
+        assertThat(endedByCancelAfterResendsFrom(200)).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void aLateUseThatNamesAnIdOfNoLinkIsNoCopy() {
+        RequestNote cancel = client.read(cancel("r200"));
+        venue.run(300);
+        sequenceUnheard(replace("r200", "failed-elsewhere"));
+        client.send(cancel("r200"), cancel);
+
+        assertThat(endedOrders()).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    void aLookupThatEndsAtALinkOfTheChainHasFoundNoOtherOrder() {
+        assertThat(endedByCancelAfterLookupsFound(replace("a", "other"), replace("c", "b"))).containsExactly("other");
+    }
+
+    @Test
+    void norHasOneThatIsFurtherBackThanTheOrdersOwn() {
+        assertThat(endedByCancelAfterLookupsFound(replace("b", "a"), replace("c", "other"))).containsExactly("other");
+    }
+
+    private List<String> endedByCancelAfterLookupsFound(Action... copies) {
+        venue.run(300);
+        List<RequestNote> chain = Stream.of(replace("a", "other"), replace("b", "a"), replace("c", "b"), replace("d", "c"))
+                .map(client::read)
+                .toList();
+        venue.run(100);
+        Stream.of(copies).forEach(this::sequence);
+        chain.forEach(note -> note.onUnsent(core));
+        venue.run(300);
+        return endedByCancelOf("d");
+    }
+
+    private List<String> endedByCancelAfterResendsFrom(int first) {
+        RequestNote cancel = client.read(cancel("r200"));
+        venue.run(300);
+        IntStream.rangeClosed(first, 200).forEach(i -> sequenceUnheard(replace("r" + i, "r" + (first - 1))));
+        client.send(cancel("r200"), cancel);
+        return endedOrders();
     }
 
     private RequestNote cancelOfAReplaceWhoseCopyCameEarly() {

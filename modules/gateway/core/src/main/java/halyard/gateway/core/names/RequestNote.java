@@ -3,7 +3,9 @@ package halyard.gateway.core.names;
 import halyard.gateway.core.GatewayCore;
 import halyard.orders.ClientId;
 import halyard.shardprotocol.NameList;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,7 +57,9 @@ public final class RequestNote {
     private boolean namesFirstId;
     /** The note that {@link #named} had when this request came. */
     private @Nullable RequestNote via;
-    /** That one had failed by then, so the client may have given its ID to another order. */
+    /** The nearest unused IDs that were named by the notes which {@link #next} has passed. */
+    private List<ClientId> leftOut = List.of();
+    /** The named note had failed by then, so the client may have given its ID to another order. */
     private boolean namedAFailure;
     /** The ID that its chain of notes began with. */
     private ClientId root;
@@ -169,13 +173,17 @@ public final class RequestNote {
             addNamed(names, namedAFailure || !via.isAmendment() || !isRootFirstId, nowNs);
         }
         ClientId checkedOrder = null;
-        for (RequestNote note = next(nowNs); note != null && !names.isCut; note = note.next(nowNs)) {
+        for (RequestNote note = nextIn(names, nowNs); note != null && !names.isCut; note = note.nextIn(names, nowNs)) {
             names.isCut = note.awaitsEarlier(nowNs);
             if (!names.isCut && (note.next(nowNs) == null || !note.meantTheNote())) {
                 boolean mayMeanUnheardUse = note.namedAFailure ? note.next(nowNs) != null : !isRootFirstId;
                 note.addNamed(names, mayMeanUnheardUse, nowNs);
+            } else if (!names.isCut) {
+                names.leaveOut(note.named());
             }
-            if (note.checkedFirstId != null) {
+            // The last two places are kept for ending a list so, since no check would shorten it.
+            boolean hasRoom = names.size() + 2 <= NameList.MAX_NAMES;
+            if (note.checkedFirstId != null && !(hasRoom && note.wasLedToOwnLink(nowNs))) {
                 if (checkedOrder != null && !checkedOrder.equals(note.checkedFirstId)) {
                     return; // It has two orders, and more names would change nothing.
                 }
@@ -284,6 +292,10 @@ public final class RequestNote {
     @Nullable
     RequestNote next(long nowNs) {
         while (via != null && isChecked && via.addsNoNameTo(this, nowNs)) {
+            if (leftOut.size() < NameList.MAX_LEFT_OUT) {
+                List<ClientId> unused = via.meantTheNote() ? List.of(via.named()) : List.of();
+                leftOut = Stream.of(leftOut, unused, via.leftOut).flatMap(List::stream).limit(NameList.MAX_LEFT_OUT).toList();
+            }
             via = via.via;
         }
         return leadsOn(via, nowNs) ? via : null;
@@ -328,7 +340,17 @@ public final class RequestNote {
     private void unlink() {
         release();
         via = null;
+        leftOut = List.of();
         basis = this;
+    }
+
+    /** The {@link #next} note. A copy of a request that came by another way may name an ID that this passes. */
+    private @Nullable RequestNote nextIn(NameList names, long nowNs) {
+        RequestNote next = next(nowNs);
+        for (int i = 0; i < leftOut.size() && !names.isCut; i++) {
+            names.leaveOut(leftOut.get(i));
+        }
+        return next;
     }
 
     private boolean addsNoNameTo(RequestNote later, long nowNs) {
@@ -342,6 +364,19 @@ public final class RequestNote {
     /** An ack would end the chain here, and then the request that names this one must still be in it. */
     private boolean leadsOnForGood(long nowNs) {
         return leadsOn(this, nowNs) && state == State.FAILED && earlier == null;
+    }
+
+    /** Whether its check met a copy from a gateway that didn't know the chain, which ends at a link and not at an order. */
+    private boolean wasLedToOwnLink(long nowNs) {
+        RequestNote note = named().equals(checkedFirstId) ? null : this;
+        for (int links = 0; note != null && links < NameList.MAX_NAMES; links++) {
+            RequestNote next = note.next(nowNs);
+            if (note.leftOut.contains(checkedFirstId) || (next != null && next.own.id().equals(checkedFirstId))) {
+                return true;
+            }
+            note = next;
+        }
+        return false;
     }
 
     private boolean meantTheNote() {

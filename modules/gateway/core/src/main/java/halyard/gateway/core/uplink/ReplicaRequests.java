@@ -148,6 +148,9 @@ public final class ReplicaRequests extends LinkRequests {
             loop.wake(); // This turn's flush may be over.
         }
         attempt.action.fitToLevel(levelOfReplica);
+        if (attempt.names != null) {
+            attempt.names.fitToLevel(levelOfReplica);
+        }
         batch.add(attempt, nowNs, fencesSeen);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
         if (paidBy != null) {
@@ -357,6 +360,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (bust != null && bust.sequence() != BustLookup.NOW) {
             out.writeVarLong(bust.sequence());
         } else if (names != null) {
+            names.fitToLevel(levelOfReplica);
             names.write(out);
         }
         commit(endWritten(frame, query.limit()));
