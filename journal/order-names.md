@@ -23,6 +23,7 @@ first ID. So no format changed, and older chains are read from the events that t
 | A journaled amendment that met no order leads on only to a new, or to an amendment from before it. | primary |
 | A request that gives an ID to another order waits for the answers of earlier requests that have or name that ID. | gateway |
 | When a failed request names an unacked amendment or an unheard ID, that ID is looked up once at a fresh position. A miss leaves it out of all later lists. An invalid request is answered only then. | gateway |
+| A late copy that met no order is passed over if it names a later link of the chain. So a list also tells of 8 IDs that it leaves out, from feature level 7. | both |
 | A list has 8 names. A cancel or reduce with more waits for acks or lookups to shorten it. | gateway |
 
 A text replace or reduce keeps its first ID beside its own in the sequencer's ring, so a pipeline needs no matcher. Anything else is one question to the matcher, as an old binary cancel is.
