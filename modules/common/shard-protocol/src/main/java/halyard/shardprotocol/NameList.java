@@ -18,7 +18,8 @@ public final class NameList {
 
     public static final long UNDATED = Long.MIN_VALUE;
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = (MAX_NAMES + 2) * (72 + ClientId.MAX_ENCODED_LENGTH) + MAX_LEFT_OUT * (2 + ClientId.MAX_ENCODED_LENGTH);
+    public static final int MAX_ENCODED_LENGTH =
+            (MAX_NAMES + 2) * (72 + ClientId.MAX_ENCODED_LENGTH) + MAX_LEFT_OUT * (2 + ClientId.MAX_ENCODED_LENGTH);
 
     private static final int SIZE_MASK = 15;
     private static final int CUT = 16;
@@ -213,7 +214,9 @@ public final class NameList {
         for (int i = 0; i < size; i++) {
             Name name = get(i);
             name.id.write(out);
-            out.writeByte((name.hasLimits ? HAS_LIMITS : 0) | (name.hasEstimate ? HAS_ESTIMATE : 0) | (name.leftOut.isEmpty() ? 0 : HAS_LEFT_OUT));
+            out.writeByte((name.hasLimits ? HAS_LIMITS : 0)
+                    | (name.hasEstimate ? HAS_ESTIMATE : 0)
+                    | (name.leftOut.isEmpty() ? 0 : HAS_LEFT_OUT));
             if (name.hasLimits) {
                 out.writeWord(name.proven.byPosition, Long.BYTES);
                 out.writeWord(name.proven.amendmentByPosition, Long.BYTES);

@@ -29,7 +29,8 @@ class NameResolverTest {
 
     @ParameterizedTest
     @CsvSource({"link, SEQUENCED, a", "another, AMBIGUOUS, "})
-    void aLaterUseThatMetNoOrderIsPassedOnlyIfItNamedALinkOfTheChain(String leftOut, Resolution resolution, @Nullable String order) {
+    void aLaterUseThatMetNoOrderIsPassedOnlyIfItNamedALinkOfTheChain(
+            String leftOut, Resolution resolution, @Nullable String order) {
         var names = new NameList();
         names.add(B, 10, NameList.UNDATED);
         names.leaveOut(ClientId.of(leftOut));

@@ -576,17 +576,20 @@ class LongChainTest {
 
     @Test
     void aLookupThatEndsAtALinkOfTheChainHasFoundNoOtherOrder() {
-        assertThat(endedByCancelAfterLookupsFound(replace("a", "other"), replace("c", "b"))).containsExactly("other");
+        assertThat(endedByCancelAfterLookupsFound(replace("a", "other"), replace("c", "b")))
+                .containsExactly("other");
     }
 
     @Test
     void norHasOneThatIsFurtherBackThanTheOrdersOwn() {
-        assertThat(endedByCancelAfterLookupsFound(replace("b", "a"), replace("c", "other"))).containsExactly("other");
+        assertThat(endedByCancelAfterLookupsFound(replace("b", "a"), replace("c", "other")))
+                .containsExactly("other");
     }
 
     private List<String> endedByCancelAfterLookupsFound(Action... copies) {
         venue.run(300);
-        List<RequestNote> chain = Stream.of(replace("a", "other"), replace("b", "a"), replace("c", "b"), replace("d", "c"))
+        List<RequestNote> chain = Stream.of(
+                        replace("a", "other"), replace("b", "a"), replace("c", "b"), replace("d", "c"))
                 .map(client::read)
                 .toList();
         venue.run(100);

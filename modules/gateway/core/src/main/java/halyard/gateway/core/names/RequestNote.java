@@ -294,7 +294,10 @@ public final class RequestNote {
         while (via != null && isChecked && via.addsNoNameTo(this, nowNs)) {
             if (leftOut.size() < NameList.MAX_LEFT_OUT) {
                 List<ClientId> unused = via.meantTheNote() ? List.of(via.named()) : List.of();
-                leftOut = Stream.of(leftOut, unused, via.leftOut).flatMap(List::stream).limit(NameList.MAX_LEFT_OUT).toList();
+                leftOut = Stream.of(leftOut, unused, via.leftOut)
+                        .flatMap(List::stream)
+                        .limit(NameList.MAX_LEFT_OUT)
+                        .toList();
             }
             via = via.via;
         }
@@ -371,7 +374,8 @@ public final class RequestNote {
         RequestNote note = named().equals(checkedFirstId) ? null : this;
         for (int links = 0; note != null && links < NameList.MAX_NAMES; links++) {
             RequestNote next = note.next(nowNs);
-            if (note.leftOut.contains(checkedFirstId) || (next != null && next.own.id().equals(checkedFirstId))) {
+            if (note.leftOut.contains(checkedFirstId)
+                    || (next != null && next.own.id().equals(checkedFirstId))) {
                 return true;
             }
             note = next;
