@@ -54,7 +54,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel took a new order that had used the ID of a waiting replace](new-orders-ack-taken-for-replaces.md)
 - [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
 - [`desk cancel` said that a quote was cancelled, and its kept side then traded](desk-cancel-leaves-kept-side.md)
-- [Open: a chain is called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
+- [A chain was called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
+- [Open: a chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
+- [A chain was called ambiguous if a lookup took one of its links for an order](lookup-takes-link-for-order.md)
 
 ## Firms, keys and listings from copied files
 
@@ -401,7 +403,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [`halyard up` returned while its gateways were losing their links](up-returns-before-gateways-settle.md)
 - [A start on an older folder wrote over the latest one's last entries](older-copy-overwrites-log.md)
 - [A shard that `resume` began again empty ran at level 6](resumed-shard-falls-to-level-6.md)
-- [Open: a wrong claim on the log keeps a shard halted after its folders return](former-folder-takes-claim.md) †
+- [A wrong claim on the log kept a shard halted after its folders returned](former-folder-takes-claim.md) †
 
 ## Offline tools that judge whether a folder is current
 
@@ -541,7 +543,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The ticker kept an official price that a bust had withdrawn](ticker-keeps-busted-official-price.md)
 - [After a sweep of 100 fills was busted, the ticker had no last price](busted-sweep-empties-ticker.md)
 - [An `upgrade --finish` that was stopped could leave a busted price for good](stopped-finish-keeps-busted-price.md)
-- [Open: on a withdrawn account, drop copies and pages of fills part a fill from its bust](withdrawn-account-hides-bust.md) †
+- [Open: on a withdrawn account, drop copies and pages of fills can part a fill from its bust](withdrawn-account-hides-bust.md) †
 
 ## Quotes and terms
 
@@ -579,7 +581,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An engine's heap had no room set aside for trips and fences](trips-outside-heap-budget.md)
 - [A firm's `block` got no answer while the ID index was rebuilt](block-waits-for-index.md)
 - [`journal controls` listed a pull of quotes that never happened](controls-list-ignored-trip.md)
-- [Open: a firm's limit of `none` on one account makes the operator's limit skip its recount](limit-of-none-skips-recount.md) †
+- [A firm's limit of `none` on one account made the operator's limit skip its recount](limit-of-none-skips-recount.md) †
 
 ## The libraries' restarts and order
 
