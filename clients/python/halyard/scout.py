@@ -20,6 +20,9 @@ _TROUBLE_S = 0.5
 # How much sooner one site may learn of a primary's loss, or of its successor, than another.
 _SKEW_S = 0.05
 _FRESH_S = 0.3
+# A farther site that reaches every shard with orders is heard within this, and then none need checking.
+_FIRST_CHECK_S = 0.2
+_SHORTEST_CHECK_PAUSE_S = 1.0
 _PING_INTERVAL_S = 1
 # How long a gateway that a sharing client has taken is left alone. Only a logon there can show that it is free again.
 _TAKEN_S = 5
@@ -47,13 +50,13 @@ class Scout:
         self._watches: dict[Endpoint, asyncio.Task[None]] = {}
         self._sightings: dict[Endpoint, _Sighting] = {}
         self._taken_until: dict[Endpoint, float] = {}
-        self._short_since = math.inf
+        self._short_since = self._next_check_at = math.inf
         self._suggested = self._troubled = False
 
     def on_accepted(self, gateway: Endpoint, accepted: Json) -> None:
         self._current, self._accepted = gateway, accepted
         self._sites[gateway] = accepted["site"]
-        self._short_since = math.inf
+        self._short_since = self._next_check_at = math.inf
         self._suggested = self._troubled = False
 
     def on_other_site_suggested(self) -> None:
@@ -67,7 +70,7 @@ class Scout:
         now, reached = time.monotonic(), _reached(shards)
         reach = len(reached)
         if reach >= self._accepted.get("shard_count", len(shards)):
-            self._short_since, self._suggested = math.inf, False
+            self._short_since, self._next_check_at, self._suggested = math.inf, math.inf, False
         else:
             self._short_since = min(self._short_since, now)
         cut_off = reach < len(shards) and (self._hurried or self._suggested)
@@ -83,6 +86,8 @@ class Scout:
             sighting = self._sightings[gateway]
             if min(now - sighting.better_since, sighting.heard_at - self._short_since) >= _SKEW_S:
                 return gateway
+        if self._troubled:
+            self._check_stakes(reached, now)
         return None
 
     def live_gateways(self) -> list[Endpoint]:
@@ -96,6 +101,19 @@ class Scout:
     def close(self) -> None:
         for watch in self._watches.values():
             watch.cancel()
+
+    def _check_stakes(self, reached: frozenset[int], now: float) -> None:
+        """If the client stays for some orders at the cost of others, it makes sure of the former, ever more rarely."""
+        others = (self._sightings[gateway] for gateway in self.live_gateways())
+        rivals = [other for other in others if self._stakes.has_orders_on(other.reached - reached)]
+        if not rivals or any(rival.better_since < math.inf for rival in rivals):
+            return
+        if self._next_check_at == math.inf:
+            self._next_check_at = now + _FIRST_CHECK_S
+        elif now >= self._next_check_at:
+            self._next_check_at = now + max(_SHORTEST_CHECK_PAUSE_S, now - self._short_since)
+            for rival in rivals:
+                self._stakes.doubt(reached - rival.reached)
 
     def _is_wanted(self, gateway: Endpoint) -> bool:
         if gateway == self._current or not (self._troubled or self._hurried):

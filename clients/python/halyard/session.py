@@ -140,6 +140,7 @@ class Session:
     async def run(self) -> None:
         """Ends when it is cancelled or refused, or when a listener raises."""
         listing = asyncio.create_task(self._list_stakes())
+        checking = asyncio.create_task(self.stakes.check_doubted(self._list_shard_of))
         try:
             while True:
                 gateway, socket = await self._finder.connect()
@@ -160,6 +161,7 @@ class Session:
             log.exception("stopped")
         finally:
             listing.cancel()
+            checking.cancel()
             self._finder.close()
             self._scout.close()
             self._failure = self._failure or Refused("the client is closed")
@@ -280,6 +282,15 @@ class Session:
                 finally:
                     self.stakes.on_asking_ended()
                 await asyncio.sleep(_STAKES_RETRY_S * random.uniform(1, 2))
+
+    async def _list_shard_of(self, instrument: str) -> list[Json] | None:
+        """Tries once, since a doubt that still matters comes up again."""
+        with contextlib.suppress(Invalid, Refused):
+            request = {"type": "open_orders", "own_session": True, "instrument": instrument}
+            outcome = await self.attempt(await self.wait_until(lambda: True), request)
+            if isinstance(outcome, list):
+                return outcome
+        return None
 
     async def _end_run(self) -> None:
         """Lets the pings out."""

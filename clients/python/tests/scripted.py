@@ -104,13 +104,15 @@ class ScriptedGateway:
         clock_ns = str(time.monotonic_ns() - self.stale_ns)
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
-    def _list_own_orders(self, peer: Peer, request: str) -> None:
-        if not all(self.reachable):
+    def _list_own_orders(self, peer: Peer, request: str, instrument: str | None) -> None:
+        named = [listed["shard"] for listed in self.listing if listed["instrument"] == instrument]
+        shards = named or range(len(self.reachable))
+        if not all(self.reachable[shard] for shard in shards):
             peer.send({"type": "reject", "request": request, "cause": "unreachable"})
             return
         self.before_own_orders()
-        for shard in range(len(self.reachable)):
-            part = {"shard": shard, "orders": self.own_orders.get(shard, []), "last": shard == len(self.reachable) - 1}
+        for shard in shards:
+            part = {"shard": shard, "orders": self.own_orders.get(shard, []), "last": shard == shards[-1]}
             peer.send({"type": "open_orders_part", "request": request, **part})
 
     async def _beat(self) -> None:
@@ -156,7 +158,7 @@ class ScriptedGateway:
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
         elif request.get("own_session"):
-            self._list_own_orders(peer, request["request"])
+            self._list_own_orders(peer, request["request"], request.get("instrument"))
         elif request["type"] != "ping":
             self.requests.append(request)
             self.on_request(request)

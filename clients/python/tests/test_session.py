@@ -186,6 +186,16 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         await until(lambda: self.south.sessions)
 
+    async def test_an_order_that_another_session_cancelled_does_not_keep_it(self) -> None:
+        await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000)
+        rested = {"kind": "new", "client_id": "a", "order_id": "1", "open_quantity": "5", "fill_count": 0}
+        for shard in 0, 1:
+            self.north.report("ack", shard=shard, **rested)
+
+        self.north.reachable, self.south.reachable = [True, False], [False, True]
+
+        await until(lambda: self.south.sessions)
+
     async def test_or_those_that_it_may_have_from_before_a_restart(self) -> None:
         saved = {"venue_id": "1", "cursors": [{"shard": 2, "position": 7, "report_number": 1}]}
         self.north.reachable, self.south.reachable = [True, True, False], [False, False, True]

@@ -259,6 +259,9 @@ public final class ClientCore implements Duty {
     private long takeTurn(long nowNs) {
         patience.onTurn(dueNs, nowNs);
         long finderNs = finder.work(nowNs);
+        for (Stakes.Check check; !closed && (check = reports.stakes.nextCheck()) != null; ) {
+            queries.check(check);
+        }
         dueNs = Math.min(finderNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
         return dueNs;
     }

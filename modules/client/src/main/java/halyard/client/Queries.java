@@ -94,6 +94,20 @@ final class Queries {
         }));
     }
 
+    void check(Stakes.Check check) {
+        start(new CheckQuery(check, new Reply<>() {
+            @Override
+            public void onAnswer(List<RestingOrder> none) {
+                check.onWholeList();
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                check.end();
+            }
+        }));
+    }
+
     /** It leaves at once, so that it stays ahead of the orders that are submitted after it. */
     void massCancel(MassCancel cancel, Reply<MassCancelResult> reply) {
         if (openMassCancels >= MAX_OPEN) {
@@ -189,7 +203,7 @@ final class Queries {
         for (var order = in.orders(); order.hasNext(); ) {
             int entry = in.limit();
             order.next();
-            query.orders.add(new RestingOrder(
+            query.take(new RestingOrder(
                     order.account(),
                     order.instrument(),
                     listing.symbolOf(order.instrument()),
@@ -469,11 +483,31 @@ final class Queries {
         }
     }
 
+    /** It keeps no list, since a long one would hold up trading. */
+    private final class CheckQuery extends OrdersQuery {
+        final Stakes.Check check;
+
+        CheckQuery(Stakes.Check check, Reply<List<RestingOrder>> reply) {
+            super(AccountRanges.OWN_SESSION, check.instrument, reply);
+            this.check = check;
+            retryNs = STAKES_RETRY_NS;
+        }
+
+        @Override
+        void take(RestingOrder order) {
+            check.onListed(order);
+        }
+    }
+
     private class OrdersQuery extends Query<List<RestingOrder>> {
         final List<RestingOrder> orders = new ArrayList<>();
 
         OrdersQuery(int account, int instrument, Reply<List<RestingOrder>> reply) {
             super(account, instrument, reply);
+        }
+
+        void take(RestingOrder order) {
+            orders.add(order);
         }
 
         @Override

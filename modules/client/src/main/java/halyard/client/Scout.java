@@ -28,6 +28,10 @@ final class Scout {
     /** Ample for finding a better gateway and logging on there. */
     private static final long MOVE_NS = 1_000_000_000L;
 
+    /** A farther site that reaches every shard with orders answers within this, and then none need checking. */
+    private static final long FIRST_CHECK_NS = 200_000_000;
+
+    private static final long MIN_CHECK_PAUSE_NS = 1_000_000_000L;
     private static final long ROUND_PAUSE_NS = 500_000_000;
     private static final long MIN_TRIAL_NS = 1_000_000_000L;
     private static final long MAX_TRIAL_NS = 8_000_000_000L;
@@ -52,6 +56,7 @@ final class Scout {
     private long cutOffPatienceNs;
     private boolean wasTroubled;
     private long shortSinceNs = NEVER;
+    private long nextCheckNs = NEVER;
     private long nextRoundNs;
     /** When the heartbeat came that was last judged. */
     private long judgedNs;
@@ -93,6 +98,7 @@ final class Scout {
         probes.forEach(Probe::stop);
         suggested = null;
         shortSinceNs = NEVER;
+        nextCheckNs = NEVER;
         nextRoundNs = 0;
         lastReach = Integer.MAX_VALUE;
     }
@@ -123,6 +129,7 @@ final class Scout {
         if (current.reach() >= current.listing().shardCount()) {
             suggested = current.heartbeatNs() == judgedNs ? suggested : null;
             shortSinceNs = NEVER;
+            nextCheckNs = NEVER;
             startPatienceNs = 0;
         } else if (current.reach() < lastReach) {
             // Those that were no better a moment ago may be now.
@@ -145,6 +152,19 @@ final class Scout {
             startPatienceNs = Math.min(2 * startPatienceNs + TROUBLE_NS / 2, MAX_TRIAL_NS);
         }
         return best;
+    }
+
+    /** If the client stays for some orders at the cost of others, it makes sure of the former, ever more rarely. */
+    private void checkStakes(Connection current, Connection rival, long nowNs) {
+        if (!isTroubled(current, nowNs) || !stakes.hasOrdersOnlyIn(rival.reached(), current.reached())) {
+            return;
+        }
+        if (nextCheckNs == NEVER) {
+            nextCheckNs = nowNs + FIRST_CHECK_NS;
+        } else if (nowNs >= nextCheckNs) {
+            nextCheckNs = nowNs + Math.max(MIN_CHECK_PAUSE_NS, nowNs - shortSinceNs);
+            stakes.doubtThoseOnlyIn(current.reached(), rival.reached());
+        }
     }
 
     /** Among equals, the nearest wins. */
@@ -252,6 +272,9 @@ final class Scout {
                 return false;
             }
             boolean rescues = rescues(current, nowNs);
+            if (!rescues) {
+                checkStakes(current, other, nowNs);
+            }
             boolean nearer = isNearer(other.gateway, current.gateway)
                     && worth() >= Math.max(1, stakes.worthOf(current.reached()));
             if ((!rescues && !nearer)

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class GatewayChoiceTest {
@@ -95,6 +96,87 @@ class GatewayChoiceTest {
 
         scene.run(30_000);
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    @Test
+    void anOrderThatAnotherSessionCancelledDoesNotKeepIt() {
+        restAnOrderOnEachShard();
+        scene.north.onQuery = request -> scene.north.openOrder(request, 3, "unheard", true);
+
+        leaveEachShardToOneSite();
+
+        assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    @Test
+    void anOpenOrderKeepsItAndIsCheckedEverMoreRarely() {
+        restAnOrderOnEachShard();
+        scene.north.onQuery = request -> scene.north.openOrder(request, 1, "near", true);
+
+        leaveEachShardToOneSite();
+        scene.run(60_000);
+
+        assertThat(scene.visits).containsExactly(NORTH);
+        assertThat(scene.north.queries).hasSizeBetween(2, 7);
+    }
+
+    @Test
+    void nothingIsCheckedInATakeoverOrIfAGatewayReachesEveryShard() {
+        restAnOrderOnEachShard();
+        List.of(scene.north, scene.south, scene.west).forEach(gateway -> gateway.reachable[1] = false);
+        scene.run(3000);
+        List.of(scene.north, scene.south, scene.west).forEach(gateway -> gateway.reachable[1] = true);
+        scene.run(3000);
+        scene.delay(WEST, 35);
+
+        scene.north.reachable[1] = false;
+        scene.south.reachable[0] = false;
+        scene.run(3000);
+
+        assertThat(scene.visits).containsExactly(NORTH, WEST);
+        assertThat(scene.north.queries).isEmpty();
+    }
+
+    @Test
+    void ordersWhoseEndItNeverHeardDoNotPileUpAndNewerOnesStay() {
+        var stakes = new Stakes();
+        stakes.startCounting();
+        for (int orderId = 1; orderId < Stakes.PILE; orderId++) {
+            stakes.onAck(0, rested(orderId));
+        }
+        assertThat(stakes.nextCheck()).isNull();
+
+        stakes.onAck(0, rested(Stakes.PILE));
+        Stakes.Check check = Objects.requireNonNull(stakes.nextCheck());
+        Ack newer = rested(Stakes.PILE + 1);
+        stakes.onAck(0, newer);
+        check.onWholeList();
+
+        var first = BitSet.valueOf(new long[] {1});
+        assertThat(stakes.nextCheck()).isNull();
+        assertThat(stakes.hasOrdersOnlyIn(first, new BitSet())).isTrue();
+        newer.openQuantity = 0;
+        stakes.onAck(0, newer);
+        assertThat(stakes.hasOrdersOnlyIn(first, new BitSet())).isFalse();
+    }
+
+    private static Ack rested(long orderId) {
+        var ack = new Ack();
+        ack.kind = ActionKind.NEW;
+        ack.instrument = 1;
+        ack.orderId = orderId;
+        ack.openQuantity = 1;
+        return ack;
+    }
+
+    private void restAnOrderOnEachShard() {
+        scene.north.onAttempt = scene.north::ack;
+        scene.north.openQuantity = 5;
+        scene.north.onQuery = request -> scene.north.openOrder(request, 2, "far", true);
+        scene.start().client.cancelOnDisconnect(3000);
+        scene.order("near");
+        scene.run(100);
+        scene.north.queries.clear();
     }
 
     @Test

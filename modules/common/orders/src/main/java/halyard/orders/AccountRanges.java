@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class AccountRanges {
     public static final AccountRanges NONE = new AccountRanges(List.of());
 
-    /** In place of an account, this asks for the open orders of the asking session, in all accounts. */
+    /** In place of an account, this asks for the open orders of the asking session, in all accounts. An instrument then stands for its whole shard. */
     public static final int OWN_SESSION = -1;
 
     /** Both ends are in it. */

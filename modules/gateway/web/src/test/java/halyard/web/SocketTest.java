@@ -115,6 +115,19 @@ class SocketTest extends VenueTest {
     }
 
     @Test
+    void orOnlyThoseOnTheShardOfAnInstrument() {
+        try (Stream own = north.session(63)) {
+            own.ask(with(order(163, "I3", "near", "buy", "1", "1"), NEW));
+            own.ask(with(order(163, "I2", "far", "buy", "1", "1"), NEW));
+
+            JsonNode part = own.ask("{'type':'open_orders','own_session':true,'instrument':'I1'}");
+
+            assertThat(part.path("last").asBoolean()).isTrue();
+            assertThat(part.findValuesAsText("client_id")).containsExactly("near");
+        }
+    }
+
+    @Test
     void aBadMessageIsRefusedAndTheConnectionGoesOn() {
         try (Stream stream = north.session(2)) {
             stream.sendAnything("{'colour':{'a':[1]},'type':'open_orders','request':7}");

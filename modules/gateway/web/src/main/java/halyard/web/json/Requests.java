@@ -183,7 +183,7 @@ public final class Requests {
         return cursors;
     }
 
-    private static int instrumentOrAll(Fields fields, GatewayCore core) {
+    public static int instrumentOrAll(Fields fields, GatewayCore core) {
         String symbol = fields.optional(Field.INSTRUMENT);
         return symbol == null ? 0 : instrument(symbol, core).id();
     }

@@ -94,7 +94,7 @@ final class SocketRequests {
             }
             case "open_orders" -> {
                 Requests.Scope scope = fields.flag(Field.OWN_SESSION, false)
-                        ? new Requests.Scope(AccountRanges.OWN_SESSION, 0)
+                        ? new Requests.Scope(AccountRanges.OWN_SESSION, Requests.instrumentOrAll(fields, core))
                         : Requests.scope(fields, core);
                 fields.requireAllRead();
                 session.queryOpenOrders(request, scope.account(), scope.instrument(), deadline);

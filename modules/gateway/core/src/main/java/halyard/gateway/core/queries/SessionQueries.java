@@ -51,10 +51,6 @@ public final class SessionQueries {
     public void openOrders(long request, int account, int instrument, Deadline deadline) {
         boolean isOfSession = account == AccountRanges.OWN_SESSION;
         boolean isOfAccount = account != 0 && !isOfSession;
-        if (isOfSession && instrument != 0) {
-            session.client.onInvalid(request, "a query for the session's orders can't name an instrument");
-            return;
-        }
         if (!permissions.admitReading(request)
                 || (isOfAccount && !permissions.admitAccount(request, account))
                 || (instrument != 0 && !permissions.admitInstrument(request, instrument))) {
