@@ -11,7 +11,7 @@ from wsproto.events import AcceptConnection, Request, TextMessage
 
 from halyard.messages import Json
 
-LISTING = [{"instrument": "X", "id": 1, "shard": 0, "tick": "1", "lot": "1"}]
+LISTING: list[Json] = [{"instrument": "X", "id": 1, "shard": 0, "tick": "1", "lot": "1"}]
 
 
 async def until(condition: Callable[[], object], limit_s: float = 10) -> None:
@@ -105,8 +105,8 @@ class ScriptedGateway:
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
     def _list_own_orders(self, peer: Peer, request: str, instrument: str | None) -> None:
-        named = [listed["shard"] for listed in self.listing if listed["instrument"] == instrument]
-        shards = named or range(len(self.reachable))
+        named: list[int] = [listed["shard"] for listed in self.listing if listed["instrument"] == instrument]
+        shards = named or list(range(len(self.reachable)))
         if not all(self.reachable[shard] for shard in shards):
             peer.send({"type": "reject", "request": request, "cause": "unreachable"})
             return

@@ -5,11 +5,12 @@ import unittest
 
 from halyard.messages import Json
 from halyard.stakes import _PILE, Stakes
+from halyard.streams import Cursors
 
 
 class StakesTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
-        self.stakes = Stakes({}, is_counting=True)
+        self.stakes = Stakes(Cursors(), is_counting=True)
         self.answer: asyncio.Future[list[Json] | None] = asyncio.Future()
         self.asked = 0
         self.addCleanup(asyncio.create_task(self.stakes.check_doubted(self.list_shard_of)).cancel)

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
@@ -103,28 +104,29 @@ class SocketTest extends VenueTest {
             own.ask(with(order(161, "I3", "own", "buy", "1", "1"), NEW));
             other.ask(with(order(161, "I3", "other", "buy", "1", "1"), NEW));
 
-            JsonNode part = own.ask("{'type':'open_orders','own_session':true}");
-            var ids = new ArrayList<>(part.findValuesAsText("client_id"));
-            while (!part.path("last").asBoolean()) {
-                part = own.next();
-                ids.addAll(part.findValuesAsText("client_id"));
-            }
-
-            assertThat(ids).containsExactly("own");
+            assertThat(listedIds(own, "'own_session':true")).containsExactly("own");
         }
     }
 
     @Test
-    void orOnlyThoseOnTheShardOfAnInstrument() {
+    void aSessionCanListItsOrdersOnTheShardOfAnInstrument() {
         try (Stream own = north.session(63)) {
-            own.ask(with(order(163, "I3", "near", "buy", "1", "1"), NEW));
-            own.ask(with(order(163, "I2", "far", "buy", "1", "1"), NEW));
+            assertHas(own.ask(with(order(163, "I17", "own", "buy", "1", "1"), NEW)), "{'shard':1}");
 
-            JsonNode part = own.ask("{'type':'open_orders','own_session':true,'instrument':'I1'}");
-
-            assertThat(part.path("last").asBoolean()).isTrue();
-            assertThat(part.findValuesAsText("client_id")).containsExactly("near");
+            assertThat(listedIds(own, "'own_session':true,'instrument':'I4'")).containsExactly("own");
+            assertThat(listedIds(own, "'own_session':true,'instrument':'I5'")).isEmpty();
         }
+    }
+
+    private static List<String> listedIds(Stream stream, String fields) {
+        JsonNode part = stream.ask("{'type':'open_orders'," + fields + "}");
+        assertHas(part, "{'type':'open_orders_part'}");
+        var ids = new ArrayList<>(part.findValuesAsText("client_id"));
+        while (!part.path("last").asBoolean()) {
+            part = stream.next();
+            ids.addAll(part.findValuesAsText("client_id"));
+        }
+        return ids;
     }
 
     @Test
