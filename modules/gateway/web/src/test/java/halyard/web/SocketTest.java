@@ -111,10 +111,10 @@ class SocketTest extends VenueTest {
     @Test
     void aSessionCanListItsOrdersOnTheShardOfAnInstrument() {
         try (Stream own = north.session(63)) {
-            assertHas(own.ask(with(order(163, "I17", "own", "buy", "1", "1"), NEW)), "{'shard':1}");
+            assertHas(own.ask(with(order(163, "I17", "own", "buy", "1", "1"), NEW)), "{'shard':0}");
 
-            assertThat(listedIds(own, "'own_session':true,'instrument':'I4'")).containsExactly("own");
-            assertThat(listedIds(own, "'own_session':true,'instrument':'I5'")).isEmpty();
+            assertThat(listedIds(own, "'own_session':true,'instrument':'I5'")).containsExactly("own");
+            assertThat(listedIds(own, "'own_session':true,'instrument':'I4'")).isEmpty();
         }
     }
 
