@@ -12,7 +12,7 @@ A thousand sessions must not each fetch their whole firm's, so both protocols go
 
 **Cost.** One query at each start, repeated every 1 to 2 s while a shard is out of reach.
 
-**Still open.** Until the answer, the cursors still decide. The query needs every shard, so a program that starts during the cut gets none. Nor does one that starts at a gateway of 0.3.0. Asking each shard by itself has not been tried.
+**Still open.** Until the answer, the cursors still decide. The query needs every shard, so a program that starts during the cut gets none. Nor does one that starts at a gateway of 0.3.0. The query [can now name one shard](cancel-elsewhere-leaves-stake.md), but using that at a start has not been tried.
 
 **Test.** `GatewayChoiceTest.afterARestartItKnowsWhichOfItsShardsStillHaveOrders` and the one after it, `SocketTest.aSessionCanListOnlyItsOwnOrders`, and Python's `test_after_a_restart_it_learns_which_shards_still_have_orders`.
 `aProgramThatStartsDuringTheCutGoesToItsOrdersToo` is expected to fail.

@@ -61,4 +61,5 @@ class Risk:
     ) -> bool:
         request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
         request["client_id"] = new_id() if client_id is None else client_id
-        return not (await self._ask(request))[0]["repeat"]
+        answer = (await self._ask(request))[0]
+        return client_id is None or not answer["repeat"]  # Only this call's own resend can repeat an ID that it made.

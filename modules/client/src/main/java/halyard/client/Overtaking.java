@@ -18,11 +18,13 @@ final class Overtaking {
     static final class Sweep {
         final MassCancel cancel;
         private final long serial;
+        private final Runnable sendIfDue;
         boolean overtaken;
         /** It wasn't answered at its first try, so new orders that would overtake it are rejected. */
         boolean delayed;
 
-        private Sweep(MassCancel cancel, long serial) {
+        private Sweep(MassCancel cancel, long serial, Runnable sendIfDue) {
+            this.sendIfDue = sendIfDue;
             this.cancel = cancel;
             this.serial = serial;
         }
@@ -69,8 +71,8 @@ final class Overtaking {
         }
     }
 
-    Sweep open(MassCancel cancel) {
-        var sweep = new Sweep(cancel, ++lastSerial);
+    Sweep open(MassCancel cancel, Runnable sendIfDue) {
+        var sweep = new Sweep(cancel, ++lastSerial, sendIfDue);
         sweeps.add(sweep);
         return sweep;
     }
@@ -87,6 +89,16 @@ final class Overtaking {
             }
         }
         return false;
+    }
+
+    /** A mass cancel stays ahead of the orders that followed it, which could otherwise meet those that it ends. */
+    void sendSweepsBefore(Submission submission) {
+        for (int i = 0; i < sweeps.size(); i++) {
+            Sweep sweep = sweeps.get(i);
+            if (sweep.delayed && !sweep.overtaken && sweep.serial < submission.serial) {
+                sweep.sendIfDue.run();
+            }
+        }
     }
 
     void onSent(Submission sent) {

@@ -253,14 +253,7 @@ final class Queries {
                 query.fail(query.unanswered());
                 return nowNs;
             }
-            if (query.request == 0 && connection != null && !isUnconfirmed.test(query.instrument)) {
-                if (nowNs >= query.notBeforeNs) {
-                    send(query, connection);
-                } else {
-                    dueNs = Math.min(dueNs, query.notBeforeNs);
-                }
-            }
-            dueNs = Math.min(dueNs, query.expiryNs);
+            dueNs = Math.min(dueNs, Math.min(sendIfDue(query, nowNs), query.expiryNs));
         }
         return Math.min(dueNs, requireAnswers(nowNs));
     }
@@ -278,6 +271,21 @@ final class Queries {
         long sentNs = owedSinceNs.values().iterator().next();
         connection.requireAnswer(sentNs, nowNs);
         return Math.max(sentNs + Connection.LIMIT_AFTER_STALL_NS, nowNs + OWED_CHECK_NS);
+    }
+
+    /** Returns when it will be due, if it waits only for that. */
+    private long sendIfDue(Query<?> query, long nowNs) {
+        if (query.request != 0
+                || connection == null
+                || nowNs >= query.expiryNs
+                || isUnconfirmed.test(query.instrument)) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < query.notBeforeNs) {
+            return query.notBeforeNs;
+        }
+        send(query, connection);
+        return Long.MAX_VALUE;
     }
 
     private void send(Query<?> query, Connection to) {
@@ -415,7 +423,7 @@ final class Queries {
 
         MassCancelQuery(MassCancel cancel, Reply<MassCancelResult> reply) {
             super(0, cancel.instrument(), reply);
-            sweep = overtaking.open(cancel);
+            sweep = overtaking.open(cancel, () -> sendIfDue(this, loop.nanoTime()));
             openMassCancels++;
         }
 

@@ -254,6 +254,7 @@ final class Submissions {
         if (nowNs >= submission.deadlineNs && !(resubmission && to.keepsDeadlines())) {
             return false;
         }
+        overtaking.sendSweepsBefore(submission);
         to.submit(table.newRequest(submission), action, resubmission, submission.deadlineNs);
         submission.state = Submission.State.IN_FLIGHT;
         submission.sentNs = nowNs;

@@ -12,6 +12,8 @@ import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
+import halyard.orders.MassCancelResult;
+import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -174,6 +176,43 @@ class ResendOrderTest {
         assertThat(south.massCancels).isEmpty();
         assertThat(south.attemptedIds()).containsExactly("later");
         assertThat(failures).containsExactly(Failure.Kind.UNKNOWN);
+    }
+
+    @Test
+    void aMassCancelInDoubtKeepsItsPlaceAmongTheResends() {
+        var heard = new ArrayList<String>();
+        south.onAttempt = attempt -> heard.add(attempt.clientId() + " after " + south.massCancels.size());
+        scene.delay(Site.SOUTH, 5);
+        scene.start().order("earlier");
+        scene.client.massCancel(MassCancel.ofQuotes(1, 0, ClientId.of("pull")), noting());
+        scene.order("later");
+        moveSouth();
+
+        assertThat(heard).containsExactly("earlier after 0", "later after 1");
+        assertThat(south.massCancels).hasSize(1);
+    }
+
+    /** The venue can't say whose attempt it was that had used the ID. */
+    @Test
+    @KnownBug("own-resend-called-repeat")
+    void itsOwnResendOfAMassCancelIsNoRepeat() {
+        var repeats = new ArrayList<Boolean>();
+        scene.start().client.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("new")), new Reply<>() {
+            @Override
+            public void onAnswer(MassCancelResult result) {
+                repeats.add(result.repeat());
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                failures.add(failure.kind());
+            }
+        });
+        moveSouth();
+        south.repeatMassCancel(south.massCancels.get(0));
+        scene.run(10);
+
+        assertThat(repeats).containsExactly(false);
     }
 
     @Test

@@ -18,6 +18,7 @@ import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
+import halyard.clientprotocol.sbe.MassCancelledEncoder;
 import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
@@ -309,6 +310,15 @@ final class ScriptedGateway implements Duty {
                 .request(request)
                 .reason(reason)
                 .limit());
+    }
+
+    void repeatMassCancel(long request) {
+        var out = new MassCancelledEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .repeat(Bool.YES);
+        out.shardsCount(0);
+        session.commit(out.limit());
     }
 
     void garbage() {
