@@ -256,7 +256,7 @@
   <sbe:message name="OpenOrdersRequest" id="5" description="Answered by OpenOrders from every shard concerned.">
     <field name="request" id="1" type="int64"/>
     <field name="account" id="2" type="int32" description="0 means all of the firm's, and -1 only this session's orders in them. A gateway of 0.3.0 refuses -1."/>
-    <field name="instrument" id="3" type="int32" description="0 means all."/>
+    <field name="instrument" id="3" type="int32" description="0 means all. With account -1, it stands for its whole shard."/>
   </sbe:message>
   <sbe:message name="Subscribe" id="6" description="Starts the public feed, in place of any earlier subscription on this connection.">
     <field name="request" id="1" type="int64"/>
