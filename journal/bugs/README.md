@@ -604,6 +604,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Python's resends for a new symbol went out of order](python-new-symbol-resends-out-of-order.md)
 - [After a restart, a library stayed where its earlier orders were out of reach](restart-forgets-stakes.md)
 - [The Java library resent a cancel behind the orders that had followed it](java-resends-cancel-last.md) †
+- [An order that another session had cancelled kept a library from its open one](cancel-elsewhere-leaves-stake.md) †
+- [The Java library resent a mass cancel behind the orders that had followed it](java-resends-mass-cancel-last.md) †
+- [Open: a library calls its own resend of a risk change or mass cancel a repeat](own-resend-called-repeat.md)
 
 ## Single causes
 
