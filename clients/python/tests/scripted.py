@@ -44,6 +44,7 @@ class ScriptedGateway:
         self.missing_shards: list[Json] = []
         # The session's open orders, by shard.
         self.own_orders: dict[int, list[Json]] = {}
+        self.lists_one_shard = True
         self.before_own_orders: Callable[[], object] = lambda: None
         self.stale_ns = 0
         self.frozen = False
@@ -105,6 +106,9 @@ class ScriptedGateway:
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
     def _list_own_orders(self, peer: Peer, request: str, instrument: str | None) -> None:
+        if instrument is not None and not self.lists_one_shard:
+            peer.send({"type": "invalid", "request": request, "reason": "it can't name an instrument"})
+            return
         named: list[int] = [listed["shard"] for listed in self.listing if listed["instrument"] == instrument]
         shards = named or list(range(len(self.reachable)))
         if not all(self.reachable[shard] for shard in shards):

@@ -176,6 +176,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([len(gateway.sessions) for gateway in self.gateways], [1, 0, 0, 0, 1])
 
     async def test_it_goes_where_its_open_orders_are_reached(self) -> None:
+        self.north.lists_one_shard = False
         await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000)
         rested = {"kind": "new", "client_id": "a", "order_id": "1", "open_quantity": "5", "fill_count": 0}
         for shard in 0, 1:
@@ -207,6 +208,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         await until(lambda: self.south.sessions)
 
     async def test_after_a_restart_it_learns_which_shards_still_have_orders(self) -> None:
+        self.north.lists_one_shard = False
         saved = {"venue_id": "1", "cursors": [{"shard": shard, "report_number": 1} for shard in (0, 1)]}
         self.north.own_orders = {0: [{"instrument": "X", "order_id": "1"}], 1: [{"instrument": "Y", "order_id": "1"}]}
         self.north.before_own_orders = lambda: self.north.report("fill", order_id="1", open_quantity="0", maker=True)
