@@ -6,8 +6,10 @@
 
 **Cause.** `Replay` called a batch final if the history went past its start. That history was looked at later, and was the new epoch's.
 
-**Fix.** `Replay.nextFinal` holds each such batch against the history, as only `verify` did. A difference leads to [a second reading](takeover-makes-backup-cry-damage.md).
+**Fix.** `Replay.nextFinal` holds each such batch against the history, as only `verify` did, and stops at a difference. An export then ends with the history. `verify` reports it if [a second reading](takeover-makes-backup-cry-damage.md) has it too.
 
-**Cost.** An export reads the history's blocks since the checkpoint once more, and reports damage if they really differ from the journal.
+**An attempt that failed.** At first a difference was damage for every command. The model tester of that fix showed that `trades` then refused a folder whose history a `resume` had given up, which is the only record of those trades.
 
-**Test.** `BackupTest.norIsItTakenForFinalOnceTheNewEpochsHistoryGoesPastIt`.
+**Cost.** An export reads the history's blocks since the checkpoint once more.
+
+**Test.** `BackupTest.norIsItTakenForFinalOnceTheNewEpochsHistoryGoesPastIt`, and `FolderEndTest.soCanOneInAHistoryThatItsOwnJournalHasLeft` for the failed attempt.

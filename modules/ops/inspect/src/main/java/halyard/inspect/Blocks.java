@@ -193,13 +193,15 @@ final class Blocks implements AutoCloseable {
             return false;
         }
         while (nextOffset >= tail.state.historyOffset() && tail.nextFinal(history)) {}
-        if (findInLastBatch(tail)) {
+        // Only final events reach a history, so a journal that it contradicts has nothing to add.
+        boolean isBelieved = tail.contradictedPosition() == 0;
+        if (isBelieved && findInLastBatch(tail)) {
             return true;
         }
-        if (nextOffset < tail.state.historyOffset() || !history.endsWithinBlock(nextOffset)) {
+        if ((isBelieved && nextOffset < tail.state.historyOffset()) || !history.endsWithinBlock(nextOffset)) {
             throw replica.damage(describeDamage(history, nextOffset));
         }
-        endsInDoubt = Math.max(reached, tail.state.position()) < tail.lastActionPosition();
+        endsInDoubt = isBelieved && Math.max(reached, tail.state.position()) < tail.lastActionPosition();
         if (endsInDoubt) {
             notes.accept(replica + ": the journal's last actions are left out, since this folder doesn't show yet that"
                     + " they are final; 'trades --unconfirmed' lists their trades");

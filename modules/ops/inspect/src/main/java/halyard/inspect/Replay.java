@@ -33,6 +33,7 @@ final class Replay implements AutoCloseable {
     private final ExpandableArrayBuffer blocks = new ExpandableArrayBuffer();
     private int length;
     private long knownFinal;
+    private long contradictedPosition;
     private long lastActionPosition;
     private long lastPosition;
     private int lastEpoch;
@@ -84,22 +85,27 @@ final class Replay implements AutoCloseable {
 
     /**
      * Like {@link #next}, if that batch is final. A batch says so only of earlier ones, but only final ones reach the
-     * history. Throws {@link DamageException} if the history has other events in its place.
+     * history. It ends for good at a batch in whose place the history has other events: see {@link #contradictedPosition}.
      */
     boolean nextFinal(StoredHistory history) {
         long start = state.historyOffset();
         boolean isFinal = state.anchor().offset() < knownFinal || start < history.end();
-        if (!isFinal || !next()) {
+        if (contradictedPosition != 0 || !isFinal || !next()) {
             return false;
         }
         for (int block = 0; block < length; block += EventBlock.length(blocks, block)) {
             int stored = start + block < history.end() ? history.find(start + block) : -1;
             if (stored >= 0 && EventBlock.checksum(history.buffer(), stored) != EventBlock.checksum(blocks, block)) {
-                throw replica.damage(
-                        "the journal and the history disagree from position " + EventBlock.position(blocks, block));
+                contradictedPosition = EventBlock.position(blocks, block);
+                return false;
             }
         }
         return true;
+    }
+
+    /** Where the history has other events than the journal makes, or 0. The blocks of that batch are not to be believed. */
+    long contradictedPosition() {
+        return contradictedPosition;
     }
 
     /** The position of the journal's last entry that is not a start record, or else the checkpoint's. */

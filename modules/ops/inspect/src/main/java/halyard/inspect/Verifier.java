@@ -116,6 +116,10 @@ public final class Verifier {
             }
             history.refresh();
             while (replay.nextFinal(history)) {}
+            if (replay.contradictedPosition() != 0) {
+                throw replica.damage(
+                        "the journal and the history disagree from position " + replay.contradictedPosition());
+            }
             return Optional.empty();
         }
     }

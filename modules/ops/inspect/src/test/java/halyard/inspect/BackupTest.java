@@ -78,11 +78,12 @@ class BackupTest {
             shard.world.network().heal();
             shard.rest();
 
-            assertThatThrownBy(() -> north.ask(history -> {
-                        while (stranded.nextFinal(history)) {}
-                        return stranded.state.position();
-                    }))
-                    .isInstanceOf(DamageException.class);
+            long contradicted = north.ask(history -> {
+                while (stranded.nextFinal(history)) {}
+                return stranded.contradictedPosition();
+            });
+
+            assertThat(contradicted).isEqualTo(stranded.lastActionPosition());
         }
     }
 

@@ -68,6 +68,23 @@ class FolderEndTest {
     }
 
     @Test
+    void soCanOneInAHistoryThatItsOwnJournalHasLeft() throws IOException {
+        var shard = new TradingShard(root.resolve("live"), ROOMY)
+                .trade(List.of(OFFER))
+                .rest();
+        FileTree.copy(root.resolve("live"), root.resolve("behind"));
+        Replica traded = shard.trade(List.of(BID)).rest().replica(Site.NORTH);
+        FolderTree.delete(root.resolve("behind/south"));
+        Replica left = new TradingShard(root.resolve("behind"), ROOMY)
+                .resumeWithout(Site.SOUTH)
+                .replica(Site.NORTH);
+        FileTree.copy(traded.folder().resolve("history"), left.folder().resolve("history"));
+
+        assertThat(trades(left, true)).hasLineCount(2).contains(",acme,1,offer,1,acme,2,bid,");
+        assertThat(Verifier.verify(left).findings()).anyMatch(finding -> finding.contains("disagree from position"));
+    }
+
+    @Test
     void aTradeIsFoundInALogThatWasKeptOnTheJournalsDevice() throws IOException {
         Replica live = crashedAfterATradeThatWestLacks();
         Path folder = TradingShard.folder(root.resolve("behind"), Site.NORTH);
