@@ -20,7 +20,7 @@ first ID. So no format changed, and older chains are read from the events that t
 | The first name that was sequenced before it was named decides, or else the last. | primary |
 | An estimate of that time counts only if no name leads to another order. Otherwise it needs proof. | primary |
 | A name that was sequenced later must lead to the same order. Otherwise the answer is `Invalid`, and nothing is touched. | primary |
-| A journaled amendment that met no order leads on only to a new, or to an amendment from before it. | primary |
+| A journaled amendment that met no order leads on only to a new, or to an amendment from before it. If that new came later, and has the ID of a link in the list, the answer is `Invalid`. | primary |
 | A request that gives an ID to another order waits for the answers of earlier requests that have or name that ID. | gateway |
 | When a failed request names an unacked amendment or an unheard ID, that ID is looked up once at a fresh position. A miss leaves it out of all later lists. An invalid request is answered only then. | gateway |
 | A late copy that met no order is passed over if it names a later link of the chain. So a list also tells of 8 IDs that it leaves out, from feature level 7. | both |

@@ -291,6 +291,11 @@ public final class NameList {
         return false;
     }
 
+    /** The same for an ID that doesn't end the list, and so was an amendment's. */
+    boolean hasLinkAfter(int index, ClientId id) {
+        return hasAfter(index, id) && (isCut || !idAt(size - 1).equals(id));
+    }
+
     Name get(int index) {
         return names.get(index);
     }

@@ -41,6 +41,9 @@ public final class NameResolver {
         for (int i = 0; i < names.size(); i++) {
             Name name = names.get(i);
             Resolution found = follow(name.id, uses, firstId);
+            if (found == Resolution.SEQUENCED && names.hasLinkAfter(i, firstId)) {
+                found = ifOrderCameFirst(name.id, firstId, uses);
+            }
             if (!found.hasFirstId()) {
                 return found == Resolution.PENDING ? found : ifAtOdds;
             }
@@ -163,6 +166,16 @@ public final class NameResolver {
             }
         }
         return Resolution.AMBIGUOUS;
+    }
+
+    /** A copy that met no order may have named the chain's failed link, and not the order that took that ID later. */
+    private static Resolution ifOrderCameFirst(ClientId name, ClientId firstId, IdUses uses) {
+        Place order = uses.placeOf(firstId);
+        Place named = uses.placeOf(name);
+        if (order == null || named == null) {
+            return Resolution.PENDING;
+        }
+        return order.position() > named.position() ? Resolution.AMBIGUOUS : Resolution.SEQUENCED;
     }
 
     private static Resolution ifInTime(

@@ -575,6 +575,30 @@ class LongChainTest {
     }
 
     @Test
+    void aRefusedCopyDoesNotLeadToAnOrderThatHasSinceTakenItsLinksId() {
+        shed("a", "other");
+        shed("b", "a");
+        venue.run(300);
+        sequence(replace("b", "a"));
+        sequence(order("a"));
+        venue.run(300);
+
+        assertThat(endedByCancelOf("b")).isEmpty();
+        assertThat(client.answers).containsExactly("cancel invalid");
+    }
+
+    @Test
+    @KnownBug("long-resend-hides-its-link")
+    void norIfThatLinkIsFarBack() {
+        venue.run(300);
+        IntStream.rangeClosed(181, 200).forEach(i -> sequence(replace("r" + i, "r180")));
+        sequence(order("r180"));
+        venue.run(300);
+
+        assertThat(endedByCancelOf("r200")).doesNotContain("r180");
+    }
+
+    @Test
     void aLookupThatEndsAtALinkOfTheChainHasFoundNoOtherOrder() {
         assertThat(endedByCancelAfterLookupsFound(replace("a", "other"), replace("c", "b")))
                 .containsExactly("other");
