@@ -208,12 +208,19 @@ public final class Replicas {
                         >= 2;
     }
 
-    /** This machine's time of day, corrected where the shard's shows it to be wrong. */
+    /** This machine's time of day, corrected if every replica's shows it to be wrong. Any one of them may be wrong too. */
     public long correctedMicros(long ownMicros, long loopNs) {
-        long leastMicros = primaryMicrosAt(loopNs);
-        return knowsTime() && leastMicros != Long.MAX_VALUE
-                ? Math.min(Math.max(ownMicros, leastMicros), leastMicros + LONGEST_STATUS_TRIP_MICROS)
-                : ownMicros;
+        long earliest = Long.MAX_VALUE;
+        long latest = Long.MIN_VALUE;
+        for (ReplicaLink link : links) {
+            long micros = link.timeMicrosAt(loopNs);
+            if (micros != Long.MAX_VALUE) {
+                earliest = Math.min(earliest, micros);
+                latest = Math.max(latest, micros);
+            }
+        }
+        boolean isBorneOut = ownMicros >= earliest && ownMicros <= latest + LONGEST_STATUS_TRIP_MICROS;
+        return isBorneOut || earliest > latest || !knowsTime() ? ownMicros : latest;
     }
 
     /** Why there is no primary to send to. */
