@@ -105,8 +105,10 @@ class Workload:
         record.add(Span("ending", "", start))
 
     async def _replay_over_fix(self) -> None:
-        """Last, because its receipts move the session's marks. That session stays in North, so it isn't displaced."""
+        """Last, because its receipts move the session's marks. The original leaves, or each would log the other out."""
         original = next(trader for trader in self._traders if isinstance(trader, FixTrader))
+        original.away = True
+        original.move(original.site)
         replay = FixTrader(self._venue, "fix-replay", original.session, "south", False, Fix(False, replays_all=True))
         replay.twin = original.twin
         self._read(replay)
