@@ -57,6 +57,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A chain was called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
 - [Open: a chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
 - [A chain was called ambiguous if a lookup took one of its links for an order](lookup-takes-link-for-order.md)
+- [A refused copy of a replace led a cancel to a later order](refused-copy-cancels-reused-id.md)
 
 ## Firms, keys and listings from copied files
 
@@ -397,7 +398,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A gateway asked only its own site's stuck replica for older events](gateway-stays-with-hung-disk.md)
 - [A takeover made the journal's tools call a sound folder damaged](takeover-makes-backup-cry-damage.md)
 - [An export took an end that a takeover had replaced for final](export-reads-deposed-tail.md)
-- [The manual offered a backup from before a `resume` for a new disk](backup-from-before-resume-raises-alarm.md)
+- [Open: a new disk that starts on a backup from before a `resume` raises an alarm](backup-from-before-resume-raises-alarm.md)
 - [The journal's tools missed a kept log on the journal's device](tools-miss-kept-log-on-device.md) †
 - [`upgrade --finish` refused a gateway that had just started](finish-refuses-starting-gateway.md)
 - [`halyard up` returned while its gateways were losing their links](up-returns-before-gateways-settle.md)
@@ -444,6 +445,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A test's port could be taken before it listened](tests-race-for-ports.md)
 - [Two tests were eased without a review](tests-were-eased.md)
 - [No test showed that a witness vouches only once its replica has recovered](witness-rule-lost-its-test.md)
+- [The audit's FIX replay fought its own trader for the session](audit-replay-fights-its-original.md)
 
 ## Outside clients and tools
 

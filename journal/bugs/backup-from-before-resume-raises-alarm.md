@@ -1,4 +1,4 @@
-# The manual offered a backup from before a `resume` for a new disk
+# Open: a new disk that starts on a backup from before a `resume` raises an alarm
 
 **Found by** the model tester of the operator's tools.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Such a folder has no record of the `resume`, so it looks like the one that was left out. That one may hold the only copy of acked actions, and must not be overwritten.
 
-**Fix.** The guard is right, and the step now names which backups will do. The table of alarms gives this cause too.
+**What was done.** The step now names which backups will do, and the table of alarms gives this cause. That narrows a promise, and so is no fix. An empty folder still works.
 
-**Cost.** None.
+**What is left to try.** A backup's state marks it as a copy. One whose journal leads up to the shard's could be let in, but a backup may be all that is left of the site that was left out.
 
-**Test.** `RestartTest` has the guard.
+**Test.** `BackupTest.soDoesOneFromBeforeAResumeThatLostNothing` is expected to fail.

@@ -8,11 +8,11 @@
 
 **Fix.** `OverrideState` carries the promised epoch. The command names the era, and says that clients will hear of a cut that loses nothing. It exits with 5, as unfinished, so 1 always means that nothing has changed. A first fix kept the 1, and so only weakened that promise.
 
-The era itself can't be saved. One replica must promise it first, and the other can be lost or told to withdraw at that moment. An election in the old era beforehand would only move that moment to a step that leaves a site out, which is worse.
+No complete fix can save the era. One replica must promise it first, and the other can be lost or told to withdraw at that moment. An election in the old era beforehand would only move that moment to a step that leaves a site out, which is worse.
 
 Two other ways were weighed, and not built:
 
-- **Let the candidate release its voter.** It may be lost first. The third site then returns and elects in the old era, and the candidate comes back with a promise that only an epoch of the new era passes. It would have to break that promise, though it may have won and written under it.
+- **Let the candidate release its voter.** It may be lost first. The third site then returns and elects in the old era, and the candidate comes back with a promise that only an epoch of the new era passes. It would have to break that promise, though it may have won and written under it. It would help only where both live, as in the test below.
 - **Number eras apart from epochs.** Released clients read the era from the epoch.
 
 **Cost.** Four bytes of that answer.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.io.IOException;
@@ -102,6 +103,21 @@ class BackupTest {
         Comparison comparison = Comparison.of(List.of(restarted.replica(Site.NORTH), restarted.replica(Site.WEST)));
         assertThat(comparison.difference()).isNull();
         assertThat(Verifier.verify(restarted.replica(Site.WEST)).actions()).isEqualTo(900);
+    }
+
+    @Test
+    @KnownBug("backup-from-before-resume-raises-alarm")
+    void soDoesOneFromBeforeAResumeThatLostNothing() throws IOException {
+        var shard = new TradingShard(root).trade(Flow.random(7, 50)).rest();
+        Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));
+        IoUtil.delete(root.resolve("north").toFile(), false);
+        IoUtil.delete(root.resolve("south").toFile(), false);
+        new TradingShard(root).resumeWithout(Site.SOUTH);
+        restore(Site.WEST);
+
+        var restarted = new TradingShard(root).rest();
+
+        assertThat(restarted.world.logs().toString()).doesNotContain("ALARM");
     }
 
     @Test
