@@ -6,10 +6,10 @@
 
 **Cause.** A gateway judged that limit by its own clock, before any lookup of the ID.
 
-**Fix.** Every interface goes by `Shard.marketMicros`. That is the gateway's clock if it lies between the earliest replica's time and 2 s after the latest's, and otherwise the latest's. A reported time alone is short by its trip, and would refuse an order of exactly 360 days.
+**Fix.** Every interface goes by `Shard.marketMicros`. That is the gateway's clock, held between the replicas' middle time and 2 s after it. A reported time alone is short by its trip, and would refuse an order of exactly 360 days.
 
-**An attempt that failed.** At first, with no primary, it went by the earliest replica. The model tester of that fix showed that one slow replica which started first then made every site give this answer.
+**Attempts that failed.** At first, with no primary, it went by the earliest replica. The model tester of that fix showed that one slow replica which started first then made every site give this answer. Next it trusted a clock that any replica bore out, which left the slow site's own gateways wrong.
 
 **Cost.** None. A gateway that has heard neither the primary nor two replicas still has only its own clock.
 
-**Test.** `OrderTypesTest.aGatewaysWrongClockDoesNotMoveThatLimit`, and `MarketTimeTest` for the failed attempt.
+**Test.** `OrderTypesTest.aGatewaysWrongClockDoesNotMoveThatLimit`, and `MarketTimeTest` for the failed attempts.

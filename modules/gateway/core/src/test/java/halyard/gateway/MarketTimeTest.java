@@ -1,11 +1,14 @@
 package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,5 +26,15 @@ class MarketTimeTest {
 
         assertThat(core.canReach(0)).isFalse();
         assertThat(core.shardOf(1).marketMicros()).isEqualTo(core.wallMicros());
+    }
+
+    @Test
+    void norDoesOneThatIsAsSlowAsTheGateways() {
+        long slowMicros = TimeUnit.HOURS.toMicros(1);
+        venue.shard.in(Site.NORTH).loop.jumpWallClock(-slowMicros);
+        Objects.requireNonNull(venue.lastCoreLoop).jumpWallClock(-slowMicros);
+        venue.run(1000);
+
+        assertThat(core.shardOf(1).marketMicros()).isCloseTo(core.wallMicros() + slowMicros, within(100_000L));
     }
 }

@@ -208,19 +208,19 @@ public final class Replicas {
                         >= 2;
     }
 
-    /** This machine's time of day, corrected if every replica's shows it to be wrong. Any one of them may be wrong too. */
+    /** This machine's time of day, corrected by the middle one of the replicas', or by the later of two. */
     public long correctedMicros(long ownMicros, long loopNs) {
         long earliest = Long.MAX_VALUE;
-        long latest = Long.MIN_VALUE;
+        long middle = Long.MAX_VALUE;
         for (ReplicaLink link : links) {
             long micros = link.timeMicrosAt(loopNs);
-            if (micros != Long.MAX_VALUE) {
-                earliest = Math.min(earliest, micros);
-                latest = Math.max(latest, micros);
-            }
+            middle = Math.min(middle, Math.max(earliest, micros));
+            earliest = Math.min(earliest, micros);
         }
-        boolean isBorneOut = ownMicros >= earliest && ownMicros <= latest + LONGEST_STATUS_TRIP_MICROS;
-        return isBorneOut || earliest > latest || !knowsTime() ? ownMicros : latest;
+        long leastMicros = middle == Long.MAX_VALUE && primary != null ? earliest : middle;
+        return leastMicros == Long.MAX_VALUE
+                ? ownMicros
+                : Math.min(Math.max(ownMicros, leastMicros), leastMicros + LONGEST_STATUS_TRIP_MICROS);
     }
 
     /** Why there is no primary to send to. */
