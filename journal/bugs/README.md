@@ -57,7 +57,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A chain was called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
 - [Open: a chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
 - [A chain was called ambiguous if a lookup took one of its links for an order](lookup-takes-link-for-order.md)
-- [A refused copy of a replace led a cancel to a later order](refused-copy-cancels-reused-id.md)
+- [Open: a refused copy of a replace can lead a cancel to a later order](refused-copy-cancels-reused-id.md)
 
 ## Firms, keys and listings from copied files
 

@@ -4,10 +4,9 @@
 
 **How it shows.** A long chain of amendments fails at one port. Its last 9 or more are resent at another, without the one before them, and meet no order. The first port reads a cancel of the last before it can know of them.
 The cancel gets Invalid. No order is touched, and the answer asks for the first ID, which works.
-But if the client has since given the ID at which the copies end to a new order, a later cancel [ends that order](refused-copy-cancels-reused-id.md).
 
 **Cause.** The copies end at an ID that lookups have left out of the cancel's list. A list tells of only 8 such IDs, so the copies look like reuses.
 
 **What is left to try.** A higher bound only moves the limit. The primary could answer with the ID that it met, for the gateway to find in the chain and ask again. The gateway would then have to keep every link of every chain, which lookups let it drop.
 
-**Test.** `LongChainTest.soItIsIfManyWere` and `norIfThatLinkIsFarBack` are expected to fail. The case before the first resends 8, and passes.
+**Test.** `LongChainTest.soItIsIfManyWere` is expected to fail. The case before it resends 8, and passes.

@@ -1,4 +1,4 @@
-# A refused copy of a replace led a cancel to a later order
+# Open: a refused copy of a replace can lead a cancel to a later order
 
 **Found by** the model tester of the fixes to chains, with a fuzzer. 0.3.0 has it too.
 
@@ -6,8 +6,16 @@
 
 **Cause.** `NameResolver` lets an amendment that met no order lead on to a later new, since a replace may overtake its order. It did so even when the cancel's own list said that this ID was a failed link.
 
-**Fix.** If a name leads to such a link, and the link's order came after that name, the chain is ambiguous. The venue can't tell it from a client that reused both IDs, so the request is invalid and touches no order.
+**A partial fix.** If a name leads to such a link, and the link's order came after that name, the chain is ambiguous. The venue can't tell it from a client that reused both IDs, so the request is invalid and touches no order.
 
-**Cost.** The client must cancel by the first ID. A list tells of only 8 links that it leaves out, and of none to a replica of 0.3.0, so [a resend further back](long-resend-hides-its-link.md) is not covered.
+**Cost.** The client must then cancel by the first ID.
 
-**Test.** `LongChainTest.aRefusedCopyDoesNotLeadToAnOrderThatHasSinceTakenItsLinksId`.
+**Still open.** The model tester of that fix reached the new order wherever the list lacks the link:
+
+- The cancel comes at the second gateway, even with `first_id`. With `earlier_ids`, as the Python client sends them, it is invalid.
+- Another replace names b first, and is refused too. Its ack ends the list of a cancel that names it.
+- The link is more than 8 back, as after nine cancels that each name the last, or the replica is of 0.3.0.
+
+**What is left to try.** Let no refused amendment lead to a later new, unless the list ends at that new. A cancel that names only a replace which overtook its order would then be invalid, where it works today.
+
+**Test.** `LongChainTest.aRefusedCopyDoesNotLeadToAnOrderThatHasSinceTakenItsLinksId`. The two cases after it are expected to fail.

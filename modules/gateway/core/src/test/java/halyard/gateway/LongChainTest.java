@@ -588,7 +588,7 @@ class LongChainTest {
     }
 
     @Test
-    @KnownBug("long-resend-hides-its-link")
+    @KnownBug("refused-copy-cancels-reused-id")
     void norIfThatLinkIsFarBack() {
         venue.run(300);
         IntStream.rangeClosed(181, 200).forEach(i -> sequence(replace("r" + i, "r180")));
@@ -596,6 +596,20 @@ class LongChainTest {
         venue.run(300);
 
         assertThat(endedByCancelOf("r200")).doesNotContain("r180");
+    }
+
+    @Test
+    @KnownBug("refused-copy-cancels-reused-id")
+    void norThroughALaterReplaceThatWasRefusedToo() {
+        shed("a", "other");
+        shed("b", "a");
+        venue.run(300);
+        sequence(replace("b", "a"));
+        client.send(replace("d", "b"));
+        venue.run(300);
+        sequence(order("a"));
+
+        assertThat(endedByCancelOf("d")).doesNotContain("a");
     }
 
     @Test
