@@ -58,6 +58,12 @@ def connect(address: str) -> Database:
     return database
 
 
+def await_lock(database: Database) -> None:
+    """Polls, since a statement that waited would keep its snapshot, and so hold back VACUUM in the whole database."""
+    while database.execute("select pg_try_advisory_lock(hashtext('halyard trade_cursor'))").fetchone() != (True,):
+        time.sleep(RETRY_S)
+
+
 def store(database: Database, events: list[Json], cursor: str) -> None:
     with database.transaction():
         with database.cursor().copy("copy trade_events from stdin") as copy:
@@ -126,7 +132,7 @@ def main() -> None:
     tls = ssl.create_default_context(cafile=arguments.ca_file)
     with connect(arguments.database) as database:
         log.info("waiting until no other loader runs")
-        database.execute("select pg_advisory_lock(hashtext('halyard trade_cursor'))")
+        await_lock(database)
         database.execute(SCHEMA)
         for gateway in itertools.cycle(arguments.gateways):
             try:

@@ -8,11 +8,12 @@ import ssl
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Literal
 
 from .amounts import Amount, Quote, text, texts
-from .errors import Invalid, Refused, Rejected, Unanswered
+from .errors import Invalid, Rejected, Unanswered
 from .ids import new_id
+from .listeners import checked
 from .messages import (
     Ack,
     Bust,
@@ -41,7 +42,6 @@ from .streams import Feed
 from .submission import Submission, mass_cancel, mass_quote
 from .websocket import Endpoint
 
-_T = TypeVar("_T")
 # A shard that is down must not hold up the rest.
 _CURSOR_WAIT_S = 1
 
@@ -74,12 +74,13 @@ class Client:
         logon["restatements"] = True
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
-        self._session = Session(endpoints, tls, logon, silence_s, _guarded(on_report), share_session)
-        if on_restatement:
-            self._session.reports.on_restatement = _guarded(on_restatement)
-        if on_save:
-            save = _guarded(on_save)
-            self._session.save_points.on_save = lambda: save(self.cursors())
+        saves = on_save is not None
+        self._session = Session(endpoints, tls, logon, silence_s, checked("on_report", on_report, saves), share_session)
+        if on_restatement is not None:
+            self._session.reports.on_restatement = checked("on_restatement", on_restatement, saves)
+        if on_save is not None:
+            save = checked("on_save", on_save, must_finish=True)
+            self._session.save_points.on_save = lambda: save(self._session.save(self._session.reports))
         self.risk = Risk(self._send)
         self._patience_s = patience_s
         self._query_patience_s = query_patience_s
@@ -225,14 +226,12 @@ class Client:
         on_notice: Callable[[Notice], object] | None = None,
     ) -> None:
         """Follows the public feed, in place of any earlier subscription. No instruments means all."""
+        on_status = None if on_status is None else checked("on_status", on_status)
+        on_notice = None if on_notice is None else checked("on_notice", on_notice)
+        feed = Feed(instruments, checked("listener", listener), on_status, on_notice)
         for symbol in instruments:
             await self._look_up(symbol)
-        on_status, on_notice = _guarded(on_status) if on_status else None, _guarded(on_notice) if on_notice else None
-        self._session.follow(Feed(instruments, _guarded(listener), on_status, on_notice))
-
-    def cursors(self) -> str:
-        """How far the reports have been delivered, for a later client's resume_from."""
-        return self._session.save(self._session.reports)
+        self._session.follow(feed)
 
     async def wait_until_stopped(self) -> None:
         """For a program that only listens. Raises Refused once the client has stopped."""
@@ -295,15 +294,3 @@ class Client:
 
 def _id_or_fresh(client_id: str | None) -> str:
     return new_id() if client_id is None else str(client_id)
-
-
-def _guarded(listener: Callable[[_T], object]) -> Callable[[_T], None]:
-    """A listener's own OSError must not pass for a broken connection, which would skip its message."""
-
-    def call(message: _T) -> None:
-        try:
-            listener(message)
-        except Exception as problem:
-            raise Refused(f"a listener raised {problem!r}") from problem
-
-    return call

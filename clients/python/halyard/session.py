@@ -106,7 +106,7 @@ class Session:
         self.stakes = Stakes(self.reports.cursors, bool(logon.get("cancel_on_disconnect_ms")))
         self._scout = Scout(gateways, tls, logon, self.stakes)
         self._dialled_at = self._lost_at = time.monotonic()
-        # What the report stream brings before the program has its client, which on_report needs for the cursors.
+        # What the report stream brings before the program has its client, which its listeners may use.
         self._held: deque[Json] | None = deque()
         self._handed_over = False
         self._silence_s = silence_s
@@ -270,7 +270,6 @@ class Session:
             self.save_points.save_if_due()
 
     async def _list_stakes(self) -> None:
-        """A gateway of 0.3.0 calls it invalid, and the stakes then go by the reports alone."""
         with contextlib.suppress(Invalid, Refused):
             while self.logon.get("cancel_on_disconnect_ms"):
                 socket = await self.wait_until(lambda: True)

@@ -8,6 +8,9 @@ import socket
 import threading
 import time
 import unittest
+from unittest import mock
+
+import psycopg
 
 from .postgres import EXAMPLE, Loader, postgres
 
@@ -55,6 +58,23 @@ class ClearingLoaderTest(unittest.TestCase):
 
         self.assertEqual(server["tcp_user_timeout"], 10_000)
         self.assertIn(server["tcp_keepalives_idle"], range(1, 10))
+
+    def test_a_loader_that_waits_for_another_holds_no_snapshot(self) -> None:
+        await_lock = runpy.run_path(str(EXAMPLE))["await_lock"]
+        with postgres() as first, psycopg.connect(first.info.dsn, autocommit=True) as second:
+            second.execute("set statement_timeout = '20s'")
+            await_lock(first)
+            snapshots: list[object] = []
+
+            def look_and_leave(_: float) -> None:
+                activity = "select backend_xmin from pg_stat_activity where pid = %s"
+                snapshots.extend(first.execute(activity, [second.info.backend_pid]))
+                first.execute("select pg_advisory_unlock_all()")
+
+            with mock.patch("time.sleep", look_and_leave):
+                await_lock(second)
+
+        self.assertEqual(snapshots, [(None,)])
 
     def load_through_a_cut(self, encoding: str) -> None:
         with postgres(encoding) as database, http.server.HTTPServer(("127.0.0.1", 0), Gateway) as server:

@@ -152,14 +152,14 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             Client(["http://gateway.invalid:1"], "key")
 
     async def test_reports_resume_in_a_later_client(self) -> None:
-        async with self.client(1, 4) as client:
+        saved: list[str] = []
+        async with self.client(1, 4, on_save=saved.append) as client:
             await client.new(3, "I0004", "sell", 5, 1)
-            saved = client.cursors()
         async with self.client(2, 4) as rival:
             await rival.new(RIVAL_ACCOUNT, "I0004", "buy", 2, 1)
 
         reports: list[Ack | Fill] = []
-        async with self.client(1, 4, resume_from=saved, on_report=reports.append):
+        async with self.client(1, 4, resume_from=saved[-1], on_report=reports.append):
             await until(lambda: bool(reports))
         self.assertEqual([(type(report), report.open_quantity) for report in reports], [(Fill, 3)])
 

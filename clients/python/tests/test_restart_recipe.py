@@ -3,6 +3,7 @@
 import ast
 import contextlib
 import json
+import logging
 import random
 import time
 import unittest
@@ -52,6 +53,7 @@ class Store:
 
 class RestartRecipeTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
+        self.enterContext(mock.patch.object(logging.getLogger("halyard"), "disabled", True))
         self.gateway = await self.enterAsyncContext(ScriptedGateway("north"))
         self.store, self.has_traded = Store(), False
 

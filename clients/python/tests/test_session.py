@@ -28,7 +28,8 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         return await self.enterAsyncContext(Client(urls or self.urls, "key", 1, **options))
 
     async def test_a_cut_stops_it_with_cursors_that_work(self) -> None:
-        client = await self.connect([self.north.url])
+        saved: list[str] = []
+        client = await self.connect([self.north.url], on_save=saved.append)
         resume = {"resume_position": "40", "resume_report_number": "3", "resume_era": 1}
         cut = {"shard": 0, "position": "41", "time_micros": "7", **resume}
         self.north.send({"type": "close", "cause": "bad_cursor", "reason": "lost", "cuts": [cut]})
@@ -39,7 +40,7 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(raised.exception.cuts, [Cut(0, 41, 7)])
         cursor = {"shard": 0, "position": 40, "report_number": 3, "era": 1, "seen": 41}
         self.assertIn(cursor, json.loads(raised.exception.resume_from)["cursors"])
-        self.assertNotIn(cursor, json.loads(client.cursors())["cursors"])
+        self.assertNotIn(cursor, json.loads(saved[-1])["cursors"])
 
     async def test_it_leaves_a_gateway_that_does_not_hear_it(self) -> None:
         await self.connect([self.north.url, self.south.url])
@@ -126,22 +127,23 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
             self.north.report("fill", maker=True)
 
         self.north.on_logon = replay
-        saved: list[str] = []
-        async with Client(self.urls, "key", 1, on_report=lambda fill: saved.append(client.cursors())) as client:
-            await until(lambda: saved)
+        used: list[Client] = []
+        async with Client(self.urls, "key", 1, on_report=lambda fill: used.append(client)) as client:
+            await until(lambda: used)
 
-        self.assertEqual([json.loads(text)["cursors"][0]["report_number"] for text in saved], [1])
+        self.assertEqual(used, [client])
 
     async def test_cursors_that_were_saved_before_a_shard_was_heard_resume_it_from_the_first_logon(self) -> None:
         self.north.reachable = [True]
-        async with Client([self.north.url], "key", 1) as first:
-            saved = first.cursors()
+        saved: list[str] = []
+        async with Client([self.north.url], "key", 1, on_save=saved.append):
+            pass
 
-        second = await self.connect([self.north.url], resume_from=saved)
+        await self.connect([self.north.url], resume_from=saved[-1], on_save=saved.append)
 
         self.assertEqual(([each["shard"] for each in self.north.cursors], self.north.defers_start), ([0], True))
         self.assertEqual(self.north.requests, [{"type": "start_from", "first_logon": "first"}])
-        self.assertEqual(second.cursors(), saved)
+        self.assertEqual(json.loads(saved[-1])["first_logon"], "first")
 
     async def test_so_does_a_second_logon_before_it_was_heard_whatever_the_time_of_day(self) -> None:
         self.north.reachable = [True]
