@@ -37,8 +37,6 @@ def changes_have_one_place(evidence: Evidence) -> Violations:
         place = evidence.scope.shard_of(change.instrument), change.position
         if (first := places.setdefault(place, change)) != change:
             yield Promise.STATUS, f"{entry} has the position of {first}"
-        if not evidence.connections[entry.connection].hears_status:
-            yield Promise.STATUS, f"a client of version 2 got {entry}"
 
 
 CHECKS = (statuses_explain_outcomes, changes_have_one_place)

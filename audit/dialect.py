@@ -31,7 +31,7 @@ class Dialect:
 
     @property
     def hears_status(self) -> bool:
-        return self.interface == "binary" and self._version >= 3
+        return self.interface == "binary"
 
     async def connect(self, gateway: Gateway) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         return await asyncio.open_connection(gateway.host, gateway.port)

@@ -98,7 +98,7 @@ class Fix(Dialect):
         return await asyncio.open_connection(gateway.host, gateway.fix_port)
 
     def log_on(self, logon: wire.Logon, key: str, grace_ms: int) -> None:
-        fields = {98: "0", 108: "1", 554: key} | ({20032: str(grace_ms)} if grace_ms else {})
+        fields = {98: "0", 108: "1", 554: key, 20037: "Y"} | ({20032: str(grace_ms)} if grace_ms else {})
         if not self._keeps_numbers:
             self._next_out, self._next_in, self._sent = 1, 1, {}
         fields |= {789: str(self._next_in)} if self._keeps_numbers else {141: "Y"}

@@ -1,4 +1,4 @@
-"""One session of protocol 4 uses every order type, through calls, busts and a lost site. Each report is foretold."""
+"""One session uses every order type, through calls, busts and a lost site. Each report is foretold."""
 
 import asyncio
 import contextlib
@@ -12,15 +12,10 @@ from .decimals import quantity_text, symbol_of
 from .market_book import BUY, MARKET, SELL, MarketBook, Order, Report
 
 _SESSION = 99
-_VERSION = 4
 _ROUNDS, _ACTIONS = 8, 60
 _CORRIDOR_PERCENT, _RISK_LIMIT = 3, 120
 _PATIENCE_S = 60
-_KINDS = "NEW CANCEL REDUCE REPLACE BID OFFER TRIGGER CUT".split()
 _MODES = "CANCEL_INCOMING CANCEL_RESTING CANCEL_BOTH DECREMENT".split()
-_OUTCOMES = [outcome.name for outcome in wire.Outcome] + (
-    "PARKED REFUSED_PHASE REFUSED_EXPIRED REFUSED_STOP_PRICE REFUSED_FROZEN REFUSED_RISK REFUSED_TOO_MANY".split()
-)
 _SUBMIT_WITH_TERMS, _MASS_QUOTE, _BUST_REPORT = 120, 121, 122
 
 
@@ -98,7 +93,7 @@ class MarketTrial:
             sides = (bid.price, bid.open, offer.price, offer.open)
             entries = struct.pack("<HH6qii", 56, 1, 1, 0, *sides, self._instrument, 0)
             book.quote(bid, offer)
-            return wire.frame(_MASS_QUOTE, struct.pack("<i?", account, True), entries + _ids(name), _VERSION)
+            return wire.frame(_MASS_QUOTE, struct.pack("<i?", account, True), entries + _ids(name), wire.VERSION)
         order.mode, order.for_auction = chance.choice(_MODES), pick == "auction"
         order.stop = 100 + side * chance.randrange(3) if pick == "stop" else 0
         order.peak = chance.randint(1, 5) if pick == "iceberg" else 0
@@ -114,7 +109,7 @@ class MarketTrial:
             order.side == SELL, wire.Tif.GTC, True, 0, 0, *((0, 0, 0, 0, False) if cancel_id else terms),
         )
         ids = _ids(cancel_id, order.name) if cancel_id else _ids(order.name, "")
-        return wire.frame(_SUBMIT_WITH_TERMS, block, ids, _VERSION)
+        return wire.frame(_SUBMIT_WITH_TERMS, block, ids, wire.VERSION)
 
     async def _hear(self, frame: bytes) -> None:
         """Sends the frame, again and at other gateways if need be, until all the reports that are due have come."""
@@ -125,7 +120,7 @@ class MarketTrial:
             try:
                 async with asyncio.timeout(2):
                     reader, writer = self._link or await self._log_on()
-                    writer.write(frame + wire.ping(_VERSION))
+                    writer.write(frame + wire.ping(wire.VERSION))
                     while len(self._heard) < len(due):
                         await self._read(reader)
             except (OSError, asyncio.IncompleteReadError):
@@ -134,7 +129,7 @@ class MarketTrial:
     async def _log_on(self) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         gateway = self._chance.choice([each for each in self._venue.gateways if each.site != "west"])
         self._link = reader, writer = await asyncio.open_connection(gateway.host, gateway.port)
-        writer.write(wire.encode(wire.Logon(_SESSION, self._cursors), self._cluster.key, version=_VERSION))
+        writer.write(wire.encode(wire.Logon(_SESSION, self._cursors), self._cluster.key))
         while not self._cursors:
             await self._read(reader)
         return reader, writer
@@ -153,8 +148,8 @@ class MarketTrial:
         elif isinstance(message, wire.Invalid):
             raise ClusterError(f"the market's session was told: {message.reason}")
         elif isinstance(message, wire.Ack):
-            outcome = (_OUTCOMES[message.outcome], message.open_quantity, message.filled_quantity)
-            self._on_report(body, message.epoch, _KINDS[message.kind], outcome)
+            outcome = (wire.Outcome(message.outcome).name, message.open_quantity, message.filled_quantity)
+            self._on_report(body, message.epoch, wire.Kind(message.kind).name, outcome)
         elif isinstance(message, wire.Fill):
             self._on_report(body, message.epoch, "FILL", (message.price, message.quantity, message.open_quantity))
         elif int.from_bytes(body[2:4], "little") == _BUST_REPORT:

@@ -4,25 +4,33 @@ import struct
 from enum import IntEnum
 from typing import Any, NamedTuple
 
-Kind = IntEnum("Kind", "NEW CANCEL REDUCE REPLACE", start=0)
+Kind = IntEnum("Kind", "NEW CANCEL REDUCE REPLACE BID OFFER TRIGGER CUT", start=0)
 Side = IntEnum("Side", "BUY SELL", start=0)
 Tif = IntEnum("Tif", "GTC IOC FOK POST", start=0)
 Outcome = IntEnum(
     "Outcome",
     "RESTED TRADED CANCELLED CANCELLED_UNFILLED CANCELLED_SELF_TRADE CANCELLED_ON_ARRIVAL RESERVED "
     "REFUSED_WOULD_CROSS REFUSED_NO_OPEN_ORDER REFUSED_HALTED REFUSED_CANCEL_ONLY REFUSED_BLOCKED "
-    "REFUSED_TOO_LARGE REFUSED_PRICE_BAND",
+    "REFUSED_TOO_LARGE REFUSED_PRICE_BAND PARKED REFUSED_PHASE REFUSED_EXPIRED REFUSED_STOP_PRICE REFUSED_FROZEN "
+    "REFUSED_RISK REFUSED_TOO_MANY",
     start=0,
 )
-Cause = IntEnum("Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL RATE_LIMIT BOOK_FULL", start=0)
-CancelCause = IntEnum("CancelCause", "NONE MASS_CANCEL DISCONNECT BLOCK END_OF_DAY", start=0)
+Cause = IntEnum(
+    "Cause", "OVERLOAD NO_PRIMARY EPOCH_ENDED UNREACHABLE DISK_FULL RATE_LIMIT BOOK_FULL RECOVERING", start=0
+)
+CancelCause = IntEnum(
+    "CancelCause",
+    "NONE MASS_CANCEL DISCONNECT BLOCK END_OF_DAY EXPIRY END_OF_AUCTION PROTECTION OPERATOR DELISTING SELF_TRADE "
+    "REQUOTE",
+    start=0,
+)
 TradingState = IntEnum("TradingState", "OPEN CANCEL_ONLY HALTED", start=0)
 Reach = IntEnum("Reach", "ACCOUNT SESSION FIRM", start=0)  # the page's Scope
 Status = IntEnum("Status", "UNKNOWN OPEN FILLED CANCELLED REFUSED RESERVED", start=0)
 Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
 Closing = IntEnum("Closing", "MALFORMED BAD_KEY BAD_CURSOR TOO_SLOW SILENT SUPERSEDED UNAVAILABLE", start=0)
 SITES = ("north", "south", "west")
-VERSION = 3
+VERSION, OLDEST_VERSION = 5, 4
 
 Rows = tuple[tuple[Any, ...], ...]
 """A group's entries, each with its fields in the page's order."""
@@ -293,8 +301,8 @@ def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, ver
         else:
             tail += struct.pack("<HH", struct.calcsize("<" + part), len(value))
             tail += b"".join(struct.pack("<" + part, *row) for row in value)
-    no_deadline = bytes(8) if isinstance(message, Submit) and version >= 3 else b""
-    return frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline, tail, version)
+    no_deadline_or_tag = bytes(12) if isinstance(message, Submit) else b""
+    return frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline_or_tag, tail, version)
 
 
 def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:

@@ -13,7 +13,9 @@ from .leavers import Leaver
 from .record import Span, Trouble
 from .web import WebTrader
 from .websocket import WebSocket
-from .wire import SITES, Key, Kind, OpenOrdersRequest, Side, StatusRequest, Submit, Tif, key_of
+from .wire import (
+    OLDEST_VERSION, SITES, VERSION, Key, Kind, OpenOrdersRequest, Side, StatusRequest, Submit, Tif, key_of,
+)
 
 _TICK_S = 0.02
 _PIPELINE_GAP_S = 0.005
@@ -31,14 +33,14 @@ class Workload:
         self._trading = True
         self._traders = [
             Trader(venue, f"{site}-{name}", 1 + index + 3 * roams, site, roams, Dialect(version))
-            for name, roams, version in (("trader", False, 3), ("roamer", True, 2))
+            for name, roams, version in (("trader", False, VERSION), ("roamer", True, OLDEST_VERSION))
             for index, site in enumerate(SITES)
         ]
         self._traders.append(WebTrader(venue, "north-web-trader", 7, "north", False, spawn))
         self._traders.append(WebTrader(venue, "web-roamer", 8, "south", True, spawn))
         self._readers: list[Client] = [
             Subscriber(venue, f"{site}-feed", site, False, False, Dialect(version))
-            for site, version in zip(SITES, (3, 2, 3))
+            for site, version in zip(SITES, (VERSION, OLDEST_VERSION, VERSION))
         ]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
         self._binary_feeds = tuple(self._readers)

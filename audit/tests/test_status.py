@@ -41,8 +41,3 @@ class StatusTest(StoryTest):
         self.assertEqual(self.broken(), set())
         self.tell(_HALT._replace(state=TradingState.OPEN, position=2))
         self.assertEqual(self.broken(), {Promise.STATUS})
-
-    def test_change_sent_to_an_earlier_client(self) -> None:
-        self.change("feed returns", hears_status=False)
-        self.tell(_HALT._replace(state=TradingState.OPEN))
-        self.assertEqual(self.broken(), {Promise.STATUS})
