@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
 import javax.net.SocketFactory;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
@@ -23,12 +22,10 @@ import quickfix.Message;
 
 /**
  * Sends FIX as it is told to, right or wrong. QuickFIX/J validates all that comes back against the published dictionary,
- * and against its own for FIX 4.4 with the venue's tags let through. Without ExactCodes, that of release 0.2.0 must pass it too.
+ * and against its own for FIX 4.4 with the venue's tags let through.
  */
 public final class RawClient implements AutoCloseable {
     static final Path PUBLISHED = Path.of(System.getProperty("halyard.root"), "docs", "fix");
-
-    static final String RELEASED = "halyard-fix44-0.2.0.xml";
 
     static final String TIME = "20270105-06:00:00.000";
 
@@ -36,7 +33,6 @@ public final class RawClient implements AutoCloseable {
     Supplier<String> clock = () -> TIME;
 
     private static final List<DataDictionary> DICTIONARIES = dictionaries();
-    private static final Pattern ANSWER_OF_A_LATER_TYPE = Pattern.compile("\u000135=(U|b\u0001(?!.*\u0001297=6))");
 
     /** The next MsgSeqNum. */
     long number = 1;
@@ -46,7 +42,6 @@ public final class RawClient implements AutoCloseable {
     String target = "HALYARD";
     boolean confirms = true;
 
-    private boolean hasExactCodes;
     private final Socket socket;
     private final InputStream in;
 
@@ -76,7 +71,7 @@ public final class RawClient implements AutoCloseable {
         for (long endMs = System.currentTimeMillis() + 30_000; ; pause(100)) {
             try {
                 var client = new RawClient(sockets, address, session);
-                client.logOn(key, "141=Y|20037=Y").has("35=A");
+                client.logOn(key, "141=Y").has("35=A");
                 return client;
             } catch (UncheckedIOException | AssertionError e) {
                 if (System.currentTimeMillis() > endMs) {
@@ -118,9 +113,6 @@ public final class RawClient implements AutoCloseable {
     }
 
     void sendBytes(String bytes) {
-        if (bytes.contains("\u000135=A\u0001")) {
-            hasExactCodes = bytes.contains("\u000120037=Y");
-        }
         try {
             socket.getOutputStream().write(bytes.getBytes(ISO_8859_1));
         } catch (IOException e) {
@@ -228,9 +220,7 @@ public final class RawClient implements AutoCloseable {
     private void validate(String wire) {
         try {
             // Only the published one has the venue's own messages, which come only on request.
-            int count = wire.contains("\u000135=U")
-                    ? 1
-                    : hasExactCodes || ANSWER_OF_A_LATER_TYPE.matcher(wire).find() ? 2 : 3;
+            int count = wire.contains("\u000135=U") ? 1 : 2;
             for (DataDictionary dictionary : DICTIONARIES.subList(0, count)) {
                 dictionary.validate(new Message(wire, dictionary, true));
             }
@@ -244,9 +234,7 @@ public final class RawClient implements AutoCloseable {
             var stock = new DataDictionary("FIX44.xml");
             stock.setCheckUserDefinedFields(false);
             return List.of(
-                    new DataDictionary(PUBLISHED.resolve("halyard-fix44.xml").toString()),
-                    stock,
-                    new DataDictionary(RELEASED));
+                    new DataDictionary(PUBLISHED.resolve("halyard-fix44.xml").toString()), stock);
         } catch (ConfigError e) {
             throw new IllegalStateException(e);
         }

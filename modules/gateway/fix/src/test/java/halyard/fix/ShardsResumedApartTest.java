@@ -69,26 +69,6 @@ class ShardsResumedApartTest {
         }
     }
 
-    @Test
-    void aSessionWithoutExactCodesIsToldWhereHistoryWasCut() {
-        try (var venue = new TestVenue(folder)) {
-            RawClient before = logOn(venue);
-            before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
-            before.logOut();
-            venue.haltWithoutNorth();
-            venue.stopEngine(WEST);
-            venue.startEngine(WEST);
-            venue.resumeShard(0, "--era", "2");
-            venue.restartGateway(SOUTH);
-
-            try (var after = new RawClient(venue.address(SOUTH), 71)) {
-                after.logOn(ACME_KEY, "141=Y").has("35=A|20031=Y");
-                after.next().has("35=j|45=1|372=A|380=0|58=cut: shard=0 position=0 era=2 previous=0");
-                after.next().has("150=0|11=a");
-            }
-        }
-    }
-
     private static RawClient logOnAfterTheFirstCut(TestVenue venue, boolean confirms) {
         RawClient before = logOn(venue);
         before.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");

@@ -33,7 +33,6 @@ final class StockInitiator extends ApplicationAdapter implements AutoCloseable {
     StockInitiator(Path store, List<Address> hosts, SessionSettings settings) throws ConfigError {
         settings.setString("FileStorePath", store.toString());
         settings.setString("LogonTag", "554=" + TestVenue.ACME_KEY);
-        settings.setString("LogonTag1", "20037=Y");
         for (int i = 0; i < hosts.size(); i++) {
             settings.setLong(
                     "SocketConnectPort" + (i == 0 ? "" : i), hosts.get(i).port());

@@ -14,32 +14,22 @@ import halyard.orders.SelfTradeMode;
 import halyard.orders.TradingState;
 import halyard.web.json.Terms;
 import halyard.web.socket.Closing;
-import java.util.Collection;
-import java.util.EnumSet;
-import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class DescriptionTest {
     @Test
     void everyValueOfAnEnumIsListed() {
-        assertListed("ExactOutcome", Outcome.class);
-        assertListed("Outcome", EnumSet.range(Outcome.RESTED, Outcome.REFUSED_PRICE_BAND));
-        assertSplit(
-                "Ack/properties/cancel_cause",
-                "Ack/properties/exact_cancel_cause",
-                EnumSet.range(CancelCause.NONE, CancelCause.END_OF_DAY));
+        assertListed("Outcome", Outcome.class);
+        assertListed("Ack/properties/cancel_cause", CancelCause.class);
         assertListed("SelfTradeMode", SelfTradeMode.class);
         assertListed("ChangeRisk/properties/change", RiskChange.Kind.class);
         assertListed("TradingState", TradingState.class);
-        assertSplit(
-                "Cause", "Reject/properties/exact_cause", EnumSet.range(RejectCause.OVERLOAD, RejectCause.BOOK_FULL));
+        assertListed("Cause", RejectCause.class);
         assertListed("Ack/properties/kind", ActionKind.class);
         assertListed("NewOrder/properties/time_in_force", Terms.Life.class);
-        assertSplit(
-                "OrderStatus/properties/status",
-                "OrderStatus/properties/exact_status",
-                EnumSet.range(OrderStatus.UNKNOWN, OrderStatus.RESERVED));
+        assertListed("OrderStatus/properties/status", OrderStatus.class);
         assertListed("Update/properties/events/items/properties/kind", FeedUpdate.Kind.class);
         assertListed("Close/properties/cause", Closing.class);
     }
@@ -72,19 +62,10 @@ class DescriptionTest {
     }
 
     private static void assertListed(String schema, Class<? extends Enum<?>> type) {
-        assertListed(schema, List.of(type.getEnumConstants()));
-    }
-
-    private static void assertListed(String schema, Collection<? extends Enum<?>> values) {
         JsonNode listed = Description.DOCUMENT.at("/components/schemas/" + schema + "/enum");
         assertThat(listed.valueStream().map(JsonNode::asText))
-                .containsExactlyInAnyOrderElementsOf(values.stream()
+                .containsExactlyInAnyOrderElementsOf(Stream.of(type.getEnumConstants())
                         .map(value -> value.name().toLowerCase(Locale.ROOT))
                         .toList());
-    }
-
-    private static <E extends Enum<E>> void assertSplit(String schema, String exactSchema, EnumSet<E> released) {
-        assertListed(schema, released);
-        assertListed(exactSchema, EnumSet.complementOf(released));
     }
 }

@@ -15,19 +15,19 @@ import org.junit.jupiter.api.Test;
 /** Order terms, quotes, busts and risk controls, over both protocols. */
 class MarketTest extends VenueTest {
     @Test
-    void aStopIsParkedAndItsTriggerIsNoCancelEvenToAClientThatKnowsNone() {
+    void aStopIsParkedAndItsTriggerIsRestated() {
         try (Stream current = withRestatements(1);
-                Stream released = north.session(2)) {
+                Stream plain = north.session(2)) {
             assertHas(
                     current.ask(with(order(101, "I3", "a", "buy", "2", "market"), "'type':'new','stop_price':'10'")),
-                    "{'exact_outcome':'parked','stop_price':'10'}");
+                    "{'outcome':'parked','stop_price':'10'}");
             assertHas(
                     current.ask(
                             "{'type':'replace','account':101,'instrument':'I3','client_id':'a2','ref_id':'a','quantity':'2','price':'market','stop_price':'11'}"),
-                    "{'exact_outcome':'parked','stop_price':'11'}");
+                    "{'outcome':'parked','stop_price':'11'}");
             north.post("/v1/orders", with(order(102, "I3", "b", "buy", "1", "9"), "'session':2,'stop_price':'11'"))
                     .ok();
-            assertHas(released.next(), "{'exact_outcome':'parked','report_number':'1'}");
+            assertHas(plain.next(), "{'outcome':'parked','report_number':'1'}");
             assertHas(
                     south.get("/v1/orders/status?account=101&instrument=I3&client_id=a")
                             .ok(),
@@ -40,8 +40,8 @@ class MarketTest extends VenueTest {
                     "{'type':'restated','reason':'trigger','client_id':'a','outcome':'traded','fill_count':1,'report_number':'3'}");
             assertHas(current.next(), "{'type':'fill','client_id':'a','quantity':'2'}");
             assertHas(
-                    released.next(),
-                    "{'type':'ack','client_id':'venue:2','ref_id':'b','outcome':'rested','report_number':'2'}");
+                    plain.next(),
+                    "{'type':'restated','reason':'trigger','client_id':'b','outcome':'rested','report_number':'2'}");
         }
     }
 
@@ -63,7 +63,7 @@ class MarketTest extends VenueTest {
         assertHas(
                 north.post("/v1/orders", with(order(103, "I4", "b", "buy", "1", "5"), "'time_in_force':'auction'"))
                         .ok(),
-                "{'exact_outcome':'refused_phase'}");
+                "{'outcome':'refused_phase'}");
     }
 
     @Test
@@ -78,7 +78,7 @@ class MarketTest extends VenueTest {
                     .ok();
             assertHas(
                     stream.next(),
-                    "{'type':'ack','client_id':null,'ref_id':'rest','cancel_cause':'mass_cancel','exact_cancel_cause':'self_trade','report_number':'3'}");
+                    "{'type':'ack','client_id':null,'ref_id':'rest','cancel_cause':'self_trade','report_number':'3'}");
         }
     }
 
@@ -136,8 +136,8 @@ class MarketTest extends VenueTest {
         change(limit);
         rival.post("/v1/risk", "{" + limit + "}").refuses(400, "not the firm's");
         assertHas(north.place(107, "I10", "a", "buy", "10", "5"), "{'outcome':'rested'}");
-        assertHas(north.place(107, "I10", "b", "buy", "1", "5"), "{'exact_outcome':'refused_risk'}");
-        assertHas(north.place(107, "I11", "c", "sell", "21", "5"), "{'exact_outcome':'refused_risk'}");
+        assertHas(north.place(107, "I10", "b", "buy", "1", "5"), "{'outcome':'refused_risk'}");
+        assertHas(north.place(107, "I11", "c", "sell", "21", "5"), "{'outcome':'refused_risk'}");
         try (Stream stream = south.session(0)) {
             assertHas(
                     stream.ask("{'type':'risk','account':107,'instrument':'I10'}"),
@@ -173,9 +173,7 @@ class MarketTest extends VenueTest {
             assertHas(
                     seller.next(),
                     "{'type':'bust','client_id':'s','trade_id':'14-2-0','quantity':'2','sequence':'3','report_number':'3'}");
-            assertHas(
-                    buyer.next(),
-                    "{'type':'ack','client_id':'venue:3','ref_id':'bust:14-2-0','order_id':'0','report_number':'3'}");
+            assertHas(buyer.next(), "{'type':'bust','client_id':'b','trade_id':'14-2-0','report_number':'3'}");
             JsonNode page = north.get("/v1/fills?account=110").ok();
             assertThat(page.get("fills")).hasSize(1);
             assertHas(page.at("/busts/0"), "{'client_id':'b','trade_sequence':'2','side':'buy'}");

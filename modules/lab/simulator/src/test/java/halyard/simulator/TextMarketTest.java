@@ -20,8 +20,7 @@ import org.junit.jupiter.api.Test;
 /** What FIX, HTTP and WebSocket clients are told of quotes, busts and risk limits. */
 final class TextMarketTest extends MarketScenario {
     private static final String ORDER = "'account': 1, 'instrument': 'I1', 'side': 'buy', 'quantity': 1, 'price': 5";
-    private static final String EXACT = "|20037=Y";
-    private static final String REPLAY_ALL = EXACT + "|20030=Y";
+    private static final String REPLAY_ALL = "|20030=Y";
 
     @BeforeEach
     void serveText() {
@@ -45,34 +44,18 @@ final class TextMarketTest extends MarketScenario {
     }
 
     @Test
-    void anActionThatWouldPassForABustIsInvalid() {
-        Action reduce = replace("bust:1-2-0", "venue:5", 1, 1);
-        reduce.kind = ActionKind.REDUCE;
-
-        assertThat(session(1).send(reduce)).singleElement().asString().contains("is kept for busts");
-    }
-
-    @Test
-    void outcomesAndCausesKeepTheValuesOfRelease02BesideTheExactOnes() {
-        TextCaller released = fix(1, "");
-        TextCaller current = fix(2, EXACT);
-        released.sendFix(1, "D", "11=a|1=1|55=I1|54=1|38=1|40=2|44=5");
+    void outcomesAndCausesAreExact() {
+        TextCaller current = fix(2, "");
         current.sendFix(2, "D", "11=b|1=1|55=I1|54=1|38=1|40=2|44=5");
         run(100);
         command(
                 new MarketControl.LimitRisk(
                         MarketControl.Authority.OPERATOR, 1, 1, 1, new MarketControl.RiskLimit(0, 0)),
-                new MarketControl.Cancel(1, 1, ClientId.of("a"), 0),
                 new MarketControl.Cancel(1, 1, ClientId.of("b"), 0));
 
-        released.sendFix(1, "D", "11=c|1=1|55=I1|54=1|38=1|40=2|44=5");
         current.sendFix(2, "D", "11=d|1=1|55=I1|54=1|38=1|40=2|44=5");
 
-        assertThat(post("e").replace('"', '\''))
-                .contains("'outcome':'refused_too_large','exact_outcome':'refused_risk'");
-        assertThat(released.heard)
-                .contains("20016=MASS_CANCEL", "20007=REFUSED_TOO_LARGE", "over a risk limit")
-                .doesNotContain("OPERATOR", "REFUSED_RISK");
+        assertThat(post("e").replace('"', '\'')).contains("'outcome':'refused_risk'");
         assertThat(current.heard).contains("20016=OPERATOR", "20007=REFUSED_RISK");
     }
 
@@ -89,7 +72,7 @@ final class TextMarketTest extends MarketScenario {
         maker.send(quote("q3", 1, 70));
         other.send(buy(2, "e", 1, 80), buy(2, "f", 8, 80));
         maker.core.close();
-        TextCaller later = fix(1, EXACT);
+        TextCaller later = fix(1, "");
         List<Control> trades = trades();
 
         command(trades.get(0), trades.get(1), trades.get(3), trades.get(5), trades.get(7));
@@ -129,7 +112,7 @@ final class TextMarketTest extends MarketScenario {
         owner.send(buy(1, "order", 9, 90), replace);
         session(2).send(sell(2, "hit", 4, 90));
         owner.core.close();
-        TextCaller later = fix(1, EXACT);
+        TextCaller later = fix(1, "");
 
         command(trades().get(0));
         later.sendFix(1, "F", "11=late|41=order|1=1|55=I1");
@@ -145,10 +128,10 @@ final class TextMarketTest extends MarketScenario {
         owner.send(buy(1, "order", 100, 90));
         session(2).send(sell(2, "hit", 30, 90));
         owner.core.close();
-        logOut(fix(1, EXACT), 1);
+        logOut(fix(1, ""), 1);
         command(trades().get(0));
 
-        assertThat(bustsHeardBy(fix(1, EXACT))).singleElement().asString().contains("|38=70|", "|151=70|14=0|");
+        assertThat(bustsHeardBy(fix(1, ""))).singleElement().asString().contains("|38=70|", "|151=70|14=0|");
     }
 
     @Test
@@ -157,8 +140,8 @@ final class TextMarketTest extends MarketScenario {
         owner.send(buy(1, "order", 100, 90));
         session(2).send(sell(2, "a", 30, 90), sell(2, "b", 20, 90));
         owner.core.close();
-        logOut(fix(1, EXACT), 1);
-        TextCaller later = fix(1, EXACT);
+        logOut(fix(1, ""), 1);
+        TextCaller later = fix(1, "");
         command(trades().get(1));
 
         assertThat(bustsHeardBy(later)).singleElement().asString().contains("|38=80|40=2|44=90|151=50|14=30|6=90|");
@@ -182,13 +165,13 @@ final class TextMarketTest extends MarketScenario {
         owner.send(buy(1, "order", 100, 90));
         other.send(sell(2, "a", 30, 90));
         owner.core.close();
-        logOut(fix(1, EXACT), 1);
+        logOut(fix(1, ""), 1);
         command(trades().get(0));
         other.send(sell(2, "b", 20, 90), sell(2, "c", 5, 90));
         command(new MarketControl.Cancel(1, 1, ClientId.of("order"), 0));
         command(trades().get(1), trades().get(2));
 
-        for (String logon : List.of(EXACT, REPLAY_ALL)) {
+        for (String logon : List.of("", REPLAY_ALL)) {
             TextCaller caller = fix(1, logon);
             for (String type : List.of("H", "D")) {
                 assertThat(reportsHeardBy(caller, type))
@@ -204,7 +187,7 @@ final class TextMarketTest extends MarketScenario {
     @Test
     void aSessionThatHeardAFillThroughItsReplaceHearsTheBust() {
         session(1).send(buy(1, "order", 100, 80), sell(2, "a", 30, 90));
-        TextCaller replacer = fix(2, EXACT);
+        TextCaller replacer = fix(2, "");
         replacer.sendFix(2, "G", "11=moved|41=order|1=1|55=I1|54=1|38=100|40=2|44=95");
         run(100);
         command(trades().get(0));
@@ -220,7 +203,7 @@ final class TextMarketTest extends MarketScenario {
     void aBustThatASessionNeverHeardLeavesItNoStaleAveragePrice() {
         ReportLog owner = session(1);
         owner.send(sell(2, "a", 30, 90), buy(1, "order", 100, 95));
-        TextCaller amender = fix(2, EXACT);
+        TextCaller amender = fix(2, "");
         amender.sendFix(2, "G", "11=less|41=order|1=1|55=I1|54=1|38=99|40=2|44=95");
         run(100);
         command(trades().get(0));
@@ -237,9 +220,9 @@ final class TextMarketTest extends MarketScenario {
         maker.send(quote("q", 1, 90));
         maker.send(sell(2, "a", 7, 90), sell(2, "b", 493, 90), buy(2, "c", 5, 100));
         maker.core.close();
-        logOut(fix(1, EXACT), 1);
+        logOut(fix(1, ""), 1);
         changeDirectory(new DirectoryChange.Withdraw(1, new AccountRanges.Range(1, 1)));
-        TextCaller later = fix(1, EXACT);
+        TextCaller later = fix(1, "");
         command(trades().get(0), trades().get(2));
 
         assertThat(post("refused")).contains("the account is not the firm's");

@@ -121,10 +121,7 @@ final class MassQuotes {
         Sent one = sent.remove(number);
         if (one != null) {
             one.entry.onSetback(
-                    cause == null || one.call.isFromBeforeLogon()
-                            ? Refusals.IN_DOUBT
-                            : context.logon().codes().of(cause),
-                    retryAfterMs);
+                    cause == null || one.call.isFromBeforeLogon() ? Refusals.IN_DOUBT : cause.name(), retryAfterMs);
             one.call.onEntryAnswered();
         }
     }

@@ -143,7 +143,7 @@ public final class Refusals {
         Draft out = business(number, type, NOT_AVAILABLE)
                 .put(Tag.BUSINESS_REJECT_REF_ID, id)
                 .put(Tag.TEXT, "it can't be answered just now; send it again")
-                .put(Tag.RETRY_CAUSE, context.logon().codes().of(cause))
+                .put(Tag.RETRY_CAUSE, cause.name())
                 .put(Tag.RETRY_AFTER_MS, RETRY_AFTER_MS);
         if (trySite != null) {
             out.put(Tag.TRY_SITE, trySite.name());
@@ -217,7 +217,7 @@ public final class Refusals {
         if (context.logon().follows(number, type)) {
             putDoubt(out, afterMs);
         } else {
-            putRetry(out, context.logon().codes().of(cause), afterMs, why);
+            putRetry(out, cause.name(), afterMs, why);
         }
     }
 

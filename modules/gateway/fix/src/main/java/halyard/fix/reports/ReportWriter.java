@@ -5,7 +5,6 @@ import halyard.fix.orders.OrderFields;
 import halyard.fix.orders.Refusals;
 import halyard.fix.orders.Request;
 import halyard.fix.orders.RequestReader;
-import halyard.fix.session.Codes;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.MsgType;
@@ -106,7 +105,7 @@ public final class ReportWriter {
         if (type == RESTATED) {
             out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET).putChar(Tag.WORKING_INDICATOR, 'Y');
         } else if (event.action.isByVenue()) {
-            out.put(Tag.CANCEL_CAUSE, codes().of(event.cancelCause));
+            out.put(Tag.CANCEL_CAUSE, event.cancelCause.name());
         }
         putOutcome(out, event);
         send(out, event, event.action.session, event.reportNumber);
@@ -139,7 +138,7 @@ public final class ReportWriter {
                             execId(event).append("-C"),
                             order.latestId,
                             Outcomes.explain(event.result.outcome))
-                    .put(Tag.OUTCOME, codes().of(event.result.outcome));
+                    .put(Tag.OUTCOME, event.result.outcome.name());
             send(out, event, event.action.session, 0);
         }
     }
@@ -167,7 +166,7 @@ public final class ReportWriter {
         if (order.open > 0) {
             out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE);
         } else {
-            out.put(Tag.CANCEL_CAUSE, codes().of(event.cutCause()));
+            out.put(Tag.CANCEL_CAUSE, event.cutCause().name());
         }
         send(out, event, event.cut.order.session, event.reportNumber);
     }
@@ -373,12 +372,8 @@ public final class ReportWriter {
         sender.send();
     }
 
-    private Codes codes() {
-        return context.logon().codes();
-    }
-
     private void putOutcome(Draft out, EventReader event) {
-        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, codes().of(event.result.outcome));
+        out.put(Tag.ACTION_KIND, event.action.kind.name()).put(Tag.OUTCOME, event.result.outcome.name());
         if (event.result.fillCount > 0) {
             out.put(Tag.FILL_COUNT, event.result.fillCount);
         }

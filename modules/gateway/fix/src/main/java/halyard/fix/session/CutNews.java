@@ -8,19 +8,15 @@ import halyard.gateway.core.GatewayCore;
 import halyard.orders.HistoryCut;
 import java.util.Arrays;
 
-/** Follows a Logon that has HistoryChanged. The Logon itself has no more, since an older dictionary would refuse it. */
+/** Follows a Logon that has HistoryChanged. */
 final class CutNews {
-    /** A value of BusinessRejectReason. */
-    private static final int OTHER = 0;
 
     private final GatewayCore core;
-    private final Logon logon;
     private final Marks marks;
     /** By shard, the confirmed position that this connection's News went by. */
     private final long[] told;
 
-    CutNews(GatewayCore core, Logon logon, Marks marks) {
-        this.logon = logon;
+    CutNews(GatewayCore core, Marks marks) {
         this.core = core;
         this.marks = marks;
         told = new long[core.shards.length];
@@ -43,12 +39,7 @@ final class CutNews {
                 continue;
             }
             for (HistoryCut cut : core.shards[shard].cursors.cuts.soFar().all()) {
-                long position = voidAfter(cut, told[shard]);
-                if (logon.codes() == Codes.RELEASED) {
-                    beginReject(sender, shard, cut, position);
-                } else {
-                    beginNews(sender, shard, cut, position);
-                }
+                beginNews(sender, shard, cut, voidAfter(cut, told[shard]));
                 sender.send();
             }
         }
@@ -64,16 +55,6 @@ final class CutNews {
                 .put(Tag.TIME_MICROS, cut.keptMicros())
                 .put(Tag.LINES_OF_TEXT, 1)
                 .put(Tag.TEXT, "earlier eras are void after position " + position);
-    }
-
-    /** The dictionary of release 0.2.0 has no News. This is its only application message that names no order or symbol. */
-    private void beginReject(Sender sender, int shard, HistoryCut cut, long position) {
-        String eras = " era=" + cut.era() + " previous=" + cut.previousEra();
-        sender.begin(MsgType.BUSINESS_REJECT)
-                .put(Tag.REF_SEQ_NUM, logon.number())
-                .putType(Tag.REF_MSG_TYPE, MsgType.LOGON)
-                .put(Tag.BUSINESS_REJECT_REASON, OTHER)
-                .put(Tag.TEXT, "cut: shard=" + shard + " position=" + position + eras);
     }
 
     /** A report that was kept may be voided only if the replay gives it again, which it doesn't once it is confirmed. */

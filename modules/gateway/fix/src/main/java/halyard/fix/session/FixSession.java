@@ -80,9 +80,6 @@ public final class FixSession implements Sequencing.Listener {
         this.logon = logon;
         firm = login.firm().id();
         sender = connection.sender();
-        if (logon.codes() == Codes.RELEASED) {
-            sender.useReleasedForm();
-        }
         sequencing = new Sequencing(connection, server, this);
         heartbeatNs = TimeUnit.SECONDS.toNanos(logon.heartbeatSeconds());
         stateNs = core.awakeNs();
@@ -90,7 +87,7 @@ public final class FixSession implements Sequencing.Listener {
                 new SessionContext(server, connection, core, login, logon, this::stir),
                 this::tick,
                 this::responsiveForNs);
-        cutNews = new CutNews(core, logon, orderEntry.marks);
+        cutNews = new CutNews(core, orderEntry.marks);
         stir();
     }
 

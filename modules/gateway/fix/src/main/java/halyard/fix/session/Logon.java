@@ -32,7 +32,6 @@ public record Logon(
         boolean resets,
         long nextExpected,
         boolean replaysAll,
-        Codes codes,
         long graceMs) {
     static final String ORDERS = "HALYARD";
     public static final String DROP_COPY = "HALYARD-COPY";
@@ -90,7 +89,6 @@ public record Logon(
                 resets,
                 resets ? Math.min(nextExpected, 1) : nextExpected,
                 Fields.flag(message, Tag.REPLAY_ALL),
-                Fields.flag(message, Tag.EXACT_CODES) ? Codes.EXACT : Codes.RELEASED,
                 graceMs(message, target.contentEquals(DROP_COPY)));
     }
 
@@ -121,7 +119,6 @@ public record Logon(
                 resets,
                 nextExpected,
                 replaysAll,
-                codes,
                 graceMs);
     }
 

@@ -20,7 +20,6 @@ public final class Draft {
 
     final FIXMessage message = new FIXMessage(MAX_FIELDS, MAX_VALUE_LENGTH + 1);
     final Framer framer = new Framer();
-    final ReleasedForm releasedForm = new ReleasedForm();
 
     private final UnsafeBuffer idText = new UnsafeBuffer(new byte[ClientId.MAX_TEXT_LENGTH + Long.BYTES]);
     private final AsciiSequenceView idView = new AsciiSequenceView();

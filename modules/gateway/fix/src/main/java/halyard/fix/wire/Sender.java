@@ -15,7 +15,6 @@ public final class Sender {
     private @Nullable SentLog log;
     private char begunType;
     private boolean retired;
-    private boolean usesReleasedForm;
 
     public Sender(Loop loop, Draft draft, Outbox outbox, String senderCompId, String targetCompId, long firstNumber) {
         this.loop = loop;
@@ -42,17 +41,11 @@ public final class Sender {
         retired = true;
     }
 
-    /** See {@link ReleasedForm}. */
-    public void useReleasedForm() {
-        usesReleasedForm = true;
-    }
-
     public void send() {
-        if (retired || (usesReleasedForm && ReleasedForm.withholds(draft.message, begunType))) {
+        if (retired) {
             return;
         }
-        Framer framed =
-                draft.framer.frame(usesReleasedForm ? draft.releasedForm.of(draft.message, begunType) : draft.message);
+        Framer framed = draft.framer.frame(draft.message);
         int length = framed.header.remaining() + framed.body.remaining();
         ByteBuf chunk = outbox.append(framed.header, framed.body);
         if (log != null) {

@@ -123,7 +123,6 @@ public final class Tag {
     public static final int SHARD = 20034;
     public static final int ERA = 20035;
     public static final int PREVIOUS_ERA = 20036;
-    public static final int EXACT_CODES = 20037;
     public static final int TICK_SIZE = 20040;
     public static final int TRADING_STATE = 20041;
     public static final int MAX_ORDER_QTY = 20042;

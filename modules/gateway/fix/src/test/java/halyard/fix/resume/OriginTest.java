@@ -2,7 +2,6 @@ package halyard.fix.resume;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fix.session.Codes;
 import halyard.fix.session.Logon;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A connection that logged on at 100 s, by clocks that may have been fast then, is replaced at 200 s. */
 class OriginTest {
     private static final long SECOND = 1_000_000;
-    private static final Logon LOGON = new Logon("key", "1", 1, false, 30, 1, true, 0, false, Codes.EXACT, 0);
+    private static final Logon LOGON = new Logon("key", "1", 1, false, 30, 1, true, 0, false, 0);
 
     @ParameterizedTest
     @ValueSource(longs = {0, 3600})

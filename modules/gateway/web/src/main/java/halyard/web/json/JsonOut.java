@@ -5,9 +5,7 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.core.io.SerializedString;
-import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
-import halyard.orders.Outcome;
 import halyard.venue.Step;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.io.ByteArrayOutputStream;
@@ -70,20 +68,6 @@ public final class JsonOut {
 
     public JsonOut name(String name, @Nullable Enum<?> value) {
         return value == null ? text(name, null) : field(name).write(() -> json.writeString(encoded(Names.of(value))));
-    }
-
-    /** For a field whose values release 0.2.0 listed in full. A generated client fails on any other, so a newer one goes beside it. */
-    JsonOut code(String name, Enum<?> nearest, String exactName, Enum<?> exact) {
-        name(name, nearest);
-        return exact == nearest ? this : name(exactName, exact);
-    }
-
-    JsonOut outcome(Outcome outcome) {
-        return code("outcome", outcome.inRelease02(), "exact_outcome", outcome);
-    }
-
-    JsonOut cancelCause(CancelCause cause) {
-        return code("cancel_cause", cause.inRelease02(), "exact_cancel_cause", cause);
     }
 
     public JsonOut id(String name, ClientId id) {

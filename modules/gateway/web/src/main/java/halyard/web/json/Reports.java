@@ -5,7 +5,6 @@ import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.orders.Era;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -24,19 +23,15 @@ public final class Reports {
     private Reports() {}
 
     public static JsonOut ack(EventReader event, Instrument instrument, int shard, boolean repeat) {
-        return ack(event, event.action.clientId, instrument, shard, repeat);
-    }
-
-    static JsonOut ack(EventReader event, ClientId id, Instrument instrument, int shard, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         JsonOut out = stamp(JsonOut.of("ack"), event, instrument, shard)
                 .integer("account", action.account)
-                .id("client_id", id)
+                .id("client_id", action.clientId)
                 .id("ref_id", action.refId)
                 .name("kind", action.kind)
-                .outcome(result.outcome)
-                .cancelCause(event.cancelCause)
+                .name("outcome", result.outcome)
+                .name("cancel_cause", event.cancelCause)
                 .wide("order_id", result.orderId)
                 .decimal("open_quantity", instrument.lot(), result.openQuantity)
                 .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
@@ -90,7 +85,7 @@ public final class Reports {
 
     public static JsonOut reject(RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
         return JsonOut.of("reject")
-                .code("cause", cause.inRelease02(), "exact_cause", cause)
+                .name("cause", cause)
                 .integer("retry_after_ms", retryAfterMs)
                 .name("try_site", trySite);
     }
@@ -111,7 +106,7 @@ public final class Reports {
                 .integer("account", name.account())
                 .id("client_id", name.clientId())
                 .wide("position", position)
-                .code("status", status.inRelease02(), "exact_status", status)
+                .name("status", status)
                 .wide("order_id", order.orderId)
                 .name("side", open ? order.side : null)
                 .text("price", open ? limitOf(order, instrument) : null)

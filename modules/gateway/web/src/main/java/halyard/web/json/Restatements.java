@@ -2,10 +2,7 @@ package halyard.web.json;
 
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.StandIns;
-import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;
 import halyard.orders.OpenOrder;
@@ -13,10 +10,7 @@ import halyard.orders.Outcome;
 import halyard.orders.Result;
 import halyard.venue.Instrument;
 
-/**
- * Writes the venue's own changes to an order, other than cancels. A client that has not asked for them still needs a message for each report
- * number, and takes an ack without an ID for a cancel. So it gets the ack of an amendment by someone else.
- */
+/** Writes the venue's own changes to an order. */
 public final class Restatements {
     public enum Reason {
         TRIGGER,
@@ -26,11 +20,7 @@ public final class Restatements {
 
     private Restatements() {}
 
-    public static JsonOut trigger(EventReader event, Instrument instrument, int shard, boolean isWanted) {
-        if (!isWanted) {
-            return Reports.ack(event, StandIns.idOf(event.reportNumber), instrument, shard, false)
-                    .integer("attempt_tag", Action.NO_ATTEMPT);
-        }
+    public static JsonOut trigger(EventReader event, Instrument instrument, int shard) {
         Result result = event.result;
         return Reports.stamp(JsonOut.of("restated"), event, instrument, shard)
                 .name("reason", Reason.TRIGGER)
@@ -45,18 +35,18 @@ public final class Restatements {
     }
 
     /** One that leaves nothing open is a cancel like the venue's others. */
-    public static JsonOut cut(EventReader event, Instrument instrument, int shard, boolean isWanted) {
+    public static JsonOut cut(EventReader event, Instrument instrument, int shard) {
         OpenOrder order = event.cut.order;
         boolean stays = order.openQuantity > 0;
-        JsonOut out = stays && isWanted
+        JsonOut out = stays
                 ? JsonOut.of("restated")
                         .name("reason", event.action.isQuote() ? Reason.REQUOTE : Reason.SELF_TRADE)
                         .id("client_id", order.clientId)
                 : JsonOut.of("ack")
-                        .id("client_id", stays ? StandIns.idOf(event.reportNumber) : new ClientId())
+                        .id("client_id", new ClientId())
                         .id("ref_id", order.clientId)
-                        .name("kind", stays ? ActionKind.REDUCE : ActionKind.CANCEL)
-                        .cancelCause(stays ? CancelCause.NONE : event.cutCause());
+                        .name("kind", ActionKind.CANCEL)
+                        .name("cancel_cause", event.cutCause());
         return Reports.stamp(out, event, instrument, shard)
                 .integer("account", order.account)
                 .wide("order_id", order.orderId)
@@ -81,23 +71,6 @@ public final class Restatements {
                 .decimal("price", instrument.tick(), trade.price())
                 .decimal("quantity", instrument.lot(), trade.quantity())
                 .flag("maker", own.maker)
-                .flag("repeat", false);
-    }
-
-    /** A refused cancel that names the trade in place of an order. */
-    public static JsonOut inPlaceOfBust(EventReader event, OwnFill own, Instrument instrument, int shard) {
-        ClientId id = StandIns.idOf(own.reportNumber);
-        return Reports.stamp(JsonOut.of("ack"), event, instrument, shard)
-                .integer("account", own.account)
-                .id("client_id", id)
-                .id("ref_id", event.bust().asRefId())
-                .name("kind", ActionKind.CANCEL)
-                .name("outcome", Outcome.REFUSED_NO_OPEN_ORDER)
-                .name("cancel_cause", CancelCause.NONE)
-                .wide("order_id", 0)
-                .decimal("open_quantity", instrument.lot(), 0)
-                .decimal("filled_quantity", instrument.lot(), 0)
-                .integer("fill_count", 0)
                 .flag("repeat", false);
     }
 }

@@ -12,11 +12,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one WebSocket's private reports. {@code listed} gives null once it has closed the connection. */
-record SocketReports(
-        SocketConnection connection,
-        int shardCount,
-        boolean wantsRestatements,
-        IntFunction<@Nullable Instrument> listed) {
+record SocketReports(SocketConnection connection, int shardCount, IntFunction<@Nullable Instrument> listed) {
     static final long NO_REQUEST = -1;
 
     void ack(long request, EventReader event, boolean repeat, @Nullable String flag) {
@@ -25,7 +21,7 @@ record SocketReports(
             return;
         }
         JsonOut ack = event.stepKind == StepKind.TRIGGER
-                ? Restatements.trigger(event, instrument, shardOf(event), wantsRestatements)
+                ? Restatements.trigger(event, instrument, shardOf(event))
                 : Reports.ack(event, instrument, shardOf(event), repeat)
                         .integer("attempt_tag", event.action.attemptTag);
         if (request != NO_REQUEST) {
@@ -44,18 +40,14 @@ record SocketReports(
     void cut(EventReader event) {
         Instrument instrument = listed.apply(event.action.instrument);
         if (instrument != null) {
-            send(Restatements.cut(event, instrument, shardOf(event), wantsRestatements), event.reportNumber);
+            send(Restatements.cut(event, instrument, shardOf(event)), event.reportNumber);
         }
     }
 
     void bust(EventReader event, OwnFill own) {
         Instrument instrument = listed.apply(event.action.instrument);
         if (instrument != null) {
-            send(
-                    wantsRestatements
-                            ? Restatements.bust(JsonOut.of("bust"), event, own, instrument, shardOf(event))
-                            : Restatements.inPlaceOfBust(event, own, instrument, shardOf(event)),
-                    own.reportNumber);
+            send(Restatements.bust(JsonOut.of("bust"), event, own, instrument, shardOf(event)), own.reportNumber);
         }
     }
 

@@ -62,7 +62,7 @@ final class SocketSession implements Client {
         this.core = core;
         this.login = login;
         saysItsStart = logon.program().startedMicros() != 0;
-        reports = new SocketReports(connection, server.shardCount, logon.wantsRestatements(), this::listed);
+        reports = new SocketReports(connection, server.shardCount, this::listed);
         quotes = new MassQuotes(core);
         answers = new SocketAnswers(connection, quotes);
         defersStart = logon.defersStart();

@@ -87,8 +87,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
                 .put(Tag.ENCRYPT_METHOD, 0)
                 .put(Tag.HEART_BT_INT, HEARTBEAT_SECONDS)
                 .putFlag(Tag.RESET_SEQ_NUM_FLAG, true)
-                .put(Tag.PASSWORD, logon.key())
-                .putFlag(Tag.EXACT_CODES, true);
+                .put(Tag.PASSWORD, logon.key());
         sender().send();
     }
 

@@ -67,7 +67,7 @@ final class Translator {
     }
 
     static <E extends Enum<E>> E choice(JsonNode message, String name, Class<E> type) {
-        JsonNode value = message.has("exact_" + name) ? message.get("exact_" + name) : message.required(name);
+        JsonNode value = message.required(name);
         return Objects.requireNonNull(Names.find(type, value.asText()), message::toString);
     }
 

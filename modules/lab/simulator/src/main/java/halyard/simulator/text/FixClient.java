@@ -49,7 +49,6 @@ final class FixClient extends TextClient {
                 .put(Tag.ENCRYPT_METHOD, 0)
                 .put(Tag.HEART_BT_INT, 30)
                 .put(Tag.PASSWORD, venue.key)
-                .putFlag(Tag.EXACT_CODES, true)
                 .putFlag(Tag.RESET_SEQ_NUM_FLAG, resets)
                 .putFlag(Tag.REPLAY_ALL, wantsReplay);
         if (saysNextExpected) {

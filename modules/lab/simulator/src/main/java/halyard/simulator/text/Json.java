@@ -35,10 +35,9 @@ final class Json {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    /** A field's text, or nothing if it is null. A newer code lies beside the nearest old one. */
+    /** A field's text, or nothing if it is null. */
     static String exact(JsonNode message, String field) {
-        return message.path(message.has("exact_" + field) ? "exact_" + field : field)
-                .asText("");
+        return message.path(field).asText("");
     }
 
     static ObjectNode of(Request request) {
