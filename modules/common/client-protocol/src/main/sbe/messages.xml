@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="4" byteOrder="littleEndian">
+<sbe:messageSchema xmlns:sbe="http://fixprotocol.io/2016/sbe" package="halyard.clientprotocol.sbe" id="1" version="5" byteOrder="littleEndian">
   <types>
     <composite name="messageHeader">
       <type name="blockLength" primitiveType="uint16"/>
@@ -180,6 +180,8 @@
     <field name="lastGeneration" id="26" type="int64" sinceVersion="4" description="That of this client's last connection, or 0. Between two clients that have one, it counts in place of startedMicros."/>
     <field name="wantsGeneration" id="27" type="Bool" sinceVersion="4" description="The client has none yet, and asks for a GenerationOffer."/>
     <field name="ageMicros" id="160" type="int64" sinceVersion="4" description="As in Generation."/>
+    <field name="sharesSession" id="161" type="Bool" sinceVersion="5" description="This connection acts beside the session's others, with no order between them."/>
+    <field name="startsLate" id="162" type="Bool" sinceVersion="5" description="A shard that is away and has no cursor starts when it is back."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
       <field name="shard" id="3" type="uint16"/>
       <field name="position" id="4" type="int64" description="All of the session's reports up to this position have been received."/>
@@ -255,7 +257,7 @@
   </sbe:message>
   <sbe:message name="OpenOrdersRequest" id="5" description="Answered by OpenOrders from every shard concerned.">
     <field name="request" id="1" type="int64"/>
-    <field name="account" id="2" type="int32" description="0 means all of the firm's, and -1 only this session's orders in them. A gateway of 0.3.0 refuses -1."/>
+    <field name="account" id="2" type="int32" description="0 means all of the firm's, and -1 only this session's orders in them."/>
     <field name="instrument" id="3" type="int32" description="0 means all. With account -1, it stands for its whole shard."/>
   </sbe:message>
   <sbe:message name="Subscribe" id="6" description="Starts the public feed, in place of any earlier subscription on this connection.">
@@ -279,6 +281,7 @@
     <field name="target" id="2" type="int32" description="The account, the session's number, or 0 for the firm."/>
     <field name="instrument" id="3" type="int32" description="0 means all."/>
     <field name="scope" id="4" type="ScopeCode"/>
+    <field name="attemptTag" id="6" type="int32" sinceVersion="5" description="As in Submit."/>
     <data name="clientId" id="5" type="Id"/>
   </sbe:message>
   <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
@@ -287,6 +290,10 @@
   <sbe:message name="StartFrom" id="10" sinceVersion="4" description="Follows the LogonAccepted of a Logon with defersStart. The shards that had no cursor start from the first logon.">
     <field name="clockNs" id="1" type="int64" description="When the first logon was answered, on this gateway's clock, or 0 if that isn't known."/>
     <data name="firstLogon" id="2" type="Text" description="As its LogonAccepted had it."/>
+  </sbe:message>
+  <sbe:message name="Barrier" id="16" sinceVersion="5" description="Has this connection's generation journaled on a shard. Answered by BarrierPassed, or by a Reject or Invalid.">
+    <field name="request" id="1" type="int64"/>
+    <field name="shard" id="2" type="uint16"/>
   </sbe:message>
 
   <!-- From a gateway. -->
@@ -308,7 +315,7 @@
     <field name="shardCount" id="4" type="uint16"/>
     <field name="site" id="5" type="SiteCode"/>
     <field name="clockNs" id="6" type="int64" sinceVersion="3" description="The gateway's clock, which holds for this connection only."/>
-    <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports. A block of 27 bytes leaves it out."/>
+    <field name="timeMicros" id="7" type="int64" sinceVersion="3" description="The time of day at the gateway, as in reports."/>
     <data name="firstLogon" id="8" type="Text" sinceVersion="4" description="For a later StartFrom. It is empty unless a shard starts from now."/>
   </sbe:message>
   <sbe:message name="Entitlements" id="45" sinceVersion="4" description="Comes just before LogonAccepted, which has only the lowest range.">
@@ -325,7 +332,7 @@
     <field name="resumeReportNumber" id="4" type="int64"/>
     <field name="resumeEra" id="5" type="uint16"/>
     <field name="shard" id="6" type="uint16"/>
-    <field name="toldMicros" id="7" type="int64" description="The shard's acks with an earlier time were made before this message. A gateway of 0.3.0 leaves it out."/>
+    <field name="toldMicros" id="7" type="int64" description="The shard's acks with an earlier time were made before this message."/>
   </sbe:message>
   <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard, or a client that started later has a lower one. Close follows.">
     <field name="generation" id="1" type="int64"/>
@@ -336,6 +343,13 @@
   <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if no shard had answered by then, once one has. It counts when it is sent back in a Generation.">
     <field name="generation" id="1" type="int64" description="Add 1 for each further connection."/>
     <field name="fromEveryShard" id="2" type="Bool" description="If so, it is above those of all earlier clients of the session."/>
+  </sbe:message>
+  <sbe:message name="BarrierPassed" id="57" sinceVersion="5" description="Final. From here on the shard takes only cancels from earlier connections.">
+    <field name="request" id="1" type="int64"/>
+    <field name="position" id="2" type="int64" description="Of this connection's generation."/>
+    <field name="programPosition" id="3" type="int64" description="Of its program's first generation on the shard."/>
+    <field name="shard" id="4" type="uint16"/>
+    <field name="era" id="5" type="uint16"/>
   </sbe:message>
   <sbe:message name="Close" id="22" description="The last frame.">
     <field name="cause" id="1" type="CloseCode"/>
@@ -351,6 +365,7 @@
       <field name="feedPosition" id="5" type="int64" description="All updates up to here have been sent, or -1."/>
       <field name="reachable" id="6" type="Bool" description="Whether this gateway can send to the shard's primary."/>
       <field name="era" id="8" type="uint16" description="Of the history that these positions are in."/>
+      <field name="guarded" id="10" type="Bool" sinceVersion="5" description="Whether the shard has journaled this connection's cancel-on-disconnect."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not) but a CUT.">
@@ -372,6 +387,7 @@
     <field name="request" id="18" type="int64" sinceVersion="4" description="Of the Submit that this answers, or the lowest int64."/>
     <field name="shard" id="19" type="uint16" sinceVersion="4"/>
     <field name="attemptTag" id="20" type="int32" sinceVersion="4" description="Of the attempt that was sequenced, or 0."/>
+    <field name="shared" id="21" type="Bool" sinceVersion="5" description="A connection that shares the session sent that attempt."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>
@@ -527,6 +543,7 @@
   <sbe:message name="MassCancelled" id="35" description="Final. None of the orders that it covered is open any more.">
     <field name="request" id="1" type="int64"/>
     <field name="repeat" id="2" type="Bool"/>
+    <field name="attemptTag" id="20" type="int32" sinceVersion="5" description="Of the attempt that was sequenced, or 0."/>
     <group name="shards" id="3">
       <field name="start" id="4" type="int64" description="Its position. It covers the orders sequenced before that."/>
       <field name="end" id="5" type="int64" description="The position by which they were all gone."/>
@@ -589,11 +606,13 @@
     <field name="account" id="8" type="int32" description="For a limit, 0 is the firm's default."/>
     <field name="instrument" id="9" type="int32" description="0 means all."/>
     <field name="change" id="10" type="RiskChangeCode"/>
+    <field name="attemptTag" id="12" type="int32" sinceVersion="5" description="As in Submit."/>
     <data name="clientId" id="11" type="Id"/>
   </sbe:message>
   <sbe:message name="RiskChanged" id="141" sinceVersion="4" description="From the gateway. Final on every shard that it concerns.">
     <field name="request" id="1" type="int64"/>
     <field name="repeat" id="2" type="Bool" description="They all had it already, so nothing was changed now."/>
+    <field name="attemptTag" id="20" type="int32" sinceVersion="5" description="Of the attempt that was sequenced, or 0."/>
   </sbe:message>
   <sbe:message name="RiskRequest" id="142" sinceVersion="4" description="Answered by RiskReply, or by a Reject or Invalid.">
     <field name="request" id="1" type="int64"/>

@@ -76,6 +76,9 @@ public final class FeatureLevel {
     /** A list of an order's names says which IDs of its chain it leaves out. */
     public static final int LEFT_OUT_NAMES = 7;
 
+    /** A closing call that lapses withdraws the closing price, and a corrected official price keeps its time. */
+    public static final int DATED_PRICES = 8;
+
     /**
      * The first that came with rolling upgrades. Until an operator raises it, this release writes only what that level had,
      * and works with nodes that know no later one.
@@ -83,7 +86,7 @@ public final class FeatureLevel {
     public static final int OLDEST_PEER = 6;
 
     /** The highest that this release knows. It is also the version in the header of each frame between nodes. */
-    public static final int CURRENT = 7;
+    public static final int CURRENT = 8;
 
     private FeatureLevel() {}
 

@@ -5,14 +5,9 @@ import static halyard.gateway.TestVenue.cancel;
 import static halyard.gateway.TestVenue.sell;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.clientprotocol.sbe.CancelCauseCode;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
-import halyard.orders.RejectCause;
-import halyard.orders.SessionKey;
-import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.orders.TradingState;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
@@ -51,42 +46,12 @@ class ConnectionsTest {
     }
 
     @Test
-    void aClientOfVersion2HearsOfAFullBookAsOverload() {
-        venue.shard.in(Site.NORTH).rejecting = RejectCause.BOOK_FULL;
-        RawClient present = venue.logOn(2);
-        RawClient earlier = logOnInVersion(2);
+    void aClientThatIsTooOldIsToldWhatToUpgradeTo() {
+        RawClient earlier = logOnInVersion(3);
 
-        present.submit(sell("a", 10, 100));
-        earlier.submit(sell("b", 10, 100));
-        venue.run(5);
-
-        assertThat(present.answers).containsExactly("reject 1 BOOK_FULL");
-        assertThat(earlier.answers).containsExactly("reject 1 OVERLOAD");
-    }
-
-    @Test
-    void aClientOfVersion2HearsOfNoHaltAndOfTheEndOfADayAsAMassCancel() {
-        RawClient present = venue.logOn(2);
-        RawClient earlier = logOnInVersion(2);
-        Action first = sell("a", 10, 100);
-        Action second = sell("b", 10, 100);
-        present.submit(first);
-        venue.run(1);
-        earlier.submit(second);
-        venue.run(5);
-        present.subscribe(false, List.of());
-        earlier.subscribe(false, List.of());
-        venue.run(5);
-
-        venue.shard.set(new Setting.Trading(1, TradingState.HALTED));
-        venue.shard.cancelAtEndOfDay(first, SessionKey.of(1, 2));
-        venue.shard.cancelAtEndOfDay(second, SessionKey.of(1, 1));
-        venue.run(5);
-
-        assertThat(present.feed).containsExactly("1 HALTED", "1 #3, REMOVE 1 SELL 0@0", "1 #4, REMOVE 2 SELL 0@0");
-        assertThat(earlier.feed).isEqualTo(present.feed.subList(1, 3));
-        assertThat(present.cancelCause).isEqualTo(CancelCauseCode.END_OF_DAY);
-        assertThat(earlier.cancelCause).isEqualTo(CancelCauseCode.MASS_CANCEL);
+        assertThat(earlier.answers).containsExactly("close MALFORMED");
+        assertThat(earlier.closeReason).contains("version 3 of the protocol is too old", "upgrade", "version 4");
+        assertThat(logOnInVersion(4).accepted).isTrue();
     }
 
     @Test
@@ -193,23 +158,6 @@ class ConnectionsTest {
         assertThat(client.answers).containsExactly("close MALFORMED");
         assertThat(client.closed).isTrue();
         return client.closeReason;
-    }
-
-    @Test
-    void aClientOfVersion3GetsBlocksOfTheLengthsThatItKnows() {
-        RawClient earlier = logOnInVersion(3);
-        earlier.subscribe(false, List.of());
-        venue.run(20);
-        earlier.submit(TestVenue.sell("a", 1, 100));
-        earlier.submit(TestVenue.buy("b", 1, 100));
-        venue.run(20);
-
-        assertThat(earlier.blockLengths)
-                .containsEntry(24, 76)
-                .containsEntry(25, 83)
-                .containsEntry(33, 33);
-        assertThat(earlier.answers).startsWith("a RESTED #1", "b TRADED #2");
-        assertThat(earlier.symbols).isNotEmpty().isEqualTo(venue.logOn(7).symbols);
     }
 
     @Test

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 
 /** Orders that come too late. */
@@ -73,15 +72,5 @@ class DeadlinesTest {
         venue.run(3000);
 
         assertThat(venue.gateway.nanoTime() - client.clockNs).isBetween(0L, 120 * MS);
-    }
-
-    @Test
-    void aSubmitOfVersion2IsStillTaken() {
-        client.send(HexFormat.of()
-                .parseHex("2400030001000200" + "0700000000000000" + "6400000000000000" + "0a00000000000000"
-                        + "110000000100000000000000" + "03612d3100"));
-        venue.run(5);
-
-        assertThat(client.answers).containsExactly("a-1 RESTED #1");
     }
 }

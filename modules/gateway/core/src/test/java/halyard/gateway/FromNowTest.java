@@ -2,12 +2,9 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.clientprotocol.sbe.MessageHeaderEncoder;
-import halyard.fakeruntime.KnownBug;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.streams.Cursor;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
@@ -170,59 +167,6 @@ class FromNowTest {
         venue.run(100);
 
         assertThat(core.wallMicros() - core.venueMicros(session)).isBetween(0L, 10_000L);
-    }
-
-    @Test
-    void aReleasedLibraryIsSentAwayUntilTheGatewayHasHeardTheClocksThatWillStampItsReports() {
-        venue.shard.replicas.forEach(replica -> replica.loop.pause());
-        venue.restartGateway();
-        venue.run(1000);
-        assertThat(logOnInVersion3().answers).containsExactly("close UNAVAILABLE");
-        assertThat(logOnInVersion3(new Cursor(0, 0, 0)).accepted).isTrue();
-
-        venue.shard.replicas.forEach(replica -> replica.loop.resume());
-        venue.run(1000);
-        venue.shard.replicas.forEach(replica -> replica.loop.pause());
-        venue.run(1000);
-
-        assertThat(logOnInVersion3().accepted).isTrue();
-    }
-
-    @Test
-    void aShardThatWasAwayStampsNothingBeforeTheTimeThatAReleasedLibraryCutsBy() {
-        assertNoStampPrecedesALogonInAnOutage(0);
-    }
-
-    @Test
-    @KnownBug("released-library-cuts-by-unheard-clock")
-    void evenIfTwoSitesClocksWereSetBackMeanwhile() {
-        assertNoStampPrecedesALogonInAnOutage(-5_000_000);
-    }
-
-    private void assertNoStampPrecedesALogonInAnOutage(long jumpMicros) {
-        venue.shard.timeMicros = venue.gateway.wallMicros() - venue.world.nowNs() / 1000;
-        venue.run(100);
-        venue.shard.replicas.forEach(replica -> replica.loop.pause());
-        venue.run(1000);
-        RawClient client = logOnInVersion3();
-
-        List.of(Site.NORTH, Site.SOUTH)
-                .forEach(site -> venue.shard.in(site).loop.jumpWallClock(jumpMicros));
-        venue.shard.timeMicros += jumpMicros;
-        venue.shard.replicas.forEach(replica -> replica.loop.resume());
-        heal();
-        venue.restElsewhere(1, "after", 1);
-
-        assertThat(client.logonMicros).isPositive().isLessThanOrEqualTo(venue.shard.lastStamp.micros());
-    }
-
-    private RawClient logOnInVersion3(Cursor... cursors) {
-        RawClient client = venue.connect();
-        byte[] logon = client.logon(TestVenue.KEY, 1, cursors);
-        logon[MessageHeaderEncoder.versionEncodingOffset()] = 3;
-        client.send(logon);
-        venue.run(300);
-        return client;
     }
 
     @Test

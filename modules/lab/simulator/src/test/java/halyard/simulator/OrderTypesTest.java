@@ -6,7 +6,6 @@ import halyard.client.Cursors;
 import halyard.client.Failure;
 import halyard.client.Reply;
 import halyard.client.RestingOrder;
-import halyard.clientprotocol.sbe.TradingStateCode;
 import halyard.events.EventKind;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
@@ -31,13 +30,11 @@ final class OrderTypesTest extends MarketScenario {
     @Test
     void anInstrumentInACallIsNeverSaidToTradeContinuously() {
         ReportLog early = session(1);
-        var released = new ReleasedReader(venue, Site.SOUTH, 2);
         command(
                 new Setting.Trading(1, TradingState.HALTED),
                 new MarketControl.StartCall(1, CallKind.OPENING, MINUTE_MICROS, TradingState.OPEN, false),
                 new Setting.Trading(1, TradingState.OPEN));
         assertThat(session(3).statuses).containsExactly("OPEN OPENING");
-        assertThat(new ReleasedReader(venue, Site.SOUTH, 4).states).containsExactly(TradingStateCode.CANCEL_ONLY);
 
         early.send(buy(1, "b", 1, 100), sell(2, "s", 1, 100), sell(2, "far", 1, 120));
         command(new MarketControl.Uncross(1), new MarketControl.SetCorridor(1, Corridor.DYNAMIC, 100));
@@ -48,9 +45,6 @@ final class OrderTypesTest extends MarketScenario {
         assertThat(early.statuses)
                 .containsExactly(
                         "HALTED CONTINUOUS", "HALTED OPENING", "OPEN OPENING", "OPEN CONTINUOUS", "OPEN VOLATILITY");
-        assertThat(released.states)
-                .map(Enum::name)
-                .containsExactly("HALTED", "HALTED", "CANCEL_ONLY", "OPEN", "CANCEL_ONLY");
     }
 
     @Test
@@ -86,12 +80,7 @@ final class OrderTypesTest extends MarketScenario {
                         "dated ACTION RESTED 1",
                         "stop TRIGGER CANCELLED_UNFILLED 0",
                         "stop fills 2 leaving 3",
-                        "dated EXPIRY CANCELLED 0"),
-                List.of(
-                        "stop NEW  RESTED",
-                        "dated NEW  RESTED",
-                        "venue:3 REPLACE stop CANCELLED_UNFILLED",
-                        "END_OF_DAY CANCEL dated CANCELLED"));
+                        "dated EXPIRY CANCELLED 0"));
     }
 
     @Test
@@ -120,14 +109,7 @@ final class OrderTypesTest extends MarketScenario {
                         "small SELF_TRADE CANCELLED 0",
                         "taker fills 3 leaving 5",
                         "large SELF_TRADE RESTED 4",
-                        "taker loses 3 of trade 4"),
-                List.of(
-                        "small NEW  RESTED",
-                        "large NEW  RESTED",
-                        "taker NEW  CANCELLED_SELF_TRADE",
-                        "MASS_CANCEL CANCEL small CANCELLED",
-                        "venue:6 REDUCE large RESTED",
-                        "venue:7 REDUCE bust:1-4-0 REFUSED_NO_OPEN_ORDER"));
+                        "taker loses 3 of trade 4"));
     }
 
     /** The larger answer spans several blocks. */
@@ -199,13 +181,10 @@ final class OrderTypesTest extends MarketScenario {
                 .containsExactly("the expiry must be at most 360 days ahead");
     }
 
-    private void assertEveryReaderHas(ReportLog live, List<String> reports, List<String> releasedAcks) {
+    private void assertEveryReaderHas(ReportLog live, List<String> reports) {
         assertThat(live.reports).isEqualTo(reports);
         var replay = new ReportLog(venue, Site.WEST, 1, venue.firstCursors());
-        var released = new ReleasedReader(venue, Site.SOUTH, 1);
         assertThat(replay.reports).isEqualTo(reports);
-        assertThat(released.acks).isEqualTo(releasedAcks);
-        assertThat(released.reports).isEqualTo(reports.size());
     }
 
     private List<RestingOrder> openOrders(ReportLog session) {

@@ -109,8 +109,6 @@ public final class DeskCommand {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
                         + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");
             }
-            out.println("Tell those firms too: a program written for 0.2.0 only hears a refusal that names "
-                    + trade.asRefId() + ", and keeps the trade in its position.");
         }
 
         private TradeId tradeIn(Instrument instrument) {

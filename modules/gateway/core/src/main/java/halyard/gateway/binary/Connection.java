@@ -14,7 +14,6 @@ import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.Rewind;
-import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.SessionKey;
 import halyard.runtime.Link;
@@ -269,7 +268,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     int tellNewListings() {
         int count = 0;
         for (List<Instrument> listed; !closed && (listed = untold.poll()) != null; count += listed.size()) {
-            server.sessions.listed(link, version, listed);
+            server.sessions.listed(link, listed);
         }
         return count;
     }
@@ -281,7 +280,7 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     @Override
     public void onEnded(EndCause cause, String reason) {
-        if (cause == EndCause.BAD_CURSOR && version.knowsCuts()) {
+        if (cause == EndCause.BAD_CURSOR) {
             Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));
         }
         if (cause == EndCause.SUPERSEDED && ticket.outranksTaker()) {
@@ -367,9 +366,6 @@ final class Connection extends EncodingClient implements LinkHandler {
         logonCursors = logon.cursors();
         String cursorProblem = Cursor.problem(logon.cursors(), server.shardCount);
         String bar = login == null ? null : login.barToSession(logon.session());
-        String timeBar = logon.version().cutsByTime()
-                ? SessionStart.barToCuttingByTime(server.core, logon.session(), logon.cursors())
-                : null;
         if (login == null) {
             refuseKey(logon.key());
         } else if (bar != null) {
@@ -378,14 +374,11 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.BAD_CURSOR, cursorProblem);
         } else if (moved == null && server.earlyLogons.isTooEarly(logon.session() != 0)) {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
-        } else if (timeBar != null) {
-            close(CloseCode.UNAVAILABLE, timeBar);
         } else if (!server.places.hasRoomFor(login.firm().id())) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
         } else if (takesSession(login, logon)) {
             this.logon = logon;
             logonTurnNs = server.core.context.clock().turnNs();
-            version = logon.version();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             session = server.core.open(login, logon.session(), logon.cursors(), this);

@@ -21,15 +21,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns the core's answers, reports and feed into the frames that a client's version knows. {@link Connection} extends
+ * Turns the core's answers, reports and feed into frames. {@link Connection} extends
  * it, so that an ack has no further object to reach.
  */
 abstract class EncodingClient implements Client {
     final BinaryServer server;
     /** A {@link HeldLink} until the logon has its answer. */
     Link link;
-
-    ClientVersion version = new ClientVersion(AckEncoder.SCHEMA_VERSION);
 
     EncodingClient(BinaryServer server, Link link) {
         this.server = server;
@@ -47,24 +45,22 @@ abstract class EncodingClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         tellNewListings();
-        server.reports.ack(link, version, AckEncoder.requestNullValue(), event, repeat);
+        server.reports.ack(link, AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
     public void onAnswer(long request, EventReader event) {
-        server.reports.ack(link, version, request, event, false);
+        server.reports.ack(link, request, event, false);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, version, request, event, true);
+        server.reports.ack(link, request, event, true);
     }
 
     @Override
     public void onOriginalAck(long request, EventReader event) {
-        if (!version.isOldest()) {
-            server.reports.original(link);
-        }
+        server.reports.original(link);
         onRepeat(request, event);
     }
 
@@ -84,24 +80,24 @@ abstract class EncodingClient implements Client {
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
         tellNewListings();
-        server.reports.fill(link, version, event, own, repeat);
+        server.reports.fill(link, event, own, repeat);
     }
 
     @Override
     public void onCut(EventReader event) {
         tellNewListings();
-        server.reports.cut(link, version, event);
+        server.reports.cut(link, event);
     }
 
     @Override
     public void onBust(EventReader event, OwnFill own) {
         tellNewListings();
-        server.reports.bust(link, version, event, own);
+        server.reports.bust(link, event, own);
     }
 
     @Override
     public void onReject(long request, RejectCause cause, int retryAfterMs, @Nullable Site trySite) {
-        server.reports.reject(link, request, version.nearestTo(cause), retryAfterMs, trySite);
+        server.reports.reject(link, request, cause, retryAfterMs, trySite);
     }
 
     @Override
@@ -116,12 +112,12 @@ abstract class EncodingClient implements Client {
 
     @Override
     public void onOrderStatus(long request, long position, OrderStatus status, OpenOrder order) {
-        server.reports.orderStatus(link, version, request, position, status, order);
+        server.reports.orderStatus(link, request, position, status, order);
     }
 
     @Override
     public void onOpenOrders(long request, ViewPart part, boolean last) {
-        server.reports.openOrders(link, version, request, part, last);
+        server.reports.openOrders(link, request, part, last);
     }
 
     @Override
@@ -136,26 +132,22 @@ abstract class EncodingClient implements Client {
 
     @Override
     public void onSnapshotStatuses(int shard, long position, List<InstrumentStatus> restricted) {
-        if (!version.isOldest()) {
-            server.statuses.snapshot(link, version, shard, restricted);
-        }
+        server.statuses.snapshot(link, shard, restricted);
     }
 
     @Override
     public void onStatusChange(StatusChange change) {
-        if (!version.isOldest()) {
-            server.statuses.change(link, version, change);
-        }
+        server.statuses.change(link, change);
     }
 
     @Override
     public void onFeedUpdate(FeedUpdate update) {
-        server.feed.update(link, version, update);
+        server.feed.update(link, update);
     }
 
     @Override
     public void onFeedNotice(FeedNotice notice) {
-        if (version.knowsShards() && notice.isForClients()) {
+        if (notice.isForClients()) {
             server.feed.notice(link, notice);
         }
     }

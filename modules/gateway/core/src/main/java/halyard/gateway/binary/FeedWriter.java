@@ -36,13 +36,11 @@ final class FeedWriter {
                 .limit());
     }
 
-    void update(Link link, ClientVersion version, FeedUpdate source) {
-        Encodings.Format format =
-                version.knowsShards() ? Encodings.Format.BINARY : Encodings.Format.BINARY_OF_VERSION_3;
-        byte[] encoded = source.encoded(format);
+    void update(Link link, FeedUpdate source) {
+        byte[] encoded = source.encoded(Encodings.Format.BINARY);
         if (encoded == null) {
-            encode(source, version);
-            encoded = source.keepCopy(format, frame, update.limit());
+            encode(source);
+            encoded = source.keepCopy(Encodings.Format.BINARY, frame, update.limit());
         }
         link.claim(encoded.length).putBytes(0, encoded);
         link.commit(encoded.length);
@@ -91,7 +89,7 @@ final class FeedWriter {
         link.commit(snapshot.limit());
     }
 
-    private void encode(FeedUpdate source, ClientVersion version) {
+    private void encode(FeedUpdate source) {
         update.wrapAndApplyHeader(frame, 0, header)
                 .position(source.position())
                 .sequence(source.sequence())
@@ -100,7 +98,6 @@ final class FeedWriter {
                 .instrument(source.instrument())
                 .last(Frames.bool(source.isLast()))
                 .shard(Sharding.shardOf(source.instrument(), shardCount));
-        version.endBlock(update, FeedUpdateEncoder.shardEncodingOffset());
         var events = update.eventsCount(source.eventCount());
         for (int i = 0; i < source.eventCount(); i++) {
             events.next()

@@ -21,10 +21,8 @@ import halyard.clientprotocol.sbe.StatusCode;
 import halyard.clientprotocol.sbe.UnknownEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
-import halyard.gateway.core.StandIns;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.orders.Action;
-import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancelResult;
@@ -35,7 +33,6 @@ import halyard.orders.Result;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
-import halyard.orders.StepKind;
 import halyard.runtime.Link;
 import org.agrona.MutableDirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -69,51 +66,44 @@ final class ReportWriter {
                 .getLong(0);
     }
 
-    void ack(Link link, ClientVersion version, long request, EventReader event, boolean repeat) {
+    void ack(Link link, long request, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
-        // An older client takes a cut for an ack, which may not come among the fills that another has announced.
-        boolean announcesFills = version.knowsTerms() || result.cutCount == 0 || repeat;
-        int outcome = version.nearestTo(result.outcome).ordinal();
-        int cause = version.nearestTo(event.cancelCause).ordinal();
         beginAck(link, event, repeat ? 0 : event.reportNumber);
         ackFields
                 .putLong(AckEncoder.orderIdEncodingOffset(), result.orderId)
                 .putLong(AckEncoder.openQuantityEncodingOffset(), result.openQuantity)
                 .putLong(AckEncoder.filledQuantityEncodingOffset(), result.filledQuantity)
                 .putInt(AckEncoder.accountEncodingOffset(), action.account)
-                .putInt(AckEncoder.fillCountEncodingOffset(), announcesFills ? result.fillCount : 0)
-                .putCode(AckEncoder.kindEncodingOffset(), kindOf(event, version))
-                .putCode(AckEncoder.outcomeEncodingOffset(), outcome)
+                .putInt(AckEncoder.fillCountEncodingOffset(), result.fillCount)
+                .putCode(AckEncoder.kindEncodingOffset(), kindOf(event))
+                .putCode(AckEncoder.outcomeEncodingOffset(), result.outcome.ordinal())
                 .putCode(AckEncoder.repeatEncodingOffset(), repeat ? 1 : 0)
-                .putCode(AckEncoder.cancelCauseEncodingOffset(), cause)
+                .putCode(AckEncoder.cancelCauseEncodingOffset(), event.cancelCause.ordinal())
                 .putLong(AckEncoder.requestEncodingOffset(), request)
                 .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag);
-        boolean needsStandIn = event.stepKind == StepKind.TRIGGER && !version.knowsTerms();
-        endAck(link, version, needsStandIn ? StandIns.idOf(event.reportNumber) : action.clientId, action.refId);
+        endAck(link, action.clientId, action.refId);
     }
 
-    void cut(Link link, ClientVersion version, EventReader event) {
+    void cut(Link link, EventReader event) {
         OpenOrder order = event.cut.order;
         boolean isOpen = order.openQuantity > 0;
-        boolean isReduce = isOpen && !version.knowsTerms();
-        CancelCause cause = isReduce ? CancelCause.NONE : version.nearestTo(event.cutCause());
-        beginUnaskedAck(link, event, event.reportNumber)
+        beginAck(link, event, event.reportNumber)
+                .fillCount(0)
+                .repeat(Bool.NO)
+                .request(AckEncoder.requestNullValue())
+                .attemptTag(Action.NO_ATTEMPT)
                 .orderId(order.orderId)
                 .openQuantity(order.openQuantity)
                 .filledQuantity(order.filledQuantity)
                 .account(order.account)
-                .kind(version.knowsTerms() ? KindCode.CUT : isOpen ? KindCode.REDUCE : KindCode.CANCEL)
+                .kind(KindCode.CUT)
                 .outcome(isOpen ? OutcomeCode.RESTED : OutcomeCode.CANCELLED)
-                .cancelCause(CancelCauseCode.get((short) cause.ordinal()));
-        endAck(link, version, isReduce ? StandIns.idOf(event.reportNumber) : noId, order.clientId);
+                .cancelCause(CancelCauseCode.get((short) event.cutCause().ordinal()));
+        endAck(link, noId, order.clientId);
     }
 
-    void bust(Link link, ClientVersion version, EventReader event, OwnFill own) {
-        if (!version.knowsTerms()) {
-            passOver(link, version, event, own);
-            return;
-        }
+    void bust(Link link, EventReader event, OwnFill own) {
         MarketControl.Bust trade = event.bust();
         var bust = new BustReportEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
@@ -145,7 +135,7 @@ final class ReportWriter {
                 original.wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header).limit());
     }
 
-    void fill(Link link, ClientVersion version, EventReader event, OwnFill own, boolean repeat) {
+    void fill(Link link, EventReader event, OwnFill own, boolean repeat) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM);
         fill.wrapAndApplyHeader(frame, 0, header)
                 .position(event.position)
@@ -164,7 +154,6 @@ final class ReportWriter {
                 .maker(Frames.bool(own.maker))
                 .repeat(Frames.bool(repeat))
                 .shard(Sharding.shardOf(event.action.instrument, shardCount));
-        version.endBlock(fill, FillReportEncoder.shardEncodingOffset());
         link.commit(Frames.putId(frame, fill.limit(), own.orderName));
     }
 
@@ -182,7 +171,8 @@ final class ReportWriter {
         var message = new MassCancelledEncoder()
                 .wrapAndApplyHeader(link.claim(room), 0, header)
                 .request(request)
-                .repeat(Frames.bool(result.repeat()));
+                .repeat(Frames.bool(result.repeat()))
+                .attemptTag(Action.NO_ATTEMPT);
         var shards = message.shardsCount(result.shards().size());
         for (MassCancelResult.Shard part : result.shards()) {
             shards.next()
@@ -208,8 +198,7 @@ final class ReportWriter {
                 .limit());
     }
 
-    void orderStatus(
-            Link link, ClientVersion version, long request, long position, OrderStatus status, OpenOrder order) {
+    void orderStatus(Link link, long request, long position, OrderStatus status, OpenOrder order) {
         orderStatus
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .request(request)
@@ -219,16 +208,15 @@ final class ReportWriter {
                 .openQuantity(order.openQuantity)
                 .filledQuantity(order.filledQuantity)
                 .side(Frames.side(order.side))
-                .status(StatusCode.get((short) version.nearestTo(status).ordinal()));
+                .status(StatusCode.get((short) status.ordinal()));
         TermsFields.write(
                 order.details.terms,
                 orderStatus.buffer(),
                 orderStatus.offset() + OrderStatusReplyEncoder.stopPriceEncodingOffset());
-        version.endBlock(orderStatus, OrderStatusReplyEncoder.stopPriceEncodingOffset());
         link.commit(orderStatus.limit());
     }
 
-    void openOrders(Link link, ClientVersion version, long request, ViewPart part, boolean last) {
+    void openOrders(Link link, long request, ViewPart part, boolean last) {
         MutableDirectBuffer frame = link.claim(Frames.ROOM + part.orderCount * OPEN_ORDER_ROOM);
         var orders = openOrders
                 .wrapAndApplyHeader(frame, 0, header)
@@ -252,31 +240,9 @@ final class ReportWriter {
                     .quote(Frames.bool(order.details.terms.quote));
             int terms = OpenOrdersEncoder.OrdersEncoder.stopPriceEncodingOffset();
             TermsFields.write(order.details.terms, frame, entry + terms);
-            version.endEntry(openOrders, entry, terms);
             openOrders.limit(Frames.putId(frame, openOrders.limit(), order.clientId));
         }
         link.commit(openOrders.limit());
-    }
-
-    /** Takes up a bust's report number with a refused reduce, which names the trade in place of an order. */
-    private void passOver(Link link, ClientVersion version, EventReader event, OwnFill own) {
-        beginUnaskedAck(link, event, own.reportNumber)
-                .orderId(0)
-                .openQuantity(0)
-                .filledQuantity(0)
-                .account(own.account)
-                .kind(KindCode.REDUCE)
-                .outcome(OutcomeCode.REFUSED_NO_OPEN_ORDER)
-                .cancelCause(CancelCauseCode.NONE);
-        endAck(link, version, StandIns.idOf(own.reportNumber), event.bust().asRefId());
-    }
-
-    private AckEncoder beginUnaskedAck(Link link, EventReader event, long reportNumber) {
-        return beginAck(link, event, reportNumber)
-                .fillCount(0)
-                .repeat(Bool.NO)
-                .request(AckEncoder.requestNullValue())
-                .attemptTag(Action.NO_ATTEMPT);
     }
 
     private AckEncoder beginAck(Link link, EventReader event, long reportNumber) {
@@ -289,18 +255,18 @@ final class ReportWriter {
                 .putLong(AckEncoder.sequenceEncodingOffset(), event.result.sequence)
                 .putLong(AckEncoder.timeMicrosEncodingOffset(), event.timeMicros)
                 .putInt(AckEncoder.epochEncodingOffset(), event.epoch)
+                .putCode(AckEncoder.sharedEncodingOffset(), 0)
                 .putInt(AckEncoder.instrumentEncodingOffset(), event.action.instrument)
                 .putShort(AckEncoder.shardEncodingOffset(), Sharding.shardOf(event.action.instrument, shardCount));
         return ack.wrap(frame, MessageHeaderEncoder.ENCODED_LENGTH);
     }
 
-    private void endAck(Link link, ClientVersion version, ClientId clientId, ClientId refId) {
-        version.endBlock(ack, AckEncoder.requestEncodingOffset());
+    private void endAck(Link link, ClientId clientId, ClientId refId) {
         link.commit(Frames.putId(ack.buffer(), Frames.putId(ack.buffer(), ack.limit(), clientId), refId));
     }
 
-    private static int kindOf(EventReader event, ClientVersion version) {
-        return switch (version.knowsTerms() ? event.stepKind : StepKind.ACTION) {
+    private static int kindOf(EventReader event) {
+        return switch (event.stepKind) {
             case BID -> KindCode.BID.value();
             case OFFER -> KindCode.OFFER.value();
             case TRIGGER -> KindCode.TRIGGER.value();

@@ -52,9 +52,9 @@ final class RequestReader {
             List<Cursor> cursors,
             boolean defersStart,
             long listingDigest,
-            String key,
-            ClientVersion version) {}
+            String key) {}
 
+    private static final int OLDEST_VERSION = 4;
     private static final ActionKind[] KINDS = ActionKind.values();
     private static final Side[] SIDES = Side.values();
     private static final TimeInForce[] TIMES_IN_FORCE = TimeInForce.values();
@@ -69,11 +69,9 @@ final class RequestReader {
             LogonDecoder.keyHeaderLength());
     private static final Layout PING = new Layout("Ping", PingDecoder.BLOCK_LENGTH, List.of(), 0, 0);
     private static final Layout POLL = new Layout("Poll", PollDecoder.BLOCK_LENGTH, List.of(), 0, 0);
-    private static final Layout SUBMIT = submitLayout(SubmitDecoder.BLOCK_LENGTH);
+    private static final Layout SUBMIT = new Layout("Submit", SubmitDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
     private static final Layout SUBMIT_WITH_TERMS =
             new Layout("SubmitWithTerms", SubmitWithTermsDecoder.BLOCK_LENGTH, List.of(), 2, ID_PREFIX);
-    private static final Layout SUBMIT_WITHOUT_TAG = submitLayout(SubmitDecoder.attemptTagEncodingOffset());
-    private static final Layout SUBMIT_WITHOUT_DEADLINE = submitLayout(SubmitDecoder.deadlineNsEncodingOffset());
     private static final Layout ORDER_STATUS =
             new Layout("OrderStatusRequest", OrderStatusRequestDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
     private static final Layout OPEN_ORDERS =
@@ -87,7 +85,7 @@ final class RequestReader {
             0,
             0);
     private static final Layout MASS_CANCEL =
-            new Layout("MassCancel", MassCancelDecoder.BLOCK_LENGTH, List.of(), 1, ID_PREFIX);
+            new Layout("MassCancel", MassCancelDecoder.attemptTagEncodingOffset(), List.of(), 1, ID_PREFIX);
     private static final Layout CANCEL_ON_DISCONNECT =
             new Layout("CancelOnDisconnect", CancelOnDisconnectDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -108,7 +106,6 @@ final class RequestReader {
     private final Deadline deadline = new Deadline();
     private DirectBuffer frame = new UnsafeBuffer();
     private int template;
-    private int version;
 
     /** Returns why the frame is malformed, or null if it is safe to decode. */
     @Nullable
@@ -118,16 +115,15 @@ final class RequestReader {
         }
         this.frame = frame;
         template = header.wrap(frame, 0).templateId();
-        version = header.version();
         if (header.schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             return "the schema ID must be " + MessageHeaderDecoder.SCHEMA_ID + ", not " + header.schemaId();
         }
-        if (version < ClientVersion.OLDEST) {
-            return "the protocol's version must be " + ClientVersion.OLDEST + " or later, not " + version;
+        if (header.version() < OLDEST_VERSION) {
+            return "version " + header.version() + " of the protocol is too old: upgrade the client to version "
+                    + OLDEST_VERSION + " or later, or to a library of Halyard 0.3.0 or later";
         }
         Layout layout = switch (template) {
-            case SubmitDecoder.TEMPLATE_ID ->
-                hasTags() ? SUBMIT : hasDeadlines() ? SUBMIT_WITHOUT_TAG : SUBMIT_WITHOUT_DEADLINE;
+            case SubmitDecoder.TEMPLATE_ID -> SUBMIT;
             case SubmitWithTermsDecoder.TEMPLATE_ID -> SUBMIT_WITH_TERMS;
             case MassQuoteDecoder.TEMPLATE_ID -> QuoteReader.LAYOUT;
             case PingDecoder.TEMPLATE_ID -> PING;
@@ -182,8 +178,7 @@ final class RequestReader {
                 tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
                 tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value(),
                 ProgramStart.ofAge(loop.clockId(), ageMicros, nowNs, nowNs));
-        return new Logon(
-                logon.session(), program, cursors, defersStart, listingDigest, logon.key(), new ClientVersion(version));
+        return new Logon(logon.session(), program, cursors, defersStart, listingDigest, logon.key());
     }
 
     void dispatch(Session session, Connection connection) {
@@ -260,7 +255,7 @@ final class RequestReader {
         }
         action.kind = KINDS[submit.getCode(SubmitDecoder.kindEncodingOffset())];
         boolean resubmission = submit.getCode(SubmitDecoder.resubmissionEncodingOffset()) != 0;
-        long deadlineNs = hasDeadlines() ? submit.getLong(SubmitDecoder.deadlineNsEncodingOffset()) : 0;
+        long deadlineNs = submit.getLong(SubmitDecoder.deadlineNsEncodingOffset());
         if (connection.isBehind() && !action.kind.isUrgent() && connection.sheds(request, resubmission, deadlineNs)) {
             return;
         }
@@ -272,7 +267,7 @@ final class RequestReader {
         action.instrument = submit.getInt(SubmitDecoder.instrumentEncodingOffset());
         action.price = submit.getLong(SubmitDecoder.priceEncodingOffset());
         action.quantity = submit.getLong(SubmitDecoder.quantityEncodingOffset());
-        action.attemptTag = hasTags() ? submit.getInt(SubmitDecoder.attemptTagEncodingOffset()) : Action.NO_ATTEMPT;
+        action.attemptTag = submit.getInt(SubmitDecoder.attemptTagEncodingOffset());
         int refId = readId(BLOCK_AT + blockLength, action.clientId);
         if (!isNew) {
             readId(refId, action.refId);
@@ -311,7 +306,7 @@ final class RequestReader {
     }
 
     private @Nullable String codeProblem() {
-        String problem = hasTags() ? problemOfTag(submit.getInt(SubmitDecoder.attemptTagEncodingOffset())) : null;
+        String problem = problemOfTag(submit.getInt(SubmitDecoder.attemptTagEncodingOffset()));
         if (problem != null) {
             return problem;
         }
@@ -351,18 +346,6 @@ final class RequestReader {
             session.subscribe(subscribe.request(), wanted, cursors, subscribe.snapshot() == Bool.YES);
             connection.sendHeartbeat();
         }
-    }
-
-    private boolean hasTags() {
-        return version >= SubmitDecoder.attemptTagSinceVersion();
-    }
-
-    private boolean hasDeadlines() {
-        return version >= SubmitDecoder.deadlineNsSinceVersion();
-    }
-
-    private static Layout submitLayout(int blockLength) {
-        return new Layout("Submit", blockLength, List.of(), 2, ID_PREFIX);
     }
 
     /** Leaves the ID empty if the text is no ID. Returns where the next field starts. */

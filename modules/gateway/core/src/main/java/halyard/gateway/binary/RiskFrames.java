@@ -20,7 +20,7 @@ import java.util.function.Supplier;
 final class RiskFrames {
     static final Layout CHANGE = new Layout(
             "RiskChangeRequest",
-            RiskChangeRequestDecoder.BLOCK_LENGTH,
+            RiskChangeRequestDecoder.attemptTagEncodingOffset(),
             List.of(),
             1,
             RiskChangeRequestDecoder.clientIdHeaderLength());
@@ -64,6 +64,7 @@ final class RiskFrames {
                                 .wrapAndApplyHeader(link.get().claim(Frames.ROOM), 0, new MessageHeaderEncoder())
                                 .request(request)
                                 .repeat(Frames.bool(repeat))
+                                .attemptTag(0)
                                 .limit()));
     }
 

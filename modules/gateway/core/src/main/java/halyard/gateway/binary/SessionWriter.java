@@ -30,12 +30,11 @@ import halyard.venue.Instrument;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.DirectBuffer;
 import org.agrona.ExpandableArrayBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes the frames that start, keep up and end a connection. */
 final class SessionWriter {
@@ -46,11 +45,10 @@ final class SessionWriter {
     private final Loop loop;
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
     private final HeartbeatEncoder heartbeat = new HeartbeatEncoder();
-    /** By whether they name shards. */
-    private final Map<Boolean, Encoded> listings = new HashMap<>();
+    private @Nullable Encoded listing;
 
     /** The latest additions, which go to every session. */
-    private final Map<Boolean, Encoded> additions = new HashMap<>();
+    private @Nullable Encoded additions;
 
     private final Instruments instruments;
 
@@ -64,16 +62,13 @@ final class SessionWriter {
     }
 
     void accept(Link link, long venueMicros, RequestReader.Logon logon, Session session) {
-        ClientVersion version = logon.version();
         Login login = session.login;
         Firm firm = login.firm();
-        Encoded listing = encoded(listings, instruments.all(), version);
+        listing = encoded(listing, instruments.all());
         if (listing.digest != logon.listingDigest()) {
             send(link, listing);
         }
-        if (version.knowsEntitlements()) {
-            entitlements(link, login);
-        }
+        entitlements(link, login);
         String firstLogon = session.start.firstLogon();
         LogonAcceptedEncoder accepted = new LogonAcceptedEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.roomFor(firstLogon)), 0, header)
@@ -84,8 +79,7 @@ final class SessionWriter {
                 .site(Frames.site(site))
                 .clockNs(loop.nanoTime())
                 .timeMicros(venueMicros);
-        version.endBlock(accepted, LogonAcceptedEncoder.BLOCK_LENGTH);
-        link.commit((version.knowsShards() ? accepted.firstLogon(firstLogon) : accepted).limit());
+        link.commit(accepted.firstLogon(firstLogon).limit());
     }
 
     private void entitlements(Link link, Login login) {
@@ -99,9 +93,10 @@ final class SessionWriter {
         link.commit(message.limit());
     }
 
-    void listed(Link link, ClientVersion version, List<Instrument> listed) {
+    void listed(Link link, List<Instrument> listed) {
         if (!listed.isEmpty()) {
-            send(link, encoded(additions, listed, version));
+            additions = encoded(additions, listed);
+            send(link, additions);
             link.flush(); // Or thousands of sessions would each hold a copy, in fresh memory, until the turn ends.
         }
     }
@@ -125,7 +120,8 @@ final class SessionWriter {
                         .reportNumber(session.reportNumber(shard))
                         .feedPosition(session.feedPosition(shard))
                         .reachable(Frames.bool(core.canReach(shard)))
-                        .era(core.era(shard));
+                        .era(core.era(shard))
+                        .guarded(Bool.NO);
             }
         }
         link.commit(heartbeat.limit());
@@ -175,42 +171,34 @@ final class SessionWriter {
         listing.frames.forEach(frame -> Frames.copy(link, frame, frame.capacity()));
     }
 
-    private Encoded encoded(Map<Boolean, Encoded> kept, List<Instrument> wanted, ClientVersion version) {
-        return kept.compute(
-                version.knowsShards(),
-                (unused, old) -> old != null && old.instruments.equals(wanted) ? old : inParts(wanted, version));
+    private Encoded encoded(@Nullable Encoded kept, List<Instrument> wanted) {
+        return kept != null && kept.instruments.equals(wanted) ? kept : inParts(wanted);
     }
 
     /** Even an empty listing has a part, since none at all means that it is unchanged. */
-    private Encoded inParts(List<Instrument> all, ClientVersion version) {
+    private Encoded inParts(List<Instrument> all) {
         var parts = new ArrayList<byte[]>();
         for (int from = 0; from == 0 || from < all.size(); from += INSTRUMENTS_PER_LISTING) {
-            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING)), version));
+            parts.add(listing(all.subList(from, Math.min(all.size(), from + INSTRUMENTS_PER_LISTING))));
         }
         return new Encoded(
                 all, parts.stream().<DirectBuffer>map(UnsafeBuffer::new).toList(), ListingDigest.of(parts));
     }
 
-    private byte[] listing(List<Instrument> part, ClientVersion version) {
+    private byte[] listing(List<Instrument> part) {
         var frame = new ExpandableArrayBuffer();
-        var listing = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
-        var group = listing.instrumentsCount(part.size());
+        var message = new ListingEncoder().wrapAndApplyHeader(frame, 0, header);
+        var group = message.instrumentsCount(part.size());
         for (Instrument instrument : part) {
-            int entry = listing.limit();
             group.next()
                     .instrument(instrument.id())
                     .tickDigits(instrument.tick().size().unscaledValue().longValueExact())
                     .lotDigits(instrument.lot().size().unscaledValue().longValueExact())
                     .tickScale((short) instrument.tick().size().scale())
                     .lotScale((short) instrument.lot().size().scale())
-                    .shard(Sharding.shardOf(instrument.id(), venue.shardCount()));
-            if (!version.knowsShards()) {
-                int length = ListingEncoder.InstrumentsEncoder.shardEncodingOffset();
-                ClientVersion.shorten(frame, MessageHeaderEncoder.ENCODED_LENGTH, length);
-                listing.limit(entry + length);
-            }
-            group.symbol(instrument.symbol());
+                    .shard(Sharding.shardOf(instrument.id(), venue.shardCount()))
+                    .symbol(instrument.symbol());
         }
-        return Arrays.copyOf(frame.byteArray(), listing.limit());
+        return Arrays.copyOf(frame.byteArray(), message.limit());
     }
 }

@@ -9,7 +9,6 @@ public final class Encodings {
     /** The forms in which an update leaves. */
     public enum Format {
         BINARY,
-        BINARY_OF_VERSION_3,
         JSON
     }
 
