@@ -34,7 +34,7 @@
   </types>
 
   <!-- To a replica. Sites and reject causes are the ordinals of Site and RejectCause. -->
-  <sbe:message name="Hello" id="100" description="The first frame on a link. The replica answers with ReplicaStatus, or with Refusal and a close. Releases that check no version knew it as 1, so they refuse it too.">
+  <sbe:message name="Hello" id="101" description="The first frame on a link. The replica answers with ReplicaStatus, or with Refusal and a close. Releases that must not link knew it as 1 or 100, so they refuse it.">
     <field name="venueId" id="1" type="int64"/>
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>
@@ -106,7 +106,6 @@
     <field name="missingSite" id="1" type="uint8"/>
     <field name="leastEra" id="2" type="uint16" description="Earlier ones may have been used by overrides that neither disk remembers."/>
     <field name="barsOrders" id="3" type="Bool" description="The era takes no order until a Reopening."/>
-    <field name="leastLevel" id="4" type="int32" sinceVersion="7" description="The highest feature level that any shard has. One that begins again empty starts no lower."/>
   </sbe:message>
   <sbe:message name="QueryOverride" id="130" description="An operator asks what has become of a Resume. Answered by OverrideState.">
     <field name="withdraw" id="1" type="Bool" description="First ends one that has not begun its era."/>

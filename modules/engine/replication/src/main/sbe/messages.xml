@@ -28,7 +28,7 @@
       <validValue name="FINAL">3</validValue>
     </enum>
   </types>
-  <sbe:message name="PeerHello" id="5" description="The dialling replica's first frame. Releases that check no version knew it as 1, so they refuse it too.">
+  <sbe:message name="PeerHello" id="7" description="The dialling replica's first frame. Releases that must not link knew it as 1 or 5, so they refuse it.">
     <field name="venueId" id="1" type="int64"/>
     <field name="shardCount" id="2" type="int32"/>
     <field name="shard" id="3" type="int32"/>

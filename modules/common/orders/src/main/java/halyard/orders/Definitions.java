@@ -19,7 +19,7 @@ public final class Definitions extends Catalogue {
     private final IntHashSet delisted = new IntHashSet();
 
     private Setting.@Nullable Seeded seeded;
-    private int raisedLevel = FeatureLevel.OLDEST_PEER;
+    private int raisedLevel = FeatureLevel.RAISES;
 
     /** Whether it is new, and agrees with all before it. */
     public boolean admits(Setting.Definition definition) {

@@ -19,6 +19,9 @@ public final class FeatureLevel {
     /** An era's start leaves a {@link HistoryCut}. */
     public static final int CUTS = 6;
 
+    /** The first that a {@link LevelRaise} could lead on from. */
+    public static final int RAISES = 6;
+
     /** A bust's event has the state of each of its orders. */
     public static final int DESCRIBED_BUSTS = 7;
 
@@ -51,10 +54,7 @@ public final class FeatureLevel {
 
     /** A folder says whose checkpoint it took, and which archived events it has yet to check. */
     public static final int STORED_DOUBTS = 7;
-    /** A replica can be asked for a digest of a part of its ID index. */
-    public static final int INDEX_DIGESTS = 7;
-    /** A gateway may be told that a replica is stuck. */
-    public static final int STUCK_REPLICAS = 7;
+
     /** Positions are counted without a cap. */
     public static final int COUNTED_POSITIONS = 7;
 
@@ -79,11 +79,8 @@ public final class FeatureLevel {
     /** A closing call that lapses withdraws the closing price, and a corrected official price keeps its time. */
     public static final int DATED_PRICES = 8;
 
-    /**
-     * The first that came with rolling upgrades. Until an operator raises it, this release writes only what that level had,
-     * and works with nodes that know no later one.
-     */
-    public static final int OLDEST_PEER = 6;
+    /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
+    public static final int OLDEST_PEER = 8;
 
     /** The highest that this release knows. It is also the version in the header of each frame between nodes. */
     public static final int CURRENT = 8;

@@ -74,7 +74,7 @@ class HugeSweepTest {
 
     @Test
     void anEarlierLevelReplaysWithoutTheBound() {
-        market.books.rules().setFeatureLevel(FeatureLevel.OLDEST_PEER);
+        market.books.rules().setFeatureLevel(FeatureLevel.MARKETS);
 
         assertThat(market.buy(TAKER, "sweep", 100, ORDERS, TimeInForce.GTC).outcome)
                 .isEqualTo(Outcome.TRADED);

@@ -49,7 +49,7 @@ public final class StateFile {
     private final ByteBuffer slot;
     private final int[] orderCapacities = new int[SITES];
     private long writes;
-    private int format = FeatureLevel.OLDEST_PEER;
+    private int format = FeatureLevel.RAISES;
     private int segmentSize;
     private int promised;
     private int incarnation;
@@ -97,8 +97,12 @@ public final class StateFile {
     }
 
     public void promise(int epoch) {
-        dirty |= epoch > promised;
-        promised = Math.max(promised, epoch);
+        if (epoch > promised) {
+            // Not sooner, so that an engine which was refused by its peers can go back to their release.
+            raiseFormat(FeatureLevel.OLDEST_PEER);
+            promised = epoch;
+            dirty = true;
+        }
     }
 
     /** The last epoch that an operator forced without one replica, or 0. */

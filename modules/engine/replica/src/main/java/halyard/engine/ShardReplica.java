@@ -284,6 +284,11 @@ public final class ShardReplica implements Duty {
         return matcher.offset();
     }
 
+    /** See {@link Replication#writeAtLevel}. */
+    public void writeAtLevel(int level) {
+        replication.writeAtLevel(level);
+    }
+
     /** For reading only, on the loop's thread. */
     public Journal journal() {
         return journal;

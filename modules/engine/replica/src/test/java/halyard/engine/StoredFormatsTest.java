@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -156,12 +157,18 @@ class StoredFormatsTest {
     }
 
     static TestShard open(FakeWorld world, Path folder) {
+        return open(world, folder, 0);
+    }
+
+    static TestShard open(FakeWorld world, Path folder, int heldLevel) {
         return new TestShard(
                 world,
                 Stream.of(Site.values())
                         .map(site -> new FileDisk(folder.resolve(site.toString())))
                         .toList(),
-                ReplicaSettings.tiny());
+                Collections.nCopies(Site.values().length, ReplicaSettings.tiny()),
+                TestShard.VENUE,
+                heldLevel);
     }
 
     private static Path archive(int format) {

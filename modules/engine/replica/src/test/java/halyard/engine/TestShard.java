@@ -73,11 +73,17 @@ public final class TestShard {
 
     /** The venue must have the ID and engines of {@link #VENUE}. */
     TestShard(FakeWorld world, List<? extends Disk> disks, List<ReplicaSettings> settings, Venue venue) {
+        this(world, disks, settings, venue, 0);
+    }
+
+    /** Unless the level is 0, its first epoch matches as an earlier release's did. */
+    TestShard(FakeWorld world, List<? extends Disk> disks, List<ReplicaSettings> settings, Venue venue, int level) {
         this.venue = venue;
         this.world = world;
         for (Site site : Site.values()) {
             start(site, disks.get(site.ordinal()), settings.get(site.ordinal()), newLoop(site));
         }
+        replicas.forEach(replica -> replica.writeAtLevel(level));
         awaitAllServing();
     }
 

@@ -26,7 +26,7 @@ class UntradedEndingsTest {
     @Test
     void theIndexHasThemOnlyFromTheRaiseWhetherItIsLiveOrRebuilt(@TempDir Path folder) throws IOException {
         StoredFormatsTest.unpack(FeatureLevel.UNTRADED_ENDINGS - 1, folder);
-        TestShard shard = StoredFormatsTest.open(world, folder);
+        TestShard shard = StoredFormatsTest.open(world, folder, FeatureLevel.UNTRADED_ENDINGS - 1);
         replaceAndCancel(shard, "early");
         shard.connect(shard.primary()).change(List.of(new LevelRaise(FeatureLevel.UNTRADED_ENDINGS)));
         replaceAndCancel(shard, "late");

@@ -4,7 +4,6 @@ import halyard.journal.Anchor;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.orders.Era;
-import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
@@ -294,18 +293,11 @@ final class Campaign {
     }
 
     private void appendStartRecord(int positionsInDoubt) {
-        // Only a new shard starts higher. Otherwise a takeover would leave the other sites' releases behind.
-        int level = journal.end() == 0 ? firstLevel() : FeatureLevel.OLDEST_PEER;
+        int level = self.levelOfStartRecord(peers);
         MutableDirectBuffer record =
                 Batch.newStartRecord(level, positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
         journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch, loop.nanoTime()));
         self.startRecordEnd = journal.end();
-    }
-
-    /** A site that is left out can't say what it knows. But no node can go back from a level that any shard has. */
-    private int firstLevel() {
-        int known = Levels.knownToAll(peers);
-        return self.waived == Standing.NO_SITE ? known : Math.max(known, self.leastLevel);
     }
 
     private boolean hasIncompleteVoter() {

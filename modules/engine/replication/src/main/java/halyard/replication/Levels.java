@@ -18,7 +18,7 @@ public final class Levels {
     }
 
     public int inForce() {
-        return state.format();
+        return Math.max(FeatureLevel.OLDEST_PEER, state.format());
     }
 
     public int oldestGateway() {
@@ -32,7 +32,7 @@ public final class Levels {
 
     /** Why the shard can't be raised to a level now, or null. */
     public @Nullable String objectionTo(int level) {
-        if (level > Math.max(inForce(), knownToAll(peers))) {
+        if (level > Math.max(inForce(), knownToAll())) {
             return "a replica is away, or its release doesn't know feature level " + level;
         }
         return oldestGateway != NO_GATEWAY && oldestGateway < level
@@ -40,7 +40,7 @@ public final class Levels {
                 : null;
     }
 
-    static int knownToAll(Peer[] peers) {
+    private int knownToAll() {
         return Math.min(FeatureLevel.CURRENT, Math.min(peers[0].level, peers[1].level));
     }
 }

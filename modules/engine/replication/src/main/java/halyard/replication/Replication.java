@@ -133,6 +133,11 @@ public final class Replication {
         return sightings.timeline;
     }
 
+    /** For tests of old histories: start records name this level, so that matching goes as an earlier release's did. */
+    public void writeAtLevel(int level) {
+        self.heldLevel = level;
+    }
+
     public Levels levels() {
         return levels;
     }
@@ -316,7 +321,7 @@ public final class Replication {
      *
      * @param leastEra 0 if the operator has no record of the eras that were used
      */
-    public @Nullable String waive(Site missing, int leastEra, int leastLevel, boolean barsOrders, long nowNs) {
+    public @Nullable String waive(Site missing, int leastEra, boolean barsOrders, long nowNs) {
         if (leastEra > Era.of(Integer.MAX_VALUE)) {
             return "the shard has used up its eras";
         }
@@ -331,7 +336,7 @@ public final class Replication {
                     + " beside the venue file has no record of them. Bring that folder, or add --era N, with N above every"
                     + " era that the shard has had: 1 if it has never been resumed or restored";
         }
-        waiver.grant(missing, leastEra, leastLevel, barsOrders, nowNs);
+        waiver.grant(missing, leastEra, barsOrders, nowNs);
         return null;
     }
 

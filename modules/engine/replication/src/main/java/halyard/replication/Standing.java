@@ -2,6 +2,7 @@ package halyard.replication;
 
 import halyard.journal.Journal;
 import halyard.journal.StateFile;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.replication.sbe.Bool;
 import halyard.replication.sbe.Role;
@@ -59,8 +60,8 @@ final class Standing {
     int waived = NO_SITE;
     /** The operator's word that earlier eras may be taken. */
     int leastEra;
-    /** The operator's word that some shard has this feature level. */
-    int leastLevel;
+    /** See {@link Replication#writeAtLevel}. */
+    int heldLevel;
 
     /** Whether the era that the operator's word begins is to take no orders. */
     boolean waiverBarsOrders;
@@ -195,5 +196,17 @@ final class Standing {
     /** How much of the journal counts as a copy on disk in its epoch. */
     long countedSync() {
         return !recovering && holdsStartRecord() ? journal.synced() : 0;
+    }
+
+    /** Only a new shard starts above the least. Otherwise a takeover would leave the other sites' releases behind. */
+    int levelOfStartRecord(Peer[] peers) {
+        if (heldLevel != 0) {
+            return heldLevel;
+        }
+        int known = FeatureLevel.CURRENT;
+        for (Peer peer : peers) {
+            known = peer.site.ordinal() == waived ? known : Math.min(known, peer.level);
+        }
+        return journal.end() == 0 ? known : FeatureLevel.OLDEST_PEER;
     }
 }

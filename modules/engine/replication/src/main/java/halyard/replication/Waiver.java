@@ -1,6 +1,5 @@
 package halyard.replication;
 
-import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.replication.sbe.Role;
 import halyard.runtime.Loop;
@@ -21,13 +20,12 @@ final class Waiver {
         this.loop = loop;
     }
 
-    void grant(Site missing, int leastEra, int leastLevel, boolean barsOrders, long nowNs) {
+    void grant(Site missing, int leastEra, boolean barsOrders, long nowNs) {
         self.life.giveUpClaim();
         endsNs = nowNs + LIFE_NS;
         self.waiverUsed = false;
         self.waived = missing.ordinal();
         self.leastEra = leastEra;
-        self.leastLevel = Math.min(leastLevel, FeatureLevel.CURRENT);
         self.waiverBarsOrders = barsOrders;
         self.promisedBeforeWaiver = self.promised();
         if (self.role != Role.BACKUP) {

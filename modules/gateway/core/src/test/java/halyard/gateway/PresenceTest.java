@@ -1,11 +1,9 @@
 package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.tuple;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
-import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
@@ -35,22 +33,6 @@ class PresenceTest {
         venue.run(50);
 
         assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(0);
-    }
-
-    @Test
-    void aPrimaryOfRelease030GetsOnlyEntriesThatItCanRead() {
-        ScriptedReplica primary = venue.shard.in(Site.NORTH);
-        primary.featureLevel = FeatureLevel.OLDEST_PEER;
-        venue.run(500);
-
-        session.cancelOnDisconnect(1000);
-        venue.run(500);
-        session.close();
-        venue.run(500);
-
-        assertThat(primary.presenceLog)
-                .extracting(PresenceEntry::kind, PresenceEntry::dates)
-                .containsExactly(tuple(PresenceEntry.Kind.ARMS, null), tuple(PresenceEntry.Kind.HERE, null));
     }
 
     @Test

@@ -64,7 +64,7 @@ final class Explanation {
             collect(true);
         }
         if (rulings.isEmpty() && ack.isOfQuote()) {
-            featureLevel = FeatureLevel.OLDEST_PEER;
+            featureLevel = FeatureLevel.MARKETS;
             collect(true);
             featureLevel = FeatureLevel.CURRENT;
         }

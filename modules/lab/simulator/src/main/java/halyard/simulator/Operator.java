@@ -64,17 +64,8 @@ final class Operator implements LinkHandler {
                         .wrapAndApplyHeader(link.claim(MAX_FRAME), 0, new MessageHeaderEncoder())
                         .missingSite((short) without.ordinal())
                         .leastEra(leastEra)
-                        .leastLevel(highestLevelWithout(venue, without))
                         .barsOrders(barsOrders)
                         .limit()));
-    }
-
-    private static int highestLevelWithout(SimulatedVenue venue, Site without) {
-        return venue.replicas.stream()
-                .filter(each -> each.site != without && each.isUp())
-                .mapToInt(each -> each.replica().journal().state().format())
-                .max()
-                .orElse(0);
     }
 
     /** Ends an override that has not been used. Returns the epoch that the last one began, or 0. */

@@ -5,7 +5,6 @@ import static halyard.simulator.MarketScenario.buy;
 import static halyard.simulator.MarketScenario.quote;
 import static halyard.simulator.MarketScenario.sell;
 import static halyard.simulator.MarketScenario.with;
-import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
@@ -135,21 +134,10 @@ final class EarlierBustTest {
     /** A venue of its own, which begins at a level. */
     private static final class Day extends MarketScenario {
         Day(int level) {
-            SimulatedReplica west = venue.replica(Site.WEST, 0);
-            if (level < FeatureLevel.CURRENT) {
-                // A shard that begins without a site can't know that site's release.
-                west.kill();
-                world.runFor(3 * SECOND);
-                venue.acceptLoss();
-                Stream.of(Site.NORTH, Site.SOUTH)
-                        .forEach(site -> Operator.resume(venue, venue.replica(site, 0), Site.WEST));
-                world.runFor(3 * SECOND);
-                west.startIfDown();
-            }
+            venue.replicas.forEach(each -> each.replica().writeAtLevel(level));
             open();
             venue.gateway(Site.NORTH).serveText();
             run(3000);
-            assertThat(west.replica().journal().state().format()).isEqualTo(level);
         }
 
         void send(int number, Action... actions) {

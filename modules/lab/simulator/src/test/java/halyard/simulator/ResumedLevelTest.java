@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.runtime.Disk;
@@ -25,7 +24,6 @@ final class ResumedLevelTest {
     }
 
     @Test
-    @KnownBug("resumed-shard-falls-to-level-6")
     void orItsOwnIfNoShardHasAFolder() {
         assertThat(levelAfterTheResume(1, 1)).isEqualTo(FeatureLevel.CURRENT);
     }

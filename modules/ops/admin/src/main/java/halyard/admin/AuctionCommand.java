@@ -4,7 +4,6 @@ import halyard.events.EventKind;
 import halyard.orders.CallKind;
 import halyard.orders.CommandStep;
 import halyard.orders.Corridor;
-import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketControl.OfInstrument;
 import halyard.orders.MarketStatus;
@@ -61,8 +60,6 @@ public final class AuctionCommand {
         final Map<String, String> spared = new ConcurrentSkipListMap<>();
         final Map<String, String> failed = new ConcurrentSkipListMap<>();
 
-        private volatile String adviceOnRerun = VenueOperator.SAFE_TO_RERUN;
-
         abstract List<OfInstrument> controlsFor(Instrument instrument);
 
         /** Throws if the options don't suit one of the instruments (null for all), before any shard obeys. */
@@ -109,8 +106,8 @@ public final class AuctionCommand {
             Collection<Integer> shards = all ? operator.shards() : byShard.keySet();
             int given = changeShards(shards, byShard, operator);
             if (!unknown.isEmpty()) {
-                throw new ClusterException(
-                        unknown.get(0).getMessage() + " (any other instruments obey; " + adviceOnRerun + ")");
+                throw new ClusterException(unknown.get(0).getMessage() + " (any other instruments obey; "
+                        + VenueOperator.SAFE_TO_RERUN + ")");
             }
             if (!failed.isEmpty()) {
                 throw new ClusterException(remarks(failed) + (spared.isEmpty() ? "" : "; " + remarks(spared)));
@@ -132,11 +129,7 @@ public final class AuctionCommand {
         private int changeShards(
                 Collection<Integer> shards, Map<Integer, List<Instrument>> byShard, VenueOperator operator) {
             var given = new AtomicInteger();
-            operator.changeShards(shards, () -> adviceOnRerun, shard -> {
-                if (fingerprint() != CommandStep.NO_FINGERPRINT
-                        && operator.shard(shard).featureLevel() < FeatureLevel.IDENTIFIED_CALLS) {
-                    adviceOnRerun = "before 'halyard upgrade --finish', give it again only to those that failed";
-                }
+            operator.changeShards(shards, shard -> {
                 List<Instrument> chosen = byShard.getOrDefault(shard, operator.listedOn(shard, operator.rules(shard)));
                 operator.listFirst(chosen);
                 Map<Integer, MarketStatus> markets = operator.markets(chosen);

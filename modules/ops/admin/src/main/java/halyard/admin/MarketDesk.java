@@ -4,7 +4,6 @@ import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.orders.CancelCause;
 import halyard.orders.ClientId;
-import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Side;
@@ -51,14 +50,11 @@ public record MarketDesk(VenueOperator operator) {
     /** The index counts the sequence number's fills from 0. */
     public Busted bust(int instrument, long sequence, int index) {
         ShardHistory history = historyOf(instrument);
-        int level = history.shard().featureLevel();
         MarketControl.Bust trade = history.findTrade(instrument, sequence, index)
                 .orElseThrow(() -> new ClusterException("there is no such trade; 'halyard journal trades' lists them"));
-        Busted busted = history.journalAndRead(trade.forLevel(level), event -> outcomeOf(trade, event))
+        Busted busted = history.journalAndRead(trade, event -> outcomeOf(trade, event))
                 .orElseThrow(() -> new ClusterException("the shard declined the bust"));
-        if (level >= FeatureLevel.CORRECTED_PRICES) {
-            new LastPrices(history).correctFor(trade);
-        }
+        new LastPrices(history).correctFor(trade);
         return busted;
     }
 

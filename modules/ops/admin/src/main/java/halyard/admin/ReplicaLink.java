@@ -167,8 +167,7 @@ public final class ReplicaLink implements AutoCloseable {
                         .encodedLength());
     }
 
-    static Answer resume(
-            Venue venue, int shard, Site site, Site missing, int leastEra, int leastLevel, boolean barsOrders) {
+    static Answer resume(Venue venue, int shard, Site site, Site missing, int leastEra, boolean barsOrders) {
         return command(
                 venue,
                 shard,
@@ -177,7 +176,6 @@ public final class ReplicaLink implements AutoCloseable {
                         .wrapAndApplyHeader(link.out, 0, link.header)
                         .missingSite((short) missing.ordinal())
                         .leastEra(leastEra)
-                        .leastLevel(leastLevel)
                         .barsOrders(barsOrders ? Bool.YES : Bool.NO)
                         .encodedLength());
     }

@@ -4,7 +4,6 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
 import halyard.orders.Era;
-import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.venue.Venue;
 import java.time.Duration;
@@ -126,11 +125,10 @@ public final class ShardOperator {
     }
 
     private Resumption resumption(Site missing, boolean barsOrders) {
-        int leastLevel = highestLevelWithout(missing);
         var replicas = new Resumption.Replicas() {
             @Override
             public ReplicaLink.Answer resume(Site site, Site without, int leastEra) {
-                return ReplicaLink.resume(venue, shard, site, without, leastEra, leastLevel, barsOrders);
+                return ReplicaLink.resume(venue, shard, site, without, leastEra, barsOrders);
             }
 
             @Override
@@ -139,22 +137,6 @@ public final class ShardOperator {
             }
         };
         return new Resumption(replicas, missing, SETTLE_LIMIT);
-    }
-
-    /** Of all shards. A shard whose folders are gone has forgotten its own. */
-    private int highestLevelWithout(Site missing) {
-        int highest = 0;
-        for (int each = 0; each < venue.shardCount(); each++) {
-            for (Site site : Site.values()) {
-                if (site != missing && highest < FeatureLevel.CURRENT) {
-                    int inForce = ReplicaLink.askLevels(venue, each, site)
-                            .map(ReplicaLink.Levels::inForce)
-                            .orElse(0);
-                    highest = Math.max(highest, inForce);
-                }
-            }
-        }
-        return highest;
     }
 
     private ShardState state() {

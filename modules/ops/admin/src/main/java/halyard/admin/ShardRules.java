@@ -4,9 +4,7 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
 import halyard.orders.CommandStep;
-import halyard.orders.Control;
 import halyard.orders.Era;
-import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.Rules;
@@ -49,16 +47,6 @@ record ShardRules(Venue venue, int shard, Effects effects) {
 
     int era() {
         return Era.of(state().epoch());
-    }
-
-    int featureLevel() {
-        return Wait.poll(
-                        PRIMARY_LIMIT,
-                        () -> Optional.ofNullable(state().primary())
-                                .flatMap(site -> ReplicaLink.askLevels(venue, shard, site)),
-                        Optional::isPresent)
-                .orElseThrow(() -> new ClusterException("there is no primary to ask; " + state()))
-                .inForce();
     }
 
     boolean hasPrimary() {
@@ -119,7 +107,7 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     }
 
     void finish(long fingerprint) {
-        if (fingerprint != CommandStep.NO_FINGERPRINT && featureLevel() >= FeatureLevel.IDENTIFIED_CALLS) {
+        if (fingerprint != CommandStep.NO_FINGERPRINT) {
             journal(List.of(new MarketControl.FinishCommand(fingerprint)));
         }
     }
@@ -166,21 +154,10 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     private ReplicaLink.Answer tryToJournal(List<CommandStep> steps) {
         ShardState state = state();
         Site primary = state.primary();
-        Optional<ReplicaLink.Levels> levels =
-                Optional.ofNullable(primary).flatMap(site -> ReplicaLink.askLevels(venue, shard, site));
-        if (primary == null || levels.isEmpty()) {
+        if (primary == null) {
             return ReplicaLink.Answer.refused(state.toString());
         }
-        List<? extends Control> entries = levels.get().inForce() >= FeatureLevel.IDENTIFIED_CALLS
-                ? steps
-                : steps.stream().map(ShardRules::withoutIdentity).toList();
-        return effects.note(ReplicaLink.changeRules(venue, shard, primary, entries));
-    }
-
-    private static MarketControl withoutIdentity(CommandStep step) {
-        return step.control() instanceof MarketControl.Uncross uncross
-                ? new MarketControl.Uncross(uncross.instrument())
-                : step.control();
+        return effects.note(ReplicaLink.changeRules(venue, shard, primary, steps));
     }
 
     private ReplicaLink.Answer tryToChange(List<Setting> settings, Rules read) {
@@ -192,10 +169,6 @@ record ShardRules(Venue venue, int shard, Effects effects) {
             Site primary = state.primary();
             if (primary == null) {
                 return ReplicaLink.Answer.refused(state.toString());
-            }
-            if (dependsOnRead) {
-                ReplicaLink.askLevels(venue, shard, primary)
-                        .ifPresent(levels -> read.setFeatureLevel(levels.inForce()));
             }
             answer = dependsOnRead
                     ? ReplicaLink.changeRulesIf(venue, shard, primary, read.operatorHash(), some)

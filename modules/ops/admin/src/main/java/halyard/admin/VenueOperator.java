@@ -1,7 +1,6 @@
 package halyard.admin;
 
 import halyard.orders.Directory;
-import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
 import halyard.orders.Notice;
@@ -31,7 +30,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -314,9 +312,7 @@ public final class VenueOperator {
     void restrict(MarketControl control) {
         giveToShards(List.of(control), (shard, controls) -> {
             var history = new ShardHistory(shard);
-            if (control instanceof MarketControl.LimitRisk row
-                    && row.limit() != null
-                    && shard.featureLevel() >= FeatureLevel.COUNTED_POSITIONS) {
+            if (control instanceof MarketControl.LimitRisk row && row.limit() != null) {
                 new DayPositions(history).restore(row.firm());
             }
             if (history.journalAndRead(
@@ -366,12 +362,8 @@ public final class VenueOperator {
         return List.copyOf(journaled);
     }
 
+    /** Those in reach obey at once. If any fails, it throws. */
     void changeShards(Collection<Integer> shards, Consumer<Integer> change) {
-        changeShards(shards, () -> SAFE_TO_RERUN, change);
-    }
-
-    /** Those in reach obey at once. If any fails, it throws with the advice. */
-    void changeShards(Collection<Integer> shards, Supplier<String> advice, Consumer<Integer> change) {
         SortedMap<Integer, String> failures = ShardJobs.run(shards, shard -> {
             change.accept(shard);
             rulesByShard.remove(shard);
@@ -379,7 +371,7 @@ public final class VenueOperator {
         if (!failures.isEmpty()) {
             String others = failures.size() < shards.size() ? ", and the others obey" : "";
             String extent =
-                    " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, advice.get());
+                    " (%d of %d shards failed%s; %s)".formatted(failures.size(), shards.size(), others, SAFE_TO_RERUN);
             throw new ClusterException(failures.values().iterator().next() + (shards.size() == 1 ? "" : extent));
         }
     }

@@ -229,7 +229,6 @@ final class TradingShard implements LinkHandler {
                     .wrapAndApplyHeader(open.claim(256), 0, header)
                     .missingSite((short) missing.ordinal())
                     .leastEra(1)
-                    .leastLevel(0)
                     .barsOrders(Bool.NO)
                     .limit());
         }

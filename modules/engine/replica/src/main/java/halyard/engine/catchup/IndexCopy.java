@@ -3,7 +3,6 @@ package halyard.engine.catchup;
 import halyard.engine.matcher.MatcherParts;
 import halyard.history.IndexExchange;
 import halyard.history.IndexWish;
-import halyard.orders.FeatureLevel;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.FilePartDecoder;
 import org.agrona.DirectBuffer;
@@ -65,9 +64,7 @@ final class IndexCopy extends IndexCall {
     }
 
     private void judge(long nowNs) {
-        if (!hasReadDraft
-                && !wish.equals(IndexWish.SEED)
-                && parts.matcher().state().featureLevel() >= FeatureLevel.INDEX_DIGESTS) {
+        if (!hasReadDraft && !wish.equals(IndexWish.SEED)) {
             hasReadDraft = true;
             isReadingDraft = true;
             exchange.readDraft(wish, claim -> {

@@ -7,7 +7,6 @@ import halyard.orders.ByteReader;
 import halyard.orders.Control;
 import halyard.orders.DirectoryMark;
 import halyard.orders.EncodedLists;
-import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl.PullQuotes;
@@ -206,9 +205,7 @@ final class InboundChannel {
     private void onTrips(int epoch, ByteReader encoded) {
         List<PullQuotes> pulls =
                 EncodedLists.readAll(encoded, TripLog.MAX_IN_A_MESSAGE, in -> Control.read(in, PullQuotes.class));
-        if (desk.replication().levels().inForce() >= FeatureLevel.STORED_TRIPS) {
-            desk.controls().onTrips(epoch, pulls);
-        }
+        desk.controls().onTrips(epoch, pulls);
     }
 
     private void onFirmRequest(ChangeRiskDecoder message, Request request, long nowNs) {

@@ -2,12 +2,9 @@ package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
 import halyard.engine.Request;
-import halyard.orders.CommandStep;
 import halyard.orders.Control;
-import halyard.orders.FeatureLevel;
 import halyard.orders.LevelRaise;
 import halyard.orders.MalformedDataException;
-import halyard.orders.MarketControl;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -143,8 +140,7 @@ public final class InboundLink implements LinkHandler {
         if (own == null) {
             return;
         }
-        boolean knowsStuck = !identified || level >= FeatureLevel.STUCK_REPLICAS;
-        Phase shown = diskIsStuck && phase == Phase.BACKUP && knowsStuck ? Phase.STUCK : phase;
+        Phase shown = diskIsStuck && phase == Phase.BACKUP ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
         Stamp proven = desk.pastStamps.reachedBy(nowNs);
         Consumer<Replies> status = to -> to.status(
@@ -300,17 +296,7 @@ public final class InboundLink implements LinkHandler {
     }
 
     private @Nullable String objectionTo(Control control) {
-        if (control instanceof LevelRaise raise) {
-            return desk.replication.levels().objectionTo(raise.level());
-        }
-        boolean isNew = control instanceof CommandStep
-                || control instanceof MarketControl.FinishCommand
-                || control instanceof MarketControl.CorrectPrice
-                || control instanceof MarketControl.Recount
-                || (control instanceof MarketControl.Uncross uncross && uncross.forVenue());
-        return isNew && desk.replication.levels().inForce() < FeatureLevel.IDENTIFIED_CALLS
-                ? "the command needs feature level " + FeatureLevel.IDENTIFIED_CALLS
-                : null;
+        return control instanceof LevelRaise raise ? desk.replication.levels().objectionTo(raise.level()) : null;
     }
 
     private void greet(DirectBuffer frame, int templateId) {
@@ -384,11 +370,7 @@ public final class InboundLink implements LinkHandler {
             case ResumeDecoder.TEMPLATE_ID -> {
                 ResumeDecoder resume = request.as(new ResumeDecoder());
                 replies.commandResult(desk.replication.waive(
-                        Site.at(resume.missingSite()),
-                        resume.leastEra(),
-                        resume.leastLevel(),
-                        resume.barsOrders() == Bool.YES,
-                        heardNs));
+                        Site.at(resume.missingSite()), resume.leastEra(), resume.barsOrders() == Bool.YES, heardNs));
             }
             case QueryOverrideDecoder.TEMPLATE_ID -> {
                 if (request.as(new QueryOverrideDecoder()).withdraw() == Bool.YES) {

@@ -10,7 +10,6 @@ import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.feed.FeedRounds;
 import halyard.gateway.core.orders.RateLimits;
 import halyard.gateway.core.orders.Repeats;
-import halyard.gateway.core.queries.QuotePull;
 import halyard.gateway.core.queries.TripCarrier;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
@@ -496,9 +495,6 @@ public final class GatewayCore implements Duty {
     private void onControl(Shard shard, EventReader event) {
         if (trips != null && event.control != null) {
             trips.onControl(shard, event.control);
-        }
-        if (!logins.isOfFeedNode()) {
-            QuotePull.onControl(this, shard, event);
         }
     }
 }

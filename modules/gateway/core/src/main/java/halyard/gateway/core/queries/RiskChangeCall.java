@@ -2,9 +2,7 @@ package halyard.gateway.core.queries;
 
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.Replicas;
-import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
 import java.util.ArrayDeque;
@@ -50,17 +48,11 @@ public final class RiskChangeCall {
 
     void start() {
         session.unsentRiskChanges.add(this);
-        if (FirmRequest.needsRoomEverywhere(change.control())
-                && shards.stream().noneMatch(RiskChangeCall::hasOlderPrimary)) {
+        if (FirmRequest.needsRoomEverywhere(change.control())) {
             forecast.start(shards, Math.min(answerByNs, shards.get(0).queries.busyNs() + PATIENCE_NS));
         } else {
             sendInOrder();
         }
-    }
-
-    private static boolean hasOlderPrimary(Shard shard) {
-        ReplicaLink primary = shard.replicas.primary();
-        return primary != null && !primary.requests.replicaKnows(FeatureLevel.PROMISED_ROOM);
     }
 
     private void sendInOrder() {

@@ -6,7 +6,6 @@ import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.gateway.core.uplink.ReplicaRequests;
 import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Control;
-import halyard.orders.FeatureLevel;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.Notice;
 import halyard.orders.RejectCause;
@@ -139,8 +138,7 @@ public final class TripCarrier {
 
         @Override
         public @Nullable ReplicaLink addressee(Replicas replicas) {
-            ReplicaLink source = replicas.source();
-            return source != null && source.requests.replicaKnows(FeatureLevel.STORED_TRIPS) ? source : null;
+            return replicas.source();
         }
 
         @Override
