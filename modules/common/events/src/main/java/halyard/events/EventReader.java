@@ -347,6 +347,7 @@ public final class EventReader {
         action.reservation = false;
         action.tellsOwner = false;
         action.attemptTag = Action.NO_ATTEMPT;
+        action.isShared = false;
         action.setTerms(OrderTerms.PLAIN);
     }
 }

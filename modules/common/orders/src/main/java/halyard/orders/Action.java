@@ -34,6 +34,8 @@ public final class Action {
     private static final int RESERVATION_BIT = 0x20;
     /** Where a new order's time in force begins. */
     private static final int TELLS_OWNER_BIT = 0x08;
+    /** Only behind a prefix, since a first byte with it is no action's. */
+    private static final int SHARED_BIT = FIRST_OTHER_TAG;
     /** Stands for the third bit of the time in force. */
     private static final int DAY_BIT = 0x80;
 
@@ -67,6 +69,12 @@ public final class Action {
      * resends. Actions from before format 6 have {@link #NO_ATTEMPT}.
      */
     public int attemptTag;
+
+    /**
+     * Set as it is sequenced, from feature level 8: it is not from the program that held its session then, so its tag is none of that
+     * program's counts.
+     */
+    public boolean isShared;
 
     // Made only when needed, so that a plain action takes no more memory or time.
     private OrderTerms terms = OrderTerms.PLAIN;
@@ -208,6 +216,7 @@ public final class Action {
         reservation = other.reservation;
         tellsOwner = other.tellsOwner;
         attemptTag = other.attemptTag;
+        isShared = other.isShared;
         hasTerms = other.hasTerms;
         if (hasTerms) {
             ownTerms().set(other.terms);
@@ -217,13 +226,14 @@ public final class Action {
     public void write(ByteWriter out) {
         byte[] base = out.base();
         long at = out.open();
-        if (attemptTag != NO_ATTEMPT || hasTerms) {
+        if (attemptTag != NO_ATTEMPT || hasTerms || isShared) {
             int firstByte = PREFIX | (hasTerms ? TERMS_BIT : 0) | (attemptTag & ~PREFIX_MASK & 0xFF);
             at = putWord(base, at, firstByte | attemptTag >>> TAG_BITS_IN_FIRST_BYTE << Byte.SIZE, Integer.BYTES);
         }
         int time = timeInForce.ordinal();
         int flags = kind == ActionKind.NEW ? side.ordinal() << 2 | (time & 3) << 3 | (time << 5 & DAY_BIT) : 0;
         flags |= kind == ActionKind.REPLACE && tellsOwner ? TELLS_OWNER_BIT : 0;
+        flags |= isShared ? SHARED_BIT : 0;
         at = putWord(base, at, kind.ordinal() | flags | (reservation ? RESERVATION_BIT : 0), 1);
         at = putVarLong(base, at, session);
         at = putVarLong(base, at, account);
@@ -247,10 +257,12 @@ public final class Action {
     /** Reads what {@link #write} wrote. It leaves the check of {@link #problem} to the caller. */
     public void read(ByteReader in) {
         hasTerms = hasTerms(in.peekByte());
+        boolean hasPrefix = (in.peekByte() & PREFIX) == PREFIX;
         attemptTag = readAttemptTag(in);
         int flags = in.readByte();
         int time = (flags >> 3 & 3) | (flags & DAY_BIT) >> 5;
-        if ((flags & FIRST_OTHER_TAG) != 0 || time >= TIMES_IN_FORCE.length) {
+        isShared = (flags & SHARED_BIT) != 0;
+        if ((isShared && !hasPrefix) || time >= TIMES_IN_FORCE.length) {
             throw new MalformedDataException("unknown record " + flags);
         }
         kind = KINDS[flags & 3];

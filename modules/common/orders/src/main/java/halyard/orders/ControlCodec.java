@@ -45,6 +45,7 @@ final class ControlCodec {
     private static final int COMMAND_STEP = 0x76;
     private static final int DELISTED = 0x77;
     private static final int STEP_WITH_FINGERPRINT = 0x7A;
+    private static final int TAGGED_FIRM_REQUEST = 0x7B;
 
     private static final TradingState[] STATES = TradingState.values();
 
@@ -85,9 +86,13 @@ final class ControlCodec {
             out.writeByte(MARKET);
             MarketControlCodec.write(market, out);
         } else if (control instanceof FirmRequest request) {
-            write(out, FIRM_REQUEST, request.firm());
+            boolean isTagged = request.attemptTag() != Action.NO_ATTEMPT;
+            write(out, isTagged ? TAGGED_FIRM_REQUEST : FIRM_REQUEST, request.firm());
             request.id().write(out);
             MarketControlCodec.write(request.control(), out);
+            if (isTagged) {
+                out.writeVarLong(request.attemptTag());
+            }
         } else if (control instanceof RiskReceipt receipt) {
             out.writeByte(RISK_RECEIPT);
             receipt.digest().write(out);
@@ -119,6 +124,8 @@ final class ControlCodec {
                 case QUOTE_FENCE -> new QuoteFence(in.readVarInt(), in.readVarInt(), in.readVarLong());
                 case RISK_RECEIPT -> new RiskReceipt(readId(in));
                 case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
+                case TAGGED_FIRM_REQUEST ->
+                    new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in), in.readVarInt());
                 case COMMAND_STEP, STEP_WITH_FINGERPRINT ->
                     new CommandStep(
                             in.readWord(Long.BYTES),

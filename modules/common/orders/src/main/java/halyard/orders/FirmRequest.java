@@ -3,8 +3,10 @@ package halyard.orders;
 /**
  * A market control that a firm asks for. Its event is that of its control. One that equals an earlier request changes nothing, and is its own
  * event, so a late copy can't undo what the firm has set since.
+ *
+ * @param attemptTag as in an {@link Action}, from feature level 8. It is no part of what makes two requests the same.
  */
-public record FirmRequest(int firm, ClientId id, MarketControl control) implements Control {
+public record FirmRequest(int firm, ClientId id, MarketControl control, int attemptTag) implements Control {
     /** How many of each firm's the books remember. Earlier ones are known by their {@link RiskReceipt}s. */
     public static final int REMEMBERED = 4096;
 
@@ -22,7 +24,19 @@ public record FirmRequest(int firm, ClientId id, MarketControl control) implemen
         if (!id.hasValidText()) {
             throw new IllegalArgumentException("the client ID must be 1 to 36 printable ASCII characters");
         }
+        if ((attemptTag & ~Action.MAX_ATTEMPT_TAG) != 0) {
+            throw new IllegalArgumentException("the attempt tag is out of range");
+        }
         accountOf(firm, control);
+    }
+
+    public FirmRequest(int firm, ClientId id, MarketControl control) {
+        this(firm, id, control, Action.NO_ATTEMPT);
+    }
+
+    /** What all its copies have in common. */
+    public FirmRequest untagged() {
+        return new FirmRequest(firm, id, control);
     }
 
     /** It is {@link MarketControl#EVERY} for the firm's default limit. */

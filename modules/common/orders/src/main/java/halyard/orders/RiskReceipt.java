@@ -10,7 +10,7 @@ public record RiskReceipt(ClientId digest) implements Control {
 
     /** It covers the whole request, since an ID that a script uses twice must not drop a block. */
     public static RiskReceipt of(FirmRequest request) {
-        byte[] bytes = EncodedLists.encode(List.of(request), FirmRequest::write);
+        byte[] bytes = EncodedLists.encode(List.of(request.untagged()), FirmRequest::write);
         return new RiskReceipt(ClientId.of(UUID.nameUUIDFromBytes(bytes).toString()));
     }
 

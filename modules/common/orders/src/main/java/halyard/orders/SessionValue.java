@@ -22,7 +22,9 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         /** Its version becomes {@link SessionRecord#guardMicros}, and the value itself is not kept. */
         GUARD_DATE,
         /** The IDs of FIX amendments that got no ack, from feature level 7. The latest {@link #MAX_KEPT} values are kept. */
-        FAILED_IDS
+        FAILED_IDS,
+        /** Its version is the first generation that the holder's program has had on this shard, from feature level 8. */
+        PROGRAM
     }
 
     public static final int MAX_KEPT = 128;
@@ -92,6 +94,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
                                 || (version == lastVersion && holderStart().clearedRank() > 0))
                         ? this
                         : null;
+            case PROGRAM -> version > lastVersion ? this : null;
             case GUARD_DATE -> null;
             default -> version == lastVersion + 1 ? this : null;
         };

@@ -1,13 +1,16 @@
 package halyard.engine.sequencer;
 
+import halyard.book.Books;
 import halyard.engine.Replies;
+import halyard.orders.Action;
 import halyard.orders.FirmRequest;
 import halyard.orders.FirmRequest.Verdict;
 import halyard.orders.MarketControl;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals firms' risk controls, each firm's in order, and answers once they are matched. */
@@ -67,10 +70,7 @@ final class FirmRequests {
     }
 
     void forecast(long number, FirmRequest request, Replies replies) {
-        matcher.forecast(
-                request,
-                found -> found.ifPresentOrElse(
-                        verdict -> replies.firmVerdict(number, verdict), () -> replies.queryFailed(number)));
+        matcher.forecast(request, found -> tell(replies, number, found));
     }
 
     void abandon() {
@@ -86,7 +86,7 @@ final class FirmRequests {
     private void serve(ArrayDeque<Call> calls, long nowNs) {
         while (!calls.isEmpty() && calls.getFirst().batch < matcher.offset()) {
             Call call = calls.removeFirst();
-            judge(call.request, verdict -> answerMatched(call, verdict));
+            answer(call, books -> verdictOnMatched(call.request, books));
         }
         int budget = ENTRIES_A_TURN;
         for (var each = calls.iterator(); budget > 0 && each.hasNext(); ) {
@@ -95,7 +95,7 @@ final class FirmRequests {
                 continue;
             }
             if (call.forecast == Verdict.REPEATED) {
-                call.replies.firmVerdict(call.number, Verdict.REPEATED);
+                answer(call, books -> Optional.of(verdictOnCopy(call.request, books)));
                 each.remove();
             } else if (call.hasFailed || nowNs > call.expiresNs) {
                 call.replies.queryFailed(call.number);
@@ -109,13 +109,19 @@ final class FirmRequests {
         }
     }
 
-    /** One that took effect is now a repeat. One that didn't, and now would, is worth another try. */
-    private static void answerMatched(Call call, Verdict now) {
-        if (now == Verdict.DONE) {
-            call.replies.queryFailed(call.number);
-        } else {
-            call.replies.firmVerdict(call.number, now == Verdict.REPEATED ? Verdict.DONE : now);
+    /** One that took effect is now a repeat. One that didn't, and now would, has no verdict, and is worth another try. */
+    private static Optional<Verdict> verdictOnMatched(FirmRequest request, Books books) {
+        Verdict now = books.verdictOn(request);
+        if (now == Verdict.REPEATED) {
+            return Optional.of(
+                    request.attemptTag() == Action.NO_ATTEMPT ? Verdict.DONE : verdictOnCopy(request, books));
         }
+        return now == Verdict.DONE ? Optional.empty() : Optional.of(now);
+    }
+
+    /** A caller's own resend is no repeat to it. */
+    private static Verdict verdictOnCopy(FirmRequest request, Books books) {
+        return books.obeyedRequests().isResend(request) ? Verdict.DONE : Verdict.REPEATED;
     }
 
     private boolean hasRoomFor(FirmRequest request) {
@@ -124,7 +130,13 @@ final class FirmRequests {
                         || sequencer.sweepRoom().admitsMassCancel(request.firm()));
     }
 
-    private void judge(FirmRequest request, Consumer<Verdict> then) {
-        matcher.ask(stage -> stage.parts().matcher().state().books.verdictOn(request), then);
+    private void answer(Call call, Function<Books, Optional<Verdict>> judge) {
+        matcher.ask(
+                stage -> judge.apply(stage.parts().matcher().state().books),
+                found -> tell(call.replies, call.number, found));
+    }
+
+    private static void tell(Replies replies, long number, Optional<Verdict> found) {
+        found.ifPresentOrElse(verdict -> replies.firmVerdict(number, verdict), () -> replies.queryFailed(number));
     }
 }
