@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param graceMs for cancel-on-disconnect; 0 unless the session is connected, responsive and has asked for it
  * @param logonNs on the gateway's clock; earlier fences don't concern it
+ * @param leftNs only of {@link Kind#LEFT}, on the gateway's clock
  * @param dates of its request for cancel-on-disconnect. Only for a replica that knows {@link FeatureLevel#SESSION_HOLDERS}.
  */
 public record PresenceEntry(
@@ -20,6 +21,7 @@ public record PresenceEntry(
         Kind kind,
         int graceMs,
         long logonNs,
+        long leftNs,
         long generation,
         ProgramStart start,
         @Nullable Dates dates) {
@@ -32,7 +34,9 @@ public record PresenceEntry(
         /** The same, and the grace period is put in force: the session has not gone on elsewhere. */
         ARMS,
         /** Only the request of a connection that has since closed or fallen silent. It has dates, and replaces nothing. */
-        ASKED
+        ASKED,
+        /** It was here with a grace period until {@code leftNs}. That holds whatever the primary has been told or has missed. */
+        LEFT
     }
 
     /** When the connection asked, and when its client was last known to be there, on the gateway's clock. */
@@ -54,7 +58,11 @@ public record PresenceEntry(
     }
 
     public PresenceEntry(int session, Kind kind, int graceMs, long logonNs, long generation, ProgramStart start) {
-        this(session, kind, graceMs, logonNs, generation, start, null);
+        this(session, kind, graceMs, logonNs, 0, generation, start, null);
+    }
+
+    public static PresenceEntry left(int session, int graceMs, long leftNs) {
+        return new PresenceEntry(session, Kind.LEFT, graceMs, 0, leftNs, 0, ProgramStart.UNKNOWN, null);
     }
 
     public static PresenceEntry gone(int session) {
@@ -69,6 +77,7 @@ public record PresenceEntry(
                 ByteReader.constant(KINDS, kindAndFlag & ~DATED),
                 in.readVarInt(),
                 in.readWord(Long.BYTES),
+                in.readWord(Long.BYTES),
                 in.readVarLong(),
                 ProgramStart.read(in),
                 (kindAndFlag & DATED) == 0 ? null : new Dates(in.readWord(Long.BYTES), in.readWord(Long.BYTES)));
@@ -79,6 +88,7 @@ public record PresenceEntry(
         out.writeByte(kind.ordinal() | (dates == null ? 0 : DATED));
         out.writeVarLong(graceMs);
         out.writeWord(logonNs, Long.BYTES);
+        out.writeWord(leftNs, Long.BYTES);
         out.writeVarLong(generation);
         start.write(out);
         if (dates != null) {

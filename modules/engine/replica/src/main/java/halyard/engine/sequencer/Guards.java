@@ -44,6 +44,8 @@ final class Guards {
     private long awakeNs;
     private long openedNs;
     private long lookedNs;
+    /** When this replica last came out of a pause, on the loop's clock. */
+    private long resumedNs = Long.MIN_VALUE;
     /** After an opening nothing is timed until the gateways have named their sessions, which leaves few. */
     private boolean awaitsGateways;
 
@@ -80,8 +82,17 @@ final class Guards {
         }
     }
 
+    /** It counts even if the lease has lapsed, or never had the session. */
+    void onDeparture(Lease lease, int session, long loopNs) {
+        Lease.Member member = lease.members.get(session);
+        if (member != null) {
+            member.graceMs = 0;
+        }
+        wasPresentUntil(session, loopNs);
+    }
+
     void wasPresentUntil(int session, long loopNs) {
-        onLeft(session, awakeAt(loopNs));
+        onLeft(session, awakeAt(Math.max(loopNs, resumedNs)));
     }
 
     void renew(Lease lease, long nowNs) {
@@ -116,6 +127,7 @@ final class Guards {
     /** The sessions whose grace periods have run out. */
     List<Integer> look(long nowNs) {
         awakeNs = awakeAt(nowNs);
+        resumedNs = nowNs - lookedNs > 2 * LOOK_NS ? nowNs : resumedNs;
         lookedNs = nowNs;
         for (int i = liveLeases.size() - 1; i >= 0; i--) {
             if (awakeNs - liveLeases.get(i).renewedNs > LAPSE_NS) {

@@ -36,12 +36,14 @@ final class Leases {
             long fencesSeen,
             long sendersNs,
             long nowNs) {
-        long asOfNs = sendersNs == PresenceDecoder.asOfNsNullValue()
-                ? nowNs
-                : Math.max(nowNs - OLDEST_NEWS_NS, Math.min(nowNs, lease.clock.mostAt(sendersNs)));
+        long asOfNs = sendersNs == PresenceDecoder.asOfNsNullValue() ? nowNs : noLaterThan(lease, sendersNs, nowNs);
         lease.vouchedNs = Math.max(lease.vouchedNs, asOfNs);
 
         for (PresenceEntry change : changes) {
+            if (change.kind() == PresenceEntry.Kind.LEFT) {
+                guards.onDeparture(lease, change.session(), noLaterThan(lease, change.leftNs(), nowNs));
+                continue;
+            }
             boolean hasAccess = knowsAccessOf.test(SessionKey.firm(change.session()));
             if (change.kind() == PresenceEntry.Kind.ASKED) {
                 onLeftRequest(lease, change, hasAccess, nowNs);
@@ -78,6 +80,11 @@ final class Leases {
         long leftNs = Math.min(nowNs, lease.vouchedNs + Guards.RENEWAL_NS);
         List.copyOf(lease.members.values()).forEach(member -> remove(member, leftNs));
         guards.end(lease);
+    }
+
+    /** A time of the gateway's was this or earlier here, since no message takes less than no time. */
+    private static long noLaterThan(Lease lease, long sendersNs, long nowNs) {
+        return Math.max(nowNs - OLDEST_NEWS_NS, Math.min(nowNs, lease.clock.mostAt(sendersNs)));
     }
 
     private void remove(Lease.Member member, long leftNs) {

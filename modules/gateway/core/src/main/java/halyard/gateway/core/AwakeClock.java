@@ -11,6 +11,9 @@ public final class AwakeClock {
     /** A primary then takes this gateway's sessions for disconnected. */
     private static final long LONG_PAUSE_NS = 300_000_000;
 
+    /** What has waited out a pause is read in the first few turns. */
+    private static final long WAKING_NS = 20_000_000;
+
     private final long timeoutNs;
     private long lastTurnNs;
     private long nowNs;
@@ -20,6 +23,7 @@ public final class AwakeClock {
     // The last long pause, on the loop's clock.
     private long pausedNs = Long.MIN_VALUE;
     private long wokeNs = Long.MIN_VALUE;
+    private long pausedAtAwakeNs = Long.MIN_VALUE;
 
     public AwakeClock(long startNs, long timeoutNs) {
         this.lastTurnNs = startNs;
@@ -72,10 +76,24 @@ public final class AwakeClock {
         return wokeNs > sinceNs ? wokeNs - Math.max(pausedNs, sinceNs) : 0;
     }
 
+    /** Since when what is read now may have been waiting for a long pause to end, on the loop's clock. */
+    public long unreadSinceNs(long loopNs) {
+        if (loopNs - lastTurnNs > LONG_PAUSE_NS) {
+            return lastTurnNs;
+        }
+        return lastTurnNs < wokeNs + WAKING_NS ? pausedNs : loopNs;
+    }
+
+    /** The length of the last long pause, or 0 unless that began after a time on this clock. */
+    public long longPauseSince(long thenNs) {
+        return pausedAtAwakeNs > thenNs ? wokeNs - pausedNs : 0;
+    }
+
     public void onTurn(long loopNs) {
         if (loopNs - lastTurnNs > LONG_PAUSE_NS) {
             pausedNs = lastTurnNs;
             wokeNs = loopNs;
+            pausedAtAwakeNs = nowNs;
         }
         if (loopNs - lastTurnNs > timeoutNs) {
             upToDateNs = nowNs + timeoutNs;

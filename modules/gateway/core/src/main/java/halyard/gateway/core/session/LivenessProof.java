@@ -35,6 +35,7 @@ public final class LivenessProof {
         if (!begun) {
             begun = true;
             startAt(sinceNs);
+            latestReadNs = clock.nowNs();
         } else if (sinceNs > latestNs) {
             if (provenNs() == latestNs) {
                 pendingNs = sinceNs;
@@ -76,6 +77,11 @@ public final class LivenessProof {
     /** The same for the latest of all, even if it can no longer be proven. */
     public long lastNs() {
         return latestNs;
+    }
+
+    /** When its latest input was read, on the {@link AwakeClock}. */
+    long lastReadNs() {
+        return latestReadNs;
     }
 
     /** The connection brought input after this, and was still open a while later. */

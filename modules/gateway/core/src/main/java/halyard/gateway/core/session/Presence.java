@@ -135,9 +135,25 @@ public final class Presence {
 
     private void setGrace(Entry entry, int graceMs) {
         if (entry.graceMs != graceMs) {
+            if (graceMs == 0) {
+                depart(entry);
+            } else {
+                entry.leftNs = Long.MAX_VALUE;
+            }
             entry.graceMs = graceMs;
-            entry.leftNs = graceMs == 0 ? entry.session.nowLessPauseNs() : Long.MAX_VALUE;
             announce(entry);
+        }
+    }
+
+    /** This gateway's pause counts as absence only if the client may have been gone by its end. */
+    private void depart(Entry entry) {
+        LivenessProof input = entry.session.livenessProof;
+        long nowNs = loop.nanoTime();
+        entry.leftNs = entry.session.isOpen()
+                ? nowNs - clock.longPauseSince(input.lastReadNs())
+                : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), input.lastNs()));
+        for (Shard shard : shards) {
+            shard.lease.departures.add(entry.session.key, entry.graceMs, entry.leftNs);
         }
     }
 

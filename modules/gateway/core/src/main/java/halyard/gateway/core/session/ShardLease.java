@@ -20,6 +20,8 @@ public final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
     private static final long RENEWAL_NS = 40_000_000;
 
+    final Departures departures = new Departures();
+
     private final Context context;
     private final OwedGuards owedGuards;
 
@@ -85,6 +87,7 @@ public final class ShardLease {
             sendChanges(primary);
         }
         owedGuards.dropSettled();
+        departures.dropExpired(nowNs);
     }
 
     public void sendChanges(ReplicaLink primary) {
@@ -110,42 +113,25 @@ public final class ShardLease {
             toldGeneration = primary.generation;
             toldEpoch = primary.epoch;
             entries.forEachInt((session, entry) -> markChanged(session));
+            departures.forEachSession(this::markChanged);
             owedGuards.oweAllAgain(this::markChanged);
         }
-        // Departures that are told late go first, with their own time.
-        long nowNs = context.loop().nanoTime();
-        long lateAsOfNs = Long.MIN_VALUE;
-        var late = new ArrayList<PresenceEntry>();
-        var fresh = new ArrayList<PresenceEntry>();
+        var changes = new ArrayList<PresenceEntry>();
         for (int i = 0; i < changed.size(); i++) {
             int session = changed.getInt(i);
             isChanged.remove(session);
-
-            long leftNs = leftNs(session);
-            boolean isLate = leftNs < nowNs - RENEWAL_NS;
-            lateAsOfNs = isLate ? Math.max(lateAsOfNs, leftNs) : lateAsOfNs;
-            addChanges(session, primary, isLate ? late : fresh);
+            departures.tell(session, changes);
+            addChanges(session, primary, changes);
         }
         changed.clear();
 
-        if (!late.isEmpty()) {
-            send(primary, late, startsAnew, lateAsOfNs);
-        }
-        send(primary, fresh, startsAnew && late.isEmpty(), nowNs);
-    }
-
-    private static void send(ReplicaLink primary, List<PresenceEntry> changes, boolean startsAnew, long asOfNs) {
+        long asOfNs = context.loop().nanoTime();
         int next = 0;
         do {
             int end = Math.min(changes.size(), next + PresenceEntry.MAX_IN_A_MESSAGE);
             primary.requests.presence(changes.subList(next, end), startsAnew && next == 0, asOfNs);
             next = end;
         } while (next < changes.size());
-    }
-
-    private long leftNs(int session) {
-        Presence.Entry entry = entries.get(session);
-        return entry == null ? Long.MAX_VALUE : entry.leftNs;
     }
 
     private void addChanges(int session, ReplicaLink primary, List<PresenceEntry> changes) {
@@ -199,6 +185,7 @@ public final class ShardLease {
                 kind,
                 graceMs,
                 entry.logonNs,
+                0,
                 entry.session.generations.own(),
                 entry.session.generations.start(),
                 isDated ? new PresenceEntry.Dates(askedNs, heardNs) : null);
