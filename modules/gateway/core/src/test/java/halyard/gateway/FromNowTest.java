@@ -2,171 +2,151 @@ package halyard.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.session.Client;
-import halyard.gateway.core.session.Session;
+import halyard.clientprotocol.sbe.MessageHeaderEncoder;
+import halyard.gateway.core.streams.Cursor;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
-import java.lang.reflect.Proxy;
-import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A session with no cursor gets every report from its logon on, though they can't start at once. */
+/** A session with no cursor gets every report from its logon on and none from before, or is refused. */
 class FromNowTest {
+
     private final TestVenue venue = new TestVenue(Site.NORTH, GatewaySettings.DEFAULT, 1);
 
-    @ParameterizedTest
-    @CsvSource({"0, 3", "1, 1", "5000, 0", "5000, 3", "3, 5000", "5000, 700"})
-    void onAShardThatTheGatewayHasNeverHeard(int before, int after) {
-        venue.restElsewhere(1, "before", before);
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
-        venue.restartGateway();
-        venue.run(1000);
+    @Test
+    void aShardThatIsAwayIsNamedInTheRefusal() {
+        stopTheShard();
+        RawClient client = venue.logOn(1);
+        venue.run(1100);
 
-        RawClient client = logOn(1);
-        venue.restElsewhere(1, "after", after);
-        venue.run(1000);
-        serveAgain();
-        venue.run(1000);
-        venue.restElsewhere(1, "afterwards", 1);
-        venue.run(100);
-
-        assertThat(client.answers).hasSize(after + 1).allMatch(answer -> answer.contains("after"));
+        assertThat(client.accepted).isFalse();
+        assertThat(client.answers).containsExactly("close UNAVAILABLE");
+        assertThat(client.closeReason).startsWith("shard 0 gives no position");
     }
 
     @Test
-    void aCrowdSharesOneSearchAndEachGetsOnlyItsOwn() {
-        venue.restElsewhere(1, "before", 5000);
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
-        venue.restartGateway();
-        venue.run(1000);
-        List<RawClient> crowd = new ArrayList<>();
-        for (int session = 1; session <= 200; session++) {
-            venue.restElsewhere(session, "before-" + session + "-", 1);
-            venue.run(10);
-            crowd.add(logOn(session));
-            venue.restElsewhere(session, "after-" + session + "-", 1);
-        }
-
-        serveAgain();
-        venue.run(1000);
-
-        assertThat(crowd)
-                .allSatisfy(client ->
-                        assertThat(client.answers).singleElement().asString().contains("after"));
-        assertThat(venue.shard.in(Site.NORTH).pagesRead).isLessThan(50);
-    }
-
-    @Test
-    void noneOfACrowdIsGivenACursorFromBeforeItsLogon() {
-        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
-        GatewayCore core = venue.startCore();
-        open(core, 1);
-        venue.restElsewhere(2, "before", 5000);
-        long atLogon = venue.shard.position;
-        venue.run(1000);
-        Session later = open(core, 2);
-
-        serveAgain();
-        assertThat(venue.world.runUntil(() -> later.reportPosition(0) != Session.NO_POSITION, 1000 * TestVenue.MS))
-                .isTrue();
-
-        assertThat(later.reportPosition(0)).isGreaterThanOrEqualTo(atLogon);
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 5_000_000, -5_000_000})
-    void atAGatewayThatIsCutOffWithItsReplicaWhateverItsClockSays(long aheadMicros) {
-        venue.gateway.jumpWallClock(aheadMicros);
+    void soIsOneThatTheGatewayIsCutOffFromAlongWithItsReplica() {
         cutNorthOff();
-        venue.restElsewhere(1, "before", 3);
-        venue.run(100);
+        RawClient client = venue.logOn(1);
+        client.submit(TestVenue.sell("bad", 0, 100));
+        venue.run(1100);
 
-        RawClient client = logOn(1);
-        venue.restElsewhere(1, "after", 2);
+        assertThat(client.accepted).isFalse();
+        assertThat(client.answers).containsExactly("close UNAVAILABLE");
+    }
+
+    @Test
+    void nothingThatFollowedARefusedLogonIsSequenced() {
+        venue.secondShard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.secondShard.epoch));
+        venue.run(100);
+        long before = venue.shard.position;
+        RawClient client = venue.logOn(1);
+        client.submit(TestVenue.sell("unheard", 1, 100));
+        client.cancelAll("all");
+        venue.run(1100);
+        venue.secondShard.lead(Site.NORTH);
         venue.run(1000);
-        heal();
+
+        assertThat(client.closeReason).startsWith("shard 1 ");
+        assertThat(venue.shard.position).isEqualTo(before);
+    }
+
+    @Test
+    void aTakeoverOnlyDelaysTheAnswer() {
+        stopTheShard();
+        RawClient client = venue.logOn(1);
+        venue.run(500);
+        venue.restElsewhere(1, "before", 3);
+        assertThat(client.accepted).isFalse();
+        serveAgain();
+        awaitAnswer(client);
+        venue.restElsewhere(1, "after", 2);
+        venue.run(100);
 
         assertThat(client.reportNumbers).containsExactly(4L, 5L);
     }
 
     @Test
-    void orFromAnEarlierMomentThatItNames() {
-        venue.restElsewhere(1, "before", 3);
-        venue.run(100);
-        long firstNs = venue.gateway.nanoTime();
-        venue.restElsewhere(1, "after", 2);
-        venue.run(100);
+    void aCursorForTheAbsentShardLetsItInAndLosesNothing() {
+        venue.restElsewhere(1, "before", 1);
+        stopTheShard();
+        RawClient client = awaitAnswer(venue.logOn(1, new Cursor(0, 0, 0)));
+        venue.restElsewhere(1, "after", 1);
+        serveAgain();
+        venue.run(1000);
 
-        assertThat(startFrom("", firstNs).reportNumbers).containsExactly(4L, 5L);
+        assertThat(client.reportNumbers).containsExactly(1L, 2L);
     }
 
     @Test
-    void orFromAFirstLogonAtACutOffGatewayThatHasSinceDied() {
-        cutNorthOff();
-        venue.shard.lead(Site.SOUTH);
-        cutNorthOff();
+    void oneThatStartsLateGetsTheReportsFromTheShardsReturn() {
+        stopTheShard();
+        RawClient client = logOnToStartLate();
+        venue.restElsewhere(1, "meanwhile", 3);
+        venue.run(2000);
+        assertThat(client.reportCursor.position()).isNegative();
+        serveAgain();
+        venue.run(1000);
+        venue.restElsewhere(1, "after", 2);
+        venue.run(100);
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void andSoDoesItsNextConnection() {
+        stopTheShard();
+        String first = logOnToStartLate().firstLogon;
+        venue.restElsewhere(1, "meanwhile", 3);
+        venue.restartGateway();
+        serveAgain();
+        venue.run(1000);
+        RawClient client = startFrom(first);
+        venue.restElsewhere(1, "after", 2);
+        venue.run(100);
+
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
+    }
+
+    @Test
+    void aLaterConnectionStartsExactlyAtTheFirstLogonWhateverBecameOfTheClocks() {
         venue.restElsewhere(1, "before", 3);
         String first = logOn(1).firstLogon;
-        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
+        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(-5_000_000));
         venue.restElsewhere(1, "after", 2);
-
         venue.restartGateway();
-        heal();
+        stopTheShard();
+        venue.run(1000);
+        RawClient client = startFrom(first);
+        venue.run(2000);
+        serveAgain();
+        venue.run(1000);
 
-        assertThat(startFrom(first, 0).reportNumbers).containsExactly(4L, 5L);
+        assertThat(client.reportNumbers).containsExactly(4L, 5L);
     }
 
     @Test
-    void orFromOneThatNoReplicaRemembers() {
-        venue.restElsewhere(1, "heard", 1);
-        venue.run(10);
-        cutNorthOff();
-        venue.restElsewhere(1, "before", 2);
-        String first = logOn(1).firstLogon;
+    void aFirstLogonThatAProgramStoredUnderRelease04StillCounts() {
+        venue.restElsewhere(1, "before", 3);
+        long position = venue.shard.position;
         venue.restElsewhere(1, "after", 2);
+        // A moment of 16 bytes. Then for each shard an era, a position, a flag, an epoch and a time of 8 bytes.
+        var stored = new byte[16 + 2 * 12];
+        stored[17] = (byte) position;
 
-        venue.restartGateway();
-        venue.shard.replicas.forEach(replica -> replica.aheadNsByClock.clear());
-        heal();
-
-        assertThat(startFrom(first, 0).reportNumbers).containsExactly(4L, 5L);
+        assertThat(startFrom(Base64.getUrlEncoder().withoutPadding().encodeToString(stored)).reportNumbers)
+                .containsExactly(4L, 5L);
     }
 
-    @Test
-    void fastEnginesDoNotMoveTheTimeThatReleasedLibrariesCutBy() {
-        GatewayCore core = venue.startCore();
-        venue.shard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
-        venue.secondShard.replicas.forEach(replica -> replica.loop.jumpWallClock(5_000_000));
-        venue.run(100);
-
-        assertThat(core.venueMicros(open(core, 1))).isEqualTo(core.wallMicros());
-    }
-
-    @Test
-    void theTimeThatReleasedLibrariesCutByIsNotTheGatewaysOwn() {
-        GatewayCore core = venue.startCore();
-        ScriptedReplica slow = venue.secondShard.in(Site.SOUTH);
-        slow.loop.jumpWallClock(-5_000_000);
-        venue.run(100);
-
-        assertThat(slow.loop.wallMicros() - core.venueMicros(open(core, 1))).isBetween(0L, 10_000L);
-    }
-
-    @Test
-    void norIsItThatOfABackupOfAShardThatWasHeard() {
-        GatewayCore core = venue.startCore();
-        venue.shard.in(Site.WEST).loop.jumpWallClock(-60_000_000);
-        Session session = open(core, 1);
-        venue.run(100);
-
-        assertThat(core.wallMicros() - core.venueMicros(session)).isBetween(0L, 10_000L);
+    @ParameterizedTest
+    @ValueSource(strings = {"", "from.0_0", "from.0_0.0_-1", "from.0_999.0_0", "from.7_0.0_0", "AAAA", "?"})
+    void aDamagedOrMadeUpFirstLogonIsRefused(String text) {
+        assertThat(startFrom(text).answers).containsExactly("close BAD_CURSOR");
     }
 
     @Test
@@ -174,7 +154,6 @@ class FromNowTest {
         ScriptedReplica followed = venue.shard.in(Site.NORTH);
         followed.holdingEvents = true;
         venue.restElsewhere(1, "before", 3);
-
         RawClient client = logOn(1);
         venue.restElsewhere(1, "after", 2);
         followed.holdingEvents = false;
@@ -184,28 +163,22 @@ class FromNowTest {
     }
 
     @Test
-    void anOrderBehindTheLogonDoesNotWaitAndMakesItsStartNoEarlier() {
+    void anOrderBehindTheLogonWaitsOnlyForThePositionsAndMakesItsStartNoEarlier() {
         ScriptedReplica followed = venue.shard.in(Site.NORTH);
         logOn(1);
         venue.run(50);
         followed.holdingEvents = true;
         venue.restElsewhere(1, "before", 3);
         long before = venue.shard.position;
-
         RawClient client = venue.connect();
         client.logOn(TestVenue.KEY, 1);
         client.submit(TestVenue.sell("own", 1, 100));
-        venue.run(5);
+        venue.run(10);
         assertThat(venue.shard.position).isEqualTo(before + 1);
         followed.holdingEvents = false;
         venue.run(100);
 
         assertThat(client.reportNumbers).containsExactly(4L);
-    }
-
-    @Test
-    void aDamagedFirstLogonIsRefused() {
-        assertThat(startFrom(logOn(1).firstLogon.substring(4), 0).answers).containsExactly("close BAD_CURSOR");
     }
 
     @Test
@@ -215,7 +188,6 @@ class FromNowTest {
         venue.shard.in(Site.NORTH).swallowing = true;
         RawClient client = logOn(number);
         venue.run(100);
-
         venue.restElsewhere(number, "after", 3);
         venue.run(100);
         venue.shard.in(Site.NORTH).swallowing = false;
@@ -224,49 +196,98 @@ class FromNowTest {
         assertThat(client.answers).hasSize(3).allMatch(answer -> answer.contains("after"));
     }
 
+    @Test
+    void aSubscriptionFromNowIsRejectedWhileItsShardIsAway() {
+        RawClient client = logOn(0);
+        stopTheShard();
+        client.subscribe(false, List.of());
+        venue.run(1100);
+        assertThat(client.answers)
+                .singleElement()
+                .asString()
+                .startsWith("reject")
+                .contains("NO_PRIMARY");
+
+        serveAgain();
+        venue.restElsewhere(1, "after", 1);
+        venue.run(1000);
+        assertThat(client.isSubscribed).isFalse();
+        assertThat(client.feed).isEmpty();
+    }
+
+    @Test
+    void butNotForAShardWithNoneOfItsInstruments() {
+        RawClient client = logOn(0);
+        venue.secondShard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.secondShard.epoch));
+        venue.run(100);
+        client.subscribe(false, List.of(TestVenue.sell("any", 1, 100).instrument));
+        venue.run(100);
+
+        assertThat(client.isSubscribed).isTrue();
+        assertThat(client.answers).isEmpty();
+    }
+
+    @Test
+    void aClientOfVersion4WhichWouldIgnoreTheRejectIsAnsweredAtTheShardsReturn() {
+        RawClient client = venue.connect();
+        byte[] logon = client.logon(TestVenue.KEY, 0);
+        logon[MessageHeaderEncoder.versionEncodingOffset()] = 4;
+        client.send(logon);
+        awaitAnswer(client);
+        stopTheShard();
+        client.subscribe(false, List.of());
+        venue.run(3000);
+        assertThat(client.isSubscribed).isFalse();
+
+        serveAgain();
+        venue.run(1000);
+        assertThat(client.isSubscribed).isTrue();
+        assertThat(client.answers).isEmpty();
+    }
+
     private RawClient logOn(int session) {
-        RawClient client = venue.logOn(session);
+        return awaitAnswer(venue.logOn(session));
+    }
+
+    private RawClient logOnToStartLate() {
+        RawClient client = venue.connect();
+        client.startsLate = true;
+        client.logOn(TestVenue.KEY, 1);
+        return awaitAnswer(client);
+    }
+
+    private RawClient awaitAnswer(RawClient client) {
         assertThat(venue.world.runUntil(() -> client.accepted, 250 * TestVenue.MS))
                 .isTrue();
         return client;
     }
 
-    private RawClient startFrom(String firstLogon, long clockNs) {
+    private RawClient startFrom(String firstLogon) {
         RawClient client = venue.connect();
         client.defersStart = true;
         client.logOn(TestVenue.KEY, 1);
-        venue.run(200);
+        awaitAnswer(client);
         assertThat(client.reportCursor.position()).isNegative();
-        client.startFrom(firstLogon, clockNs);
+        client.startFrom(firstLogon);
         venue.run(1000);
         return client;
     }
 
+    private void stopTheShard() {
+        venue.shard.replicas.forEach(replica -> replica.become(Phase.RECOVERING, venue.shard.epoch));
+        venue.run(100);
+    }
+
     private void cutNorthOff() {
         venue.shard.in(Site.NORTH).stalled = true;
+        venue.shard.in(Site.NORTH).isAlone = true;
         venue.shard.replicas.forEach(
                 replica -> replica.become(replica.stalled ? Phase.SEEKING : Phase.RECOVERING, venue.shard.epoch));
         venue.run(100);
     }
 
-    private void heal() {
-        venue.shard.in(Site.NORTH).stalled = false;
-        venue.shard.lead(Site.SOUTH);
-        venue.run(1000);
-    }
-
     private void serveAgain() {
         venue.run(1);
         venue.shard.lead(Site.NORTH);
-    }
-
-    private static Session open(GatewayCore core, int number) {
-        Client deaf = LookupsTest.deafClient();
-        var client = (Client) Proxy.newProxyInstance(
-                Client.class.getClassLoader(),
-                new Class<?>[] {Client.class},
-                (proxy, method, arguments) ->
-                        method.getName().equals("keepsCursors") ? true : method.invoke(deaf, arguments));
-        return core.open(Objects.requireNonNull(core.authenticate(TestVenue.KEY)), number, List.of(), client);
     }
 }

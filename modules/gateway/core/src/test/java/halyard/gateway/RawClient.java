@@ -97,6 +97,7 @@ final class RawClient implements LinkHandler {
     boolean reachable;
     long startedMicros;
     boolean defersStart;
+    boolean startsLate;
     String firstLogon = "";
     int earlierReports;
     boolean pinging = true;
@@ -106,6 +107,7 @@ final class RawClient implements LinkHandler {
     /** Of the last ack. */
     CancelCauseCode cancelCause = CancelCauseCode.NONE;
 
+    boolean isSubscribed;
     boolean closed;
     String closeReason = "";
     String entitlements = "";
@@ -132,10 +134,10 @@ final class RawClient implements LinkHandler {
         send(logon(key, session, cursors));
     }
 
-    void startFrom(String earlierLogon, long momentNs) {
+    void startFrom(String earlierLogon) {
         send(encode(frame -> new StartFromEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
-                .clockNs(momentNs)
+                .clockNs(0)
                 .firstLogon(earlierLogon)
                 .limit()));
     }
@@ -173,7 +175,8 @@ final class RawClient implements LinkHandler {
             logon.listingDigest(listingDigest)
                     .lastGeneration(0)
                     .wantsGeneration(Bool.NO)
-                    .ageMicros(0);
+                    .ageMicros(0)
+                    .startsLate(startsLate ? Bool.YES : Bool.NO);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {
                 group.next()
@@ -361,7 +364,10 @@ final class RawClient implements LinkHandler {
                 feed.add(line(change.instrument(), change.state()));
             }
             case GenerationOfferDecoder.TEMPLATE_ID -> {} // A damaged logon may ask for one.
-            default -> assertThat(in.templateId()).isEqualTo(SubscribedDecoder.TEMPLATE_ID);
+            default -> {
+                assertThat(in.templateId()).isEqualTo(SubscribedDecoder.TEMPLATE_ID);
+                isSubscribed = true;
+            }
         }
     }
 

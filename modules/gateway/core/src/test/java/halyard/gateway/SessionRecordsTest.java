@@ -85,7 +85,7 @@ class SessionRecordsTest {
         venue.run(100);
         loseFirstShard();
 
-        RawClient client = venue.logOn(HIGH_NUMBER);
+        RawClient client = venue.logOn(HIGH_NUMBER, new Cursor(0, 0, 0));
         Action order = TestVenue.sell("a", 1, 100);
         order.instrument = 2;
         client.submit(order);

@@ -98,6 +98,9 @@ class ListingTest extends VenueTest {
             var started = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");
             assertThat(started.get("/v1/instruments").status()).isEqualTo(503);
             try (Stream stream = fresh.stream("'session':1")) {
+                assertHas(stream.next(), "{'type':'close','cause':'unavailable'}");
+            }
+            try (Stream stream = fresh.stream("'session':1,'starts_late':true")) {
                 assertHas(stream.ask("{'type':'instruments'}"), "{'type':'reject','cause':'unreachable'}");
             }
             TestVenue.await(() ->

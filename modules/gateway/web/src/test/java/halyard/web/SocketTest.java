@@ -36,12 +36,16 @@ class SocketTest extends VenueTest {
     }
 
     @Test
-    void aDeferredStartIsFromTheMomentThatItNames() {
+    void aDeferredStartIsFromTheFirstLogon() {
+        String firstLogon;
         try (Stream first = north.stream("'session':178")) {
+            firstLogon = first.await(message -> message.has("first_logon"))
+                    .get("first_logon")
+                    .asText();
             first.ask(with(order(178, "I17", "missed", "buy", "1", "1"), NEW));
         }
         try (Stream second = north.stream("'session':178,'defers_start':true")) {
-            second.send("{'type':'start_from','clock_ns':'1'}");
+            second.send("{'type':'start_from','clock_ns':'1','first_logon':'" + firstLogon + "'}");
 
             assertHas(second.next(), "{'client_id':'missed','report_number':'1'}");
         }

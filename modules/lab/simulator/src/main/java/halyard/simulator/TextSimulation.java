@@ -45,20 +45,12 @@ final class TextSimulation {
         // Chosen without a draw, so that the other seeds run as they always have.
         market = seed % 3 == 0 ? new RandomMarket(venue, false) : null;
         narrator = world.newLoop("fault", 0);
-        var textVenue =
-                new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, this::witnessesOf, venue.tally, log);
+        var textVenue = new TextVenue(world, shards, SimulatedVenue.KEY, this::portsOf, venue.tally, log);
         clients = new TextClients(
                 textVenue,
                 venue.gateways.stream()
                         .map(gateway -> new GatewayAddress(gateway.node.site(), gateway.node.address()))
                         .toList());
-    }
-
-    private List<FakeLoop> witnessesOf(int shard, long position) {
-        return venue.replicasOf(shard).stream()
-                .filter(each -> each.isUp() && each.replica().position() >= position)
-                .map(SimulatedReplica::loop)
-                .toList();
     }
 
     /** Throws if anything went wrong. */

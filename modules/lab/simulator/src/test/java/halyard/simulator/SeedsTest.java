@@ -2,23 +2,15 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 final class SeedsTest {
-    private static final Set<Long> EARLY_AFTER_REBOOTS = ConcurrentHashMap.newKeySet();
 
     @Test
     void aFixedSetOfSeedsPassesAndReachesEveryMilestone() {
@@ -28,16 +20,8 @@ final class SeedsTest {
     }
 
     @Test
-    @Order(1)
     void soDoesOneWithTextClients() {
         requireAllToPass(Clients.TEXT, LongStream.rangeClosed(1, 300));
-    }
-
-    @Test
-    @Order(2)
-    @KnownBug(value = "reports-start-early-after-reboots", race = true)
-    void inNoneOfThoseDoRebootsMakeReportsStartEarly() {
-        assertThat(EARLY_AFTER_REBOOTS).isEmpty();
     }
 
     @ParameterizedTest
@@ -56,10 +40,7 @@ final class SeedsTest {
             try {
                 totals.addAll(clients.run(seed, line -> {}));
             } catch (RuntimeException e) {
-                if (String.valueOf(e.getMessage()).startsWith("NO_EARLY_START_AFTER_REBOOTS")) {
-                    EARLY_AFTER_REBOOTS.add(seed);
-                    return;
-                }
+
                 throw new AssertionError(
                         "replay it with: halyard simulate --clients " + clients + " --seed " + seed, e);
             }

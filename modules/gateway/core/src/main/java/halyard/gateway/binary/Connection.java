@@ -129,7 +129,9 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     void close(CloseCode cause, String reason) {
         if (!closed) {
-            if (link instanceof HeldLink held && held.isEmpty()) {
+            // Cuts have to follow an answer to the logon.
+            boolean isRefused = session != null && session.start.mayBeRefused() && cause != CloseCode.BAD_CURSOR;
+            if (link instanceof HeldLink held && (held.isEmpty() || isRefused)) {
                 link = held.link;
             }
             onHoldEnded();
@@ -249,6 +251,16 @@ final class Connection extends EncodingClient implements LinkHandler {
     @Override
     public boolean defersStart() {
         return Objects.requireNonNull(logon).defersStart();
+    }
+
+    @Override
+    public boolean startsLate() {
+        return Objects.requireNonNull(logon).startsLate();
+    }
+
+    @Override
+    public boolean retriesSubscriptions() {
+        return Objects.requireNonNull(logon).retriesSubscriptions();
     }
 
     @Override

@@ -51,6 +51,8 @@ final class RequestReader {
             LogonOrder.Program program,
             List<Cursor> cursors,
             boolean defersStart,
+            boolean startsLate,
+            boolean retriesSubscriptions,
             long listingDigest,
             String key) {}
 
@@ -178,7 +180,19 @@ final class RequestReader {
                 tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
                 tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value(),
                 ProgramStart.ofAge(loop.clockId(), ageMicros, nowNs, nowNs));
-        return new Logon(logon.session(), program, cursors, defersStart, listingDigest, logon.key());
+        boolean knowsRefusedStarts = header.version() >= LogonDecoder.startsLateSinceVersion();
+        boolean startsLate = knowsRefusedStarts
+                && header.blockLength() > LogonDecoder.startsLateEncodingOffset()
+                && logon.startsLateRaw() == Bool.YES.value();
+        return new Logon(
+                logon.session(),
+                program,
+                cursors,
+                defersStart,
+                startsLate,
+                knowsRefusedStarts,
+                listingDigest,
+                logon.key());
     }
 
     void dispatch(Session session, Connection connection) {
@@ -204,7 +218,7 @@ final class RequestReader {
             case UnsubscribeDecoder.TEMPLATE_ID -> session.unsubscribe();
             case StartFromDecoder.TEMPLATE_ID -> {
                 var start = new StartFromDecoder().wrapAndApplyHeader(frame, 0, header);
-                session.start.endDeferral(start.firstLogon(), start.clockNs());
+                session.start.endDeferral(start.firstLogon());
             }
             case RiskChangeRequestDecoder.TEMPLATE_ID ->
                 connection

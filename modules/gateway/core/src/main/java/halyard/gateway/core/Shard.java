@@ -32,6 +32,7 @@ import halyard.orders.Setting;
 import halyard.runtime.AckStage;
 import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
+import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -64,6 +65,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     private final BiConsumer<Shard, EventReader> onControl;
 
     private final EventBlock blocks = new EventBlock();
+    private final StampTimeline timeline = new StampTimeline();
+    private long lastStampMicros;
     private int era;
     private int latestEra;
 
@@ -148,8 +151,10 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (!streams.isStarted() && replica.isServing()) {
             streams.start(replica.position, replica.historyOffset);
             sequences.start(replica.position);
+            lastStampMicros = replica.proven.micros();
         }
-        cursors.starts.past.onStatus(replica.proven);
+        timeline.note(
+                replica.proven.epoch(), replica.proven.micros(), context.loop().nanoTime());
         if (replica.hasHandedOver) {
             router.onHandover(replica.epoch);
         }
@@ -188,7 +193,8 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             }
             streams.onLiveBlock(buffer, block);
             if (block + EventBlock.length(buffer, block) == end) {
-                cursors.starts.past.onLiveBlock(buffer, block);
+                lastStampMicros = EventBlock.timeMicros(buffer, block);
+                timeline.note(epoch, lastStampMicros, context.loop().nanoTime());
                 long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
                 context.loop()
                         .time(AckStage.STAMP_TO_GATEWAY, from == replicas.primary(), ageMicros * 1000, end - start);
@@ -281,6 +287,11 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         return rules.isKnown() && replicas.isCurrent();
     }
 
+    /** Of the latest entry that this gateway knows of. */
+    public long lastStampMicros() {
+        return lastStampMicros;
+    }
+
     /** The time of day by which to judge expiries, so that one gateway's wrong clock changes no answer. */
     public long marketMicros() {
         return replicas.correctedMicros(
@@ -306,6 +317,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     private Stamp stampSeenBy(long clockNs) {
-        return cursors.starts.past.seenBy(clockNs);
+        return timeline.reachedBy(clockNs);
     }
 }

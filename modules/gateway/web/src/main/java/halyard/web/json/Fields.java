@@ -46,6 +46,7 @@ public final class Fields {
             Field.OWN_SESSION,
             Field.RESUBMISSION,
             Field.SNAPSHOT,
+            Field.STARTS_LATE,
             Field.STATUS,
             Field.WANTS_GENERATION);
 

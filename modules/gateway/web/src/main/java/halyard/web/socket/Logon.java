@@ -23,7 +23,7 @@ record Logon(
         int session,
         List<Cursor> cursors,
         boolean defersStart,
-        boolean wantsRestatements,
+        boolean startsLate,
         boolean sameVenue,
         long graceMs,
         LogonOrder.Program program) {
@@ -37,7 +37,7 @@ record Logon(
                 (int) fields.number(Field.SESSION, 0, SessionKey.MAX_NUMBER, 0),
                 Requests.cursors(fields),
                 fields.flag(Field.DEFERS_START, false),
-                fields.flag(Field.RESTATEMENTS, false),
+                fields.flag(Field.STARTS_LATE, false),
                 fields.number(Field.VENUE_ID, Long.MIN_VALUE, Long.MAX_VALUE, venueId) == venueId,
                 fields.number(Field.CANCEL_ON_DISCONNECT_MS, Setting.Guard.MIN_GRACE_MS, Setting.Guard.MAX_GRACE_MS, 0),
                 new LogonOrder.Program(
@@ -49,6 +49,7 @@ record Logon(
                                 fields.number(Field.AGE_MICROS, 0, Long.MAX_VALUE, 0),
                                 openedNs,
                                 loop.nanoTime())));
+        fields.flag(Field.RESTATEMENTS, false); // They are always sent.
         fields.requireAllRead();
         if (logon.session == 0 && logon.graceMs != 0) {
             throw new BadRequest("session 0 has no orders to cancel on disconnect");
@@ -57,12 +58,5 @@ record Logon(
             throw new BadRequest("wants_generation needs a session, and no generation");
         }
         return logon;
-    }
-
-    /** Like the Python library of 0.2.0, it says when it started and nothing that is newer. */
-    boolean cutsByTime() {
-        return program.startedMicros() != 0
-                && program.generation() == Generation.NONE
-                && !(program.isNew() || defersStart || wantsRestatements);
     }
 }

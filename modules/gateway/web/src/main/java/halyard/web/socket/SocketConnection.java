@@ -5,7 +5,6 @@ import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
-import halyard.gateway.core.streams.SessionStart;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
 import halyard.web.WebServer;
@@ -119,7 +118,7 @@ final class SocketConnection extends JsonSocket {
 
     @Override
     void beforeClose() {
-        held = heldBytes == 0 ? null : held;
+        held = heldBytes == 0 || (session != null && session.mayBeRefused()) ? null : held;
         accept();
     }
 
@@ -151,15 +150,12 @@ final class SocketConnection extends JsonSocket {
         }
         PoolThread<WebServer> worker =
                 logon.session() == 0 ? server.threads.forMarketData() : server.threads.forOrders(login);
-        String timeBar = logon.cutsByTime()
-                ? SessionStart.barToCuttingByTime(server.text.core, logon.session(), logon.cursors())
-                : null;
+
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
         } else if (!worker.equals(server.thread)) {
             leaveFor(worker, login, logon, json);
-        } else if (timeBar != null) {
-            close(Closing.UNAVAILABLE, timeBar);
+
         } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {

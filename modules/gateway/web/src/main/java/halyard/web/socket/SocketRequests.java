@@ -113,9 +113,9 @@ final class SocketRequests {
             }
             case "start_from" -> {
                 String firstLogon = Objects.requireNonNullElse(fields.optional(Field.FIRST_LOGON), "");
-                long clockNs = fields.number(Field.CLOCK_NS, Long.MIN_VALUE, Long.MAX_VALUE, 0);
+                fields.optional(Field.CLOCK_NS); // Earlier clients date their first logon.
                 fields.requireAllRead();
-                session.start.endDeferral(firstLogon, clockNs);
+                session.start.endDeferral(firstLogon);
             }
             case "generation" -> {
                 long generation = fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE);

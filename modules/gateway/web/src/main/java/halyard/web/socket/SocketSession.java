@@ -53,6 +53,7 @@ final class SocketSession implements Client {
     private final MassQuotes quotes;
     private final boolean saysItsStart;
     private final boolean defersStart;
+    private final boolean startsLate;
 
     private @Nullable GenerationOffer offer;
 
@@ -66,6 +67,7 @@ final class SocketSession implements Client {
         quotes = new MassQuotes(core);
         answers = new SocketAnswers(connection, quotes);
         defersStart = logon.defersStart();
+        startsLate = logon.startsLate();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
         requests = new SocketRequests(server, connection, core, login, session, answers);
@@ -94,6 +96,10 @@ final class SocketSession implements Client {
 
     boolean isHeld() {
         return session.start.isHeld();
+    }
+
+    boolean mayBeRefused() {
+        return session.start.mayBeRefused();
     }
 
     void tellOffer() {
@@ -185,6 +191,11 @@ final class SocketSession implements Client {
     @Override
     public boolean defersStart() {
         return defersStart;
+    }
+
+    @Override
+    public boolean startsLate() {
+        return startsLate;
     }
 
     private void takeAnswer(long request, EventReader event, boolean repeat, boolean isOriginal) {

@@ -172,7 +172,7 @@ final class FixConversation extends ByteToMessageDecoder implements Conversation
     private void onMessage(ChannelHandlerContext context, FIXMessage message) {
         switch (MsgType.of(message)) {
             case MsgType.LOGON -> {
-                answers.accepted();
+                answers.accepted("");
                 health.onAnswer(answers, shard -> true);
                 health.watch(context.channel(), answers, this::probe);
             }

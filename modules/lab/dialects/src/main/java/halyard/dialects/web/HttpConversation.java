@@ -187,7 +187,7 @@ final class HttpConversation implements Conversation {
             }
             if (!isAccepted && !pool.isEmpty() && watcher.sentNs != 0) {
                 isAccepted = true;
-                answers.accepted();
+                answers.accepted("");
                 health.watch(watcher.channel(), answers, watcher::poll);
             }
             if (isAccepted) {

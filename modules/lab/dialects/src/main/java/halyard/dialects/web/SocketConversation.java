@@ -31,8 +31,6 @@ final class SocketConversation extends Line implements Conversation {
     private final FeedTranslator feed;
     private final WebSocketClientHandshaker handshake;
     /** The gateway's clock less the loop's, at the least. */
-    private long clockOffsetNs;
-
     SocketConversation(Dialect.Logon logon, Answers answers, Listing listing) {
         super(logon, answers);
         this.listing = listing;
@@ -65,8 +63,8 @@ final class SocketConversation extends Line implements Conversation {
     }
 
     @Override
-    public void startFrom(long loopNs) {
-        send(JsonOut.of("start_from").wide("clock_ns", loopNs + clockOffsetNs));
+    public void startFrom(String firstLogon) {
+        send(JsonOut.of("start_from").text("first_logon", firstLogon));
     }
 
     @Override
@@ -108,11 +106,8 @@ final class SocketConversation extends Line implements Conversation {
             case "feed_heartbeat" -> feed.onIdle(message);
             case "snapshot" -> feed.onSnapshot(message);
             case "subscribed" -> feed.onSubscribed(request(message));
-            case "logon_accepted" -> {
-                clockOffsetNs =
-                        Translator.wide(message, "clock_ns") - logon.loop().nanoTime();
-                answers.accepted();
-            }
+            case "logon_accepted" ->
+                answers.accepted(message.required("first_logon").asText());
             case "close" ->
                 answers.ended(
                         Translator.choice(message, "cause", CloseCode.class),

@@ -51,7 +51,7 @@ public final class Answers {
     }
 
     /** The first answer. The client starts to send on a shard once a heartbeat has named it. */
-    public void accepted() {
+    public void accepted(String firstLogon) {
         Venue venue = logon.venue();
         String digest = Firm.digestOf(logon.key());
         Firm firm = venue.firms().stream()
@@ -66,7 +66,7 @@ public final class Answers {
                 .lastAccount(firm.lastAccount())
                 .shardCount(venue.shardCount())
                 .site(code(site))
-                .firstLogon("by-the-clock")); // Any text makes the library name its time.
+                .firstLogon(firstLogon));
     }
 
     /** For a dialect without streams. It says which shards the gateway can send to, and claims no report as sent. */

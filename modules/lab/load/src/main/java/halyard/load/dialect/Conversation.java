@@ -14,8 +14,8 @@ public interface Conversation {
         throw new UnsupportedOperationException("this interface has no public feed");
     }
 
-    /** Follows a logon that deferred its start, with a time on the loop's clock. Only a dialect with streams needs it. */
-    default void startFrom(long loopNs) {}
+    /** Follows a logon that deferred its start. Only a dialect with streams needs it. */
+    default void startFrom(String firstLogon) {}
 
     /** Comes four times a second. */
     void ping();

@@ -163,7 +163,7 @@ final class DialectLink implements Link {
             case StartFromDecoder.TEMPLATE_ID ->
                 to.startFrom(new StartFromDecoder()
                         .wrapAndApplyHeader(frame, 0, header)
-                        .clockNs());
+                        .firstLogon());
             case PingDecoder.TEMPLATE_ID, PollDecoder.TEMPLATE_ID -> to.ping();
             case GenerationDecoder.TEMPLATE_ID -> {} // It belongs in a text logon, which has left.
             default -> throw new IllegalStateException("a load sends no message " + header.templateId());

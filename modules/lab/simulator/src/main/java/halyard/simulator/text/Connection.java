@@ -118,6 +118,11 @@ abstract class Connection implements LinkHandler {
         request.answeredNs = venue.world.nowNs();
     }
 
+    /** A logon that is refused for want of a start leaves nothing in doubt. */
+    final void rejectUnanswered() {
+        List.copyOf(unanswered).forEach(request -> onAnswer(request, Answer.REJECTED));
+    }
+
     /** Counts a message that has been handled. */
     final void age() {
         if (--messagesToLive == 0) {

@@ -63,7 +63,7 @@ final class FixClient extends TextClient {
             wantsReplay = false;
             life = beginLife(Start.FIRST_REPORT);
         }
-        life.shards.forEach(HeardStream::onLogonAccepted);
+        life.shards.forEach(HeardStream::onStarted);
         int given = isDropCopy
                 ? TrueHistory.ALL_SESSIONS
                 : Integer.parseInt(answer.has(Tag.ORDER_SESSION) ? answer.text(Tag.ORDER_SESSION) : senderId);

@@ -1,6 +1,5 @@
 package halyard.simulator.text;
 
-import halyard.fakeruntime.FakeLoop;
 import halyard.simulator.Milestone;
 import halyard.simulator.text.Findings.Promise;
 import java.util.HashMap;
@@ -28,11 +27,8 @@ final class HeardStream {
     private final long askedNs;
     private final long heardBeforeLogon;
     private final Set<String> names = new LinkedHashSet<>();
-    private final List<FakeLoop> witnesses;
-    private long acceptedNs = Long.MAX_VALUE;
 
-    /** Every clock that could date the logon was lost before the first report. See journal/session-records.md. */
-    private boolean cannotBeDated;
+    private long acceptedNs = Long.MAX_VALUE;
 
     /** Make it before the logon is sent. */
     HeardStream(TextVenue venue, String client, int shard, Start start) {
@@ -42,7 +38,6 @@ final class HeardStream {
         this.start = start;
         askedNs = venue.world.nowNs();
         heardBeforeLogon = venue.heardThrough(shard);
-        witnesses = venue.witnesses.of(shard, heardBeforeLogon);
     }
 
     static List<HeardStream> ofEachShard(TextVenue venue, String client, Start start) {
@@ -51,15 +46,14 @@ final class HeardStream {
                 .toList();
     }
 
-    void onLogonAccepted() {
+    /** Its logon has been accepted, or one that starts late has been given a cursor. */
+    void onStarted() {
         acceptedNs = Math.min(acceptedNs, venue.world.nowNs());
     }
 
     /** Returns whether it is new. */
     boolean add(String name) {
-        if (names.isEmpty()) {
-            cannotBeDated = !witnesses.isEmpty() && witnesses.stream().noneMatch(FakeLoop::isAlive);
-        }
+
         return names.add(name);
     }
 
@@ -88,7 +82,7 @@ final class HeardStream {
                     () -> this + " never had " + report.name() + " of " + report.cause());
             venue.findings.require(
                     start != Start.NOW || report.cause().position() > heardBeforeLogon,
-                    cannotBeDated ? Promise.NO_EARLY_START_AFTER_REBOOTS : Promise.NO_EARLY_START,
+                    Promise.NO_EARLY_START,
                     () -> this + " had " + report.name() + " of " + report.cause() + ", though position "
                             + heardBeforeLogon + " was reported before its logon");
             venue.tally.add(Milestone.TEXT_REPORT_FROM_NOW, start == Start.NOW ? 1 : 0);

@@ -72,7 +72,7 @@ final class LibraryReader implements AuditedClient, ClientListener {
     public void onConnected(GatewayAddress gateway, Listing listing) {
         venue.log(toString(), "is connected to " + gateway);
         isConnected = true;
-        shards.forEach(HeardStream::onLogonAccepted);
+        shards.forEach(HeardStream::onStarted);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package halyard.simulator.text;
 
-import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fakeruntime.LogLine;
 import halyard.orders.Sharding;
@@ -16,13 +15,6 @@ import java.util.random.RandomGenerator;
 /** What the text clients of one run share: the way to the venue, and how far any of them has heard it get. */
 public final class TextVenue {
     static final long MS = 1_000_000;
-
-    public interface Witnesses {
-        /** The running engines that have matched a position. Each restart is a reboot. */
-        List<FakeLoop> of(int shard, long position);
-    }
-
-    final Witnesses witnesses;
 
     final FakeWorld world;
     final RandomGenerator random;
@@ -42,14 +34,13 @@ public final class TextVenue {
             int shardCount,
             String key,
             Function<Service, List<Port>> ports,
-            Witnesses witnesses,
             Tally tally,
             Consumer<LogLine> log) {
         this.world = world;
         this.shardCount = shardCount;
         this.key = key;
         this.ports = ports;
-        this.witnesses = witnesses;
+
         this.tally = tally;
         this.log = log;
         random = world.random();

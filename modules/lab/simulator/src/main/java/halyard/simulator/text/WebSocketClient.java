@@ -32,6 +32,11 @@ final class WebSocketClient extends TextClient {
     private final List<Cursor> abandoned = new ArrayList<>();
     private final List<JsonNode> reports = new ArrayList<>();
     private long generation;
+    private int starts;
+    private boolean startsLate;
+
+    /** Of the logon from now that the shards without a cursor still start from, or empty. */
+    private String firstLogon = "";
 
     WebSocketClient(TextVenue venue, int session) {
         super(venue, "websocket-" + session);
@@ -50,12 +55,18 @@ final class WebSocketClient extends TextClient {
                 .put("key", venue.key)
                 .put("session", session)
                 .put("restatements", true);
+        if (forgets || (firstLogon.isEmpty() && lacksACursor())) {
+            firstLogon = "";
+            startsLate = ++starts % 3 == 0;
+        }
+        boolean defersStart = !firstLogon.isEmpty() && lacksACursor();
+        logon.put("starts_late", startsLate).put("defers_start", defersStart);
         if (session % 2 == 1) {
             logon.put("generation", ++generation);
         }
         ArrayNode given = logon.putArray("cursors");
         for (int shard = 0; shard < venue.shardCount; shard++) {
-            if (forgets || cursors.get(shard).position == NO_POSITION) {
+            if (forgets || (!defersStart && cursors.get(shard).position == NO_POSITION)) {
                 abandoned.add(cursors.set(shard, newCursor(shard, start)));
             }
             Cursor cursor = cursors.get(shard);
@@ -75,8 +86,13 @@ final class WebSocketClient extends TextClient {
         ((WebSocketConnection) open).ping();
     }
 
-    void onLogonAccepted() {
-        cursors.forEach(cursor -> cursor.heard.onLogonAccepted());
+    /** Returns the text of the first logon. */
+    String onLogonAccepted(String accepted) {
+        firstLogon = firstLogon.isEmpty() ? accepted : firstLogon;
+        if (!startsLate) {
+            cursors.forEach(cursor -> cursor.heard.onStarted());
+        }
+        return firstLogon;
     }
 
     void onLaterGeneration(long later) {
@@ -89,6 +105,9 @@ final class WebSocketClient extends TextClient {
                 Math.max(cursor.position, ofShard.path("report_position").asLong(NO_POSITION));
         cursor.reportNumber =
                 Math.max(cursor.reportNumber, ofShard.path("report_number").asLong());
+        if (cursor.position != NO_POSITION) {
+            cursor.heard.onStarted();
+        }
     }
 
     void onReport(JsonNode report) {
@@ -119,6 +138,10 @@ final class WebSocketClient extends TextClient {
         abandoned.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), false));
         cursors.forEach(cursor -> cursor.heard.audit(history.numberedReportsOf(session, cursor.shard), true));
         reports.forEach(report -> requireItsNumber(report, history));
+    }
+
+    private boolean lacksACursor() {
+        return cursors.stream().anyMatch(cursor -> cursor.position == NO_POSITION);
     }
 
     private Cursor newCursor(int shard, Start start) {

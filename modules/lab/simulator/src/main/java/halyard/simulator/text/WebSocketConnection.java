@@ -84,7 +84,8 @@ final class WebSocketConnection extends Connection {
 
     private void onMessage(JsonNode message) {
         switch (message.path("type").asText()) {
-            case "logon_accepted" -> client.onLogonAccepted();
+            case "logon_accepted" ->
+                onAccepted(client.onLogonAccepted(message.path("first_logon").asText()));
             case "heartbeat" -> message.path("shards").forEach(client::onHeartbeat);
             case "fill", "restated", "bust" -> client.onReport(message);
             case "ack" -> onAck(message);
@@ -92,6 +93,12 @@ final class WebSocketConnection extends Connection {
                 client.onLaterGeneration(message.path("generation").asLong());
             case "close" -> onClose(message);
             default -> onAnswer(requestOf(message), Json.answerIn(message));
+        }
+    }
+
+    private void onAccepted(String firstLogon) {
+        if (logon.path("defers_start").asBoolean()) {
+            transmit(Json.object().put("type", "start_from").put("first_logon", firstLogon));
         }
     }
 
@@ -111,6 +118,9 @@ final class WebSocketConnection extends Connection {
     private void onClose(JsonNode message) {
         if (!message.path("cause").asText().matches("unavailable|silent|too_slow|superseded")) {
             throw new SimulationFailure(this + " was refused: " + message);
+        }
+        if (message.path("reason").asText().contains("no position to start from")) {
+            rejectUnanswered();
         }
         close();
     }

@@ -17,13 +17,11 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.FirstIdDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
 import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.RiskStateDecoder;
 import halyard.shardprotocol.sbe.RiskVerdictDecoder;
@@ -121,8 +119,7 @@ public final class Queries {
                 onVerdict(new RiskVerdictDecoder().wrapAndApplyHeader(frame, 0, header));
             case RiskStateDecoder.TEMPLATE_ID -> onRisk(new RiskStateDecoder().wrapAndApplyHeader(frame, 0, header));
             case TripsDecoder.TEMPLATE_ID -> onTrips(new TripsDecoder().wrapAndApplyHeader(frame, 0, header));
-            case PastStampsDecoder.TEMPLATE_ID ->
-                onPastStamps(new PastStampsDecoder().wrapAndApplyHeader(frame, 0, header));
+
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case FirstIdDecoder.TEMPLATE_ID -> onFirstId(new FirstIdDecoder().wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
@@ -287,14 +284,6 @@ public final class Queries {
         Query query = waitingUnlessStale(answer.request(), answer.position());
         if (query != null) {
             query.onTrips(stored);
-        }
-    }
-
-    private void onPastStamps(PastStampsDecoder answer) {
-        Query query = waiting(answer.request());
-        in.wrap(answer.buffer(), answer.limit() + PastStampsDecoder.stampsHeaderLength(), answer.stampsLength());
-        if (query != null) {
-            query.onPastStamps(EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, Stamp::read));
         }
     }
 

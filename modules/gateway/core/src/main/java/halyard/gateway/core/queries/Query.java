@@ -12,7 +12,6 @@ import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.shardprotocol.Resolution;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
 import java.util.Objects;
@@ -101,8 +100,6 @@ public abstract class Query {
     public void onRisk(AccountRisk risk) {}
 
     public void onTrips(List<Control> stored) {}
-
-    public void onPastStamps(List<Stamp> stamps) {}
 
     public void onHistoryPage(long historyOffset, DirectBuffer buffer, int first, int end) {}
 

@@ -72,6 +72,16 @@ public interface Client {
         return false;
     }
 
+    /** Whether a shard that is away, and that it has no cursor for, starts at its return. Otherwise the start is refused. */
+    default boolean startsLate() {
+        return false;
+    }
+
+    /** Whether it heeds a reject of a subscription. If not, the answer waits for as long as it takes. */
+    default boolean retriesSubscriptions() {
+        return true;
+    }
+
     /** The logon of a {@linkplain SessionStart#isHeld held} session may now be answered. */
     default void onHoldEnded() {}
 

@@ -74,6 +74,16 @@ public final class GuardedClient implements Client {
     }
 
     @Override
+    public boolean startsLate() {
+        return client.startsLate();
+    }
+
+    @Override
+    public boolean retriesSubscriptions() {
+        return client.retriesSubscriptions();
+    }
+
+    @Override
     public void onTick() {
         try {
             if (!failed) {

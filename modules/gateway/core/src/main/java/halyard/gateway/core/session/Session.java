@@ -182,11 +182,11 @@ public final class Session {
             client.onInvalid(request, FormerNotes.KEPT_IDS);
         } else if (StandIns.wouldPassForABust(action)) {
             client.onInvalid(request, StandIns.KEPT_IDS);
-        } else if (claim != null) {
+        } else if (isWaiting()) {
             var copy = new Action();
             copy.set(action);
             Deadline kept = deadline.copy();
-            claim.hold(request, () -> submit(request, copy, resubmission, kept, note));
+            hold(request, () -> submit(request, copy, resubmission, kept, note));
             isUnderWay = true;
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
@@ -211,9 +211,9 @@ public final class Session {
             client.onInvalid(request, problem);
             return;
         }
-        if (claim != null) {
+        if (isWaiting()) {
             Deadline kept = deadline.copy();
-            claim.hold(request, () -> massCancel(request, cancel, kept));
+            hold(request, () -> massCancel(request, cancel, kept));
             return;
         }
         if (!permissions.admitMassCancel(request, cancel)) {
@@ -488,6 +488,19 @@ public final class Session {
     public void end(EndCause cause, String reason) {
         close();
         client.onEnded(cause, reason);
+    }
+
+    /** Whether its logon may yet turn out bad, so that nothing may be sequenced for it. */
+    private boolean isWaiting() {
+        return claim != null || start.mayBeRefused();
+    }
+
+    private void hold(long request, Runnable send) {
+        if (claim != null) {
+            claim.hold(request, send);
+        } else {
+            start.keep(request, send);
+        }
     }
 
     private @Nullable String problemOf(Action action) {

@@ -62,7 +62,7 @@ public final class CursorCheck {
         this.shard = shard;
         survey = new EraSurvey(clock, queries);
         cuts = new KnownCuts(context, shard, queries);
-        starts = new Starts(context, shard, this::startIfPlaced);
+        starts = new Starts(shard, cuts, this::startIfPlaced);
     }
 
     /** With no cursor, the reader starts from now. The client hears nothing during this call. */
@@ -99,7 +99,11 @@ public final class CursorCheck {
     }
 
     Optional<Rewind> rewindOf(Cursor cursor) {
-        return Rewind.of(cursor, cuts.soFar(), starts.past.seenByNow().micros() + 1);
+        return Rewind.of(cursor, cuts.soFar(), shard.lastStampMicros() + 1);
+    }
+
+    static String unheardEra(int shard, int era) {
+        return "this gateway has yet to hear of shard " + shard + "'s era " + era;
     }
 
     /** Returns whether nothing is left to find out for now. */
@@ -135,9 +139,7 @@ public final class CursorCheck {
         if (shard.replicas.allServe()) {
             return clock.since(claim.cameNs) > AHEAD_LIMIT_NS && refuse(claim.reader, AHEAD);
         }
-        claim.reader.session.end(
-                EndCause.OUTDATED,
-                "this gateway has yet to hear of shard " + shard.index + "'s era " + claim.cursor.era());
+        claim.reader.session.end(EndCause.OUTDATED, unheardEra(shard.index, claim.cursor.era()));
         return true;
     }
 

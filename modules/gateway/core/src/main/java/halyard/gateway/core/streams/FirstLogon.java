@@ -1,63 +1,79 @@
 package halyard.gateway.core.streams;
 
 import halyard.orders.ByteReader;
-import halyard.orders.ByteWriter;
-import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
-import halyard.shardprotocol.Moment;
-import halyard.shardprotocol.Stamp;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * All that a gateway could prove of where a logon without cursors starts. Its client keeps it as an opaque text, for the
- * shards that have no cursor yet when it logs on again.
- *
- * @param moment of the logon's answer
+ * Where a logon without cursors started on each shard. Its client keeps it as an opaque text, for the shards that it still
+ * has no cursor for when it logs on again.
  */
-public record FirstLogon(Moment moment, List<Bound> shards) {
-    /**
-     * One shard starts no earlier than this position of this era, nor than this stamp.
-     *
-     * @param isExact whether it starts at the position
-     */
-    public record Bound(int era, long position, boolean isExact, Stamp stamp) {
-        public static final Bound NONE = new Bound(0, 0, false, Stamp.NONE);
+record FirstLogon(List<Origin> shards) {
 
-        private static Bound read(ByteReader in) {
-            return new Bound(in.readVarInt(), in.readVarLong(), in.readByte() != 0, Stamp.read(in));
+    /** One shard's reports begin after this position of this era. */
+    record Origin(int era, long position) {
+        /** The shard was away, and starts at the first fresh position that it gives. */
+        static final Origin LATE = new Origin(0, -1);
+
+        private static final String LATE_TEXT = "late";
+        private static final Pattern TEXT = Pattern.compile("([0-9]{1,5})_([0-9]{1,18})");
+
+        private static Origin parse(String text) {
+            Matcher parts = TEXT.matcher(text);
+            if (parts.matches()) {
+                return new Origin(Integer.parseInt(parts.group(1)), Long.parseLong(parts.group(2)));
+            }
+            if (text.equals(LATE_TEXT)) {
+                return LATE;
+            }
+            throw new MalformedDataException("a shard's start is neither a position nor late");
         }
 
-        private void write(ByteWriter out) {
-            out.writeVarLong(era);
-            out.writeVarLong(position);
-            out.writeByte(isExact ? 1 : 0);
-            stamp.write(out);
+        private String text() {
+            return equals(LATE) ? LATE_TEXT : era + "_" + position;
         }
     }
 
+    private static final String PREFIX = "from.";
+
     /** Null unless it is the {@link #text} of a logon at a venue with so many shards. */
-    public static @Nullable FirstLogon parse(String text, int shardCount) {
+    static @Nullable FirstLogon parse(String text, int shardCount) {
         try {
-            byte[] bytes = Base64.getUrlDecoder().decode(text);
-            var in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
-            var logon = new FirstLogon(Moment.read(in), EncodedLists.readAll(in, shardCount, Bound::read));
-            return logon.shards.size() == shardCount ? logon : null;
+            List<Origin> shards = text.startsWith(PREFIX)
+                    ? Arrays.stream(text.substring(PREFIX.length()).split("\\.", -1))
+                            .map(Origin::parse)
+                            .toList()
+                    : readDated(Base64.getUrlDecoder().decode(text));
+            return shards.size() == shardCount ? new FirstLogon(shards) : null;
         } catch (IllegalArgumentException | MalformedDataException e) {
             return null;
         }
     }
 
-    public String text() {
-        return Base64.getUrlEncoder()
-                .withoutPadding()
-                .encodeToString(EncodedLists.encode(List.of(this), FirstLogon::write));
+    String text() {
+        return shards.stream().map(Origin::text).collect(Collectors.joining(".", PREFIX, ""));
     }
 
-    private void write(ByteWriter out) {
-        moment.write(out);
-        shards.forEach(shard -> shard.write(out));
+    /** Programs have stored 0.4.0's text with their cursors. Its positions may be early, never late, so its dates are skipped. */
+    private static List<Origin> readDated(byte[] bytes) {
+        var in = new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length);
+        in.readWord(Long.BYTES);
+        in.readWord(Long.BYTES);
+        var shards = new ArrayList<Origin>();
+        while (in.hasMore()) {
+            shards.add(new Origin(in.readVarInt(), Math.max(0, in.readVarLong())));
+            in.readByte();
+            in.readVarInt();
+            in.readWord(Long.BYTES);
+        }
+        return shards;
     }
 }

@@ -4,43 +4,62 @@ import halyard.gateway.core.Context;
 import java.util.ArrayDeque;
 
 /**
- * Holds the answers to logons and subscriptions that start from now, until each shard has given a fresh position. One that
- * came after the answer could cover what was done after it. The session is open meanwhile, and its requests don't wait.
+ * Times the held answers to logons and subscriptions. One that starts from now waits until each shard has given a fresh
+ * position, since a position that came after the answer could cover what was done after it.
  */
 public final class HeldStarts {
-    /**
-     * Enough for West. A shard that takes longer starts from the moment of the answer, and this is then also the margin
-     * for what its replicas know of the gateway's clock and of their primary's.
-     */
-    private static final long WAIT_LIMIT_NS = 200_000_000;
 
-    private record Held(Runnable endHold, long sinceNs) {}
+    /** Enough for West. */
+    private static final long PATIENCE_NS = 200_000_000;
+
+    /** Enough for a takeover, and well within the time that a client gives its logon. */
+    private static final long LIMIT_NS = 1_000_000_000;
+
+    /** Each call comes once for each hold, even if that has ended. */
+    interface Hold {
+        /** Whatever the answer can do without is waited for no longer. */
+        void onPatienceEnded();
+
+        /** Whatever it still lacks makes it a refusal. */
+        void onLimit();
+    }
+
+    private record Held(Hold hold, long sinceNs) {}
 
     private final Context context;
-    private final ArrayDeque<Held> byAge = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> placed = new ArrayDeque<>();
+    private final ArrayDeque<Held> patient = new ArrayDeque<>();
+    private final ArrayDeque<Held> overdue = new ArrayDeque<>();
+    private final ArrayDeque<Runnable> ready = new ArrayDeque<>();
 
     public HeldStarts(Context context) {
         this.context = context;
     }
 
-    /** {@code endHold} runs when the time is up, even if the hold has ended. */
-    void add(Runnable endHold) {
-        byAge.add(new Held(endHold, context.clock().nowNs()));
+    void add(Hold hold) {
+        patient.add(new Held(hold, context.clock().nowNs()));
     }
 
-    /** All the shards that a hold was for have their starts. */
-    void onPlaced(Runnable endHold) {
-        placed.add(endHold);
+    /** Runs it in the next turn, outside any scan. */
+    void soon(Runnable step) {
+        ready.add(step);
         context.loop().wake();
     }
 
     public void work() {
-        while (!placed.isEmpty()) {
-            placed.remove().run();
+        while (!ready.isEmpty()) {
+            ready.remove().run();
         }
-        while (!byAge.isEmpty() && context.clock().since(byAge.element().sinceNs) > WAIT_LIMIT_NS) {
-            byAge.remove().endHold.run();
+        while (isOldestPast(patient, PATIENCE_NS)) {
+            Held held = patient.remove();
+            overdue.add(held);
+            held.hold.onPatienceEnded();
         }
+        while (isOldestPast(overdue, LIMIT_NS)) {
+            overdue.remove().hold.onLimit();
+        }
+    }
+
+    private boolean isOldestPast(ArrayDeque<Held> byAge, long limitNs) {
+        return !byAge.isEmpty() && context.clock().since(byAge.element().sinceNs) > limitNs;
     }
 }

@@ -5,44 +5,43 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
-import halyard.runtime.Loop;
-import halyard.shardprotocol.Moment;
+import halyard.orders.RejectCause;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** One session's way from its logon to the {@link Starts} of the shards that it has no cursor for. */
-public final class SessionStart {
+/** One session's way from its logon to its answer, which needs the {@link Starts} of the shards that it has no cursor for. */
+public final class SessionStart implements HeldStarts.Hold {
+
+    private static final int MAX_WAITING_ACTIONS = 4096;
+
     private final GatewayCore core;
     private final Session session;
-    private int unplacedShards;
+    private final BitSet unplacedShards = new BitSet(0);
+    private final List<Runnable> waitingActions = new ArrayList<>(0);
     private boolean isHeld;
     private boolean isFromNow;
+    private boolean mayBeRefused;
     private boolean awaitsOffer;
     private boolean awaitsListings;
+    private boolean isPatient = true;
 
     public SessionStart(GatewayCore core, Session session) {
         this.core = core;
         this.session = session;
     }
 
-    /** Why a client that drops the reports from before {@link GatewayCore#venueMicros} can't log on now, or null. */
-    public static @Nullable String barToCuttingByTime(GatewayCore core, int number, List<Cursor> cursors) {
-        boolean isSafe = number == 0
-                || Arrays.stream(core.shards)
-                        .allMatch(shard -> shard.replicas.knowsTime() || Cursor.find(cursors, shard.index) != null);
-        return isSafe ? null : "this gateway has yet to hear a shard's clock, which a client this old needs";
-    }
-
     /** Call it as the session opens. */
     public void add(Shard shard, Reader reader) {
-        unplacedShards++;
         isFromNow = !session.client.defersStart();
         if (isFromNow) {
+            unplacedShards.set(shard.index);
+            mayBeRefused = !session.client.startsLate();
             hold();
         }
         shard.streams.expect(reader);
-        shard.cursors.starts.begin(reader, !isFromNow, this::onShardPlaced);
+        shard.cursors.starts.begin(reader, !isFromNow, () -> onShardPlaced(shard.index));
     }
 
     /** Holds the logon's answer for a generation's offer too. */
@@ -51,7 +50,7 @@ public final class SessionStart {
         hold();
     }
 
-    /** Holds it for as long as it may be held, so that a shard that a starting gateway hears late is listed in it. */
+    /** Holds it for as long as it is patient, so that a shard that a starting gateway hears late is listed in it. */
     public void awaitListings() {
         awaitsListings = true;
         hold();
@@ -59,7 +58,7 @@ public final class SessionStart {
 
     public void onOffer() {
         awaitsOffer = false;
-        releaseIfReady();
+        core.heldStarts.soon(this::advance);
     }
 
     /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@link Client#onHoldEnded}. */
@@ -67,73 +66,91 @@ public final class SessionStart {
         return isHeld;
     }
 
+    /** While this is true the logon must not be accepted, and no action may leave: the next logon would skip its reports. */
+    public boolean mayBeRefused() {
+        return mayBeRefused;
+    }
+
+    /** Keeps an action while the logon {@link #mayBeRefused}. It is then sent, or with a refusal never. */
+    public void keep(long request, Runnable send) {
+        if (waitingActions.size() < MAX_WAITING_ACTIONS) {
+            waitingActions.add(send);
+        } else {
+            session.reject(request, RejectCause.OVERLOAD, null);
+        }
+    }
+
     /** A {@link FirstLogon} for the logon's answer, or nothing unless a shard starts from now. */
     public String firstLogon() {
         if (!isFromNow) {
             return "";
         }
-        Moment now = momentAt(Long.MAX_VALUE);
-        return new FirstLogon(
-                        now,
-                        Arrays.stream(core.shards)
-                                .map(shard -> shard.cursors.starts.boundOf(session.reports(shard.index), now))
-                                .toList())
+        return new FirstLogon(Arrays.stream(core.shards)
+                        .map(shard -> shard.cursors.starts.originOf(session.reports(shard.index)))
+                        .toList())
                 .text();
     }
 
-    /**
-     * Starts the reports that the client {@linkplain Client#defersStart has deferred}, if that has yet to be done.
-     *
-     * @param firstLogon as an earlier {@link #firstLogon} gave it, or empty
-     * @param clockNs when that was on this gateway's clock, or 0 if the client doesn't know
-     */
-    public void endDeferral(String firstLogon, long clockNs) {
+    /** Starts the reports that the client {@linkplain Client#defersStart has deferred} where an earlier {@link #firstLogon} says. */
+    public void endDeferral(String firstLogon) {
         FirstLogon first = FirstLogon.parse(firstLogon, core.shards.length);
-        if (first == null && !firstLogon.isEmpty()) {
-            session.end(EndCause.BAD_CURSOR, "the first logon is not one that this venue gave");
+        if (first == null) {
+            session.end(EndCause.BAD_CURSOR, Starts.FOREIGN_LOGON);
             return;
         }
-        Moment moment = first != null && clockNs == 0 ? first.moment() : momentAt(clockNs);
         for (int shard = 0; session.isOpen() && shard < core.shards.length; shard++) {
-            FirstLogon.Bound bound =
-                    first == null ? FirstLogon.Bound.NONE : first.shards().get(shard);
-            core.shards[shard].cursors.starts.endDeferral(session.reports(shard), moment, bound);
+            core.shards[shard].cursors.starts.endDeferral(
+                    session.reports(shard), first.shards().get(shard));
         }
     }
 
-    private void onShardPlaced() {
-        unplacedShards--;
-        releaseIfReady();
+    @Override
+    public void onPatienceEnded() {
+        isPatient = false;
+        advance();
+    }
+
+    @Override
+    public void onLimit() {
+        advance();
+        if (mayBeRefused && session.isOpen()) {
+            session.end(
+                    EndCause.UNAVAILABLE,
+                    "shard " + unplacedShards.nextSetBit(0) + " gives no position to start from; log on again, or give"
+                            + " a cursor for it or set startsLate");
+        }
+    }
+
+    private void onShardPlaced(int shard) {
+        unplacedShards.clear(shard);
+        if (isHeld && unplacedShards.isEmpty()) {
+            core.heldStarts.soon(this::advance);
+        }
     }
 
     private void hold() {
         if (!isHeld) {
             isHeld = true;
-            core.heldStarts.add(this::endHold);
+            core.heldStarts.add(this);
         }
     }
 
-    private void releaseIfReady() {
-        if (isHeld && unplacedShards == 0 && !awaitsOffer && !awaitsListings) {
-            core.heldStarts.onPlaced(this::endHold);
+    private void advance() {
+        if (mayBeRefused && unplacedShards.isEmpty()) {
+            mayBeRefused = false;
+            sendWaitingActions();
         }
-    }
-
-    /** A shard that has given no fresh position starts from this moment. */
-    private void endHold() {
-        if (isHeld) {
+        boolean hasAll = unplacedShards.isEmpty() && !awaitsOffer && !awaitsListings;
+        if (isHeld && !mayBeRefused && (hasAll || !isPatient)) {
             isHeld = false;
-            Moment now = momentAt(Long.MAX_VALUE);
-            for (int shard = 0; isFromNow && session.isOpen() && shard < core.shards.length; shard++) {
-                core.shards[shard].cursors.starts.placeAt(session.reports(shard), now);
-            }
             session.client.onHoldEnded();
         }
     }
 
-    /** It is no later than now. */
-    Moment momentAt(long clockNs) {
-        Loop loop = core.context.loop();
-        return new Moment(loop.clockId(), Math.min(clockNs, loop.nanoTime()));
+    private void sendWaitingActions() {
+        for (int i = 0; i < waitingActions.size() && session.isOpen(); i++) {
+            waitingActions.get(i).run();
+        }
+        waitingActions.clear();
     }
 }

@@ -49,7 +49,7 @@ final class ShardSubscription {
         shard.cursors.starts.begin(reader, false, whenPlaced);
     }
 
-    /** After {@link #findNow}. If that has found no fresh position, now is this moment. */
+    /** After {@link #findNow}. If that has yet to find a fresh position, the feed starts when it does. */
     void startFromNow() {
         FeedLog log = whole.logOf(shard);
         long position = reader.place().position();
@@ -57,7 +57,7 @@ final class ShardSubscription {
             leaveReplicas();
             readLog(log, started -> started.startAfter(position));
         } else {
-            shard.cursors.starts.placeAt(reader, session.start.momentAt(Long.MAX_VALUE));
+
             shard.cursors.admit(reader, null);
         }
     }

@@ -1,100 +1,77 @@
 package halyard.gateway.core.streams;
 
-import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
-import halyard.shardprotocol.Moment;
-import halyard.shardprotocol.Stamp;
+import halyard.gateway.core.streams.FirstLogon.Origin;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Places the reports and feeds that have no cursor for a shard: at a fresh position, or else where the shard stood at a
- * moment. Either is proven not to be late, and lies before anything that the connection itself has sent since it asked.
+ * Places the reports and feeds that have no cursor for a shard: at a fresh position that it gives after they asked, or where
+ * an earlier logon was placed. Either lies before anything that the connection itself has sent since it asked.
  */
 public final class Starts {
-    private enum Source {
-        FRESH_POSITION,
-        /** Its client has yet to name the moment. */
-        DEFERRED,
-        MOMENT
-    }
+
+    static final String FOREIGN_LOGON = "the first logon is not one that this venue gave";
 
     /** A start that is still to be found. */
     static final class Start {
         private final Runnable whenPlaced;
+
         /** Requests with a later turn were sent behind the one for this start. */
         private final long turn;
 
-        private Source source;
+        /** Its client has yet to name the earlier logon, or that has yet to be found in the history. */
+        private boolean isDeferred;
+
         /** The reports after this position are owed. */
         private long latest = Long.MAX_VALUE;
 
-        private Start(Source source, long turn, Runnable whenPlaced) {
+        private Start(boolean isDeferred, long turn, Runnable whenPlaced) {
+            this.isDeferred = isDeferred;
             this.turn = turn;
             this.whenPlaced = whenPlaced;
-            this.source = source;
         }
     }
 
-    public final PastPositions past;
-
     private final Shard shard;
+    private final KnownCuts cuts;
     private final Consumer<Reader> onPlaced;
+
     /** Their positions are found, but the stream may yet show one of their own actions before those. */
     private final List<Reader> awaitingStream = new ArrayList<>();
 
-    Starts(Context context, Shard shard, Consumer<Reader> onPlaced) {
+    /** Each is for a logon of an earlier era, and returns whether it is done. */
+    private final List<BooleanSupplier> awaitingCuts = new ArrayList<>();
+
+    Starts(Shard shard, KnownCuts cuts, Consumer<Reader> onPlaced) {
         this.shard = shard;
+        this.cuts = cuts;
         this.onPlaced = onPlaced;
-        past = new PastPositions(context, shard, (reader, position) -> onFound(reader, Source.MOMENT, position));
     }
 
     void begin(Reader reader, boolean isDeferred, Runnable whenPlaced) {
         reader.doubted = true;
-        reader.start = new Start(
-                isDeferred ? Source.DEFERRED : Source.FRESH_POSITION, shard.sessionOrderQueue.nextTurn(), whenPlaced);
+        reader.start = new Start(isDeferred, shard.sessionOrderQueue.nextTurn(), whenPlaced);
         reader.place = Place.after(0);
         if (!isDeferred) {
-            shard.fresh.await(reader, position -> onFound(reader, Source.FRESH_POSITION, position));
+            shard.fresh.await(reader, position -> onFound(reader, position));
         }
     }
 
-    /** Gives up the wait for a fresh position. */
-    void placeAt(Reader reader, Moment moment) {
-        Start start = reader.start;
-        if (start != null && start.latest == Long.MAX_VALUE) {
-            start.source = Source.MOMENT;
-            reader.place = reader.place().orLater(shard.streams.now());
-            past.find(reader, moment, Stamp.NONE);
+    void endDeferral(Reader reader, Origin origin) {
+        if (reader.start != null && reader.start.isDeferred) {
+            // The era is known by then, and a made-up position shows.
+            shard.fresh.await(reader, fresh -> startFrom(reader, origin, fresh));
         }
     }
 
-    void endDeferral(Reader reader, Moment moment, FirstLogon.Bound bound) {
-        Start start = reader.start;
-        if (start == null || start.source != Source.DEFERRED) {
-            return;
-        }
-        start.source = Source.MOMENT;
-        // The era is known by then, and a made-up position can't lie ahead.
-        shard.fresh.await(reader, fresh -> {
-            boolean hasPosition = bound.era() == shard.era() && bound.position() <= fresh;
-            reader.place = reader.place().orLater(Place.after(hasPosition ? bound.position() : 0));
-            if (hasPosition && bound.isExact()) {
-                onFound(reader, Source.MOMENT, bound.position());
-            } else {
-                past.find(reader, moment, bound.stamp());
-            }
-        });
-    }
-
-    FirstLogon.Bound boundOf(Reader reader, Moment now) {
-        Start start = reader.start;
-        long position = start == null ? reader.place().position() : start.latest;
-        boolean isExact = position != Long.MAX_VALUE;
-        return new FirstLogon.Bound(
-                shard.era(), isExact ? position : reader.place().position(), isExact, past.seenBy(now));
+    Origin originOf(Reader reader) {
+        long position = reader.start == null ? reader.place().position() : reader.start.latest;
+        return position == Long.MAX_VALUE ? Origin.LATE : new Origin(shard.era(), position);
     }
 
     /** Whether a session's reports or feed have yet to be placed on this shard. */
@@ -112,26 +89,56 @@ public final class Starts {
         }
     }
 
-    private void placeBefore(Reader reader, long turn, long position) {
-        Start start = reader.start;
-        if (start != null && turn > start.turn) {
-            start.latest = Math.min(start.latest, position - 1);
-            if (start.source == Source.FRESH_POSITION) {
-                place(reader, start);
-            }
-        }
-    }
-
     void work() {
-        past.work();
+        if (!awaitingCuts.isEmpty()) {
+            awaitingCuts.removeIf(BooleanSupplier::getAsBoolean);
+        }
         if (!awaitingStream.isEmpty()) {
             awaitingStream.removeIf(this::tryToPlace);
         }
     }
 
-    private void onFound(Reader reader, Source source, long position) {
+    private void startFrom(Reader reader, Origin origin, long fresh) {
+        if (reader.ended) {
+            return;
+        }
+        if (origin.equals(Origin.LATE)) {
+            onFound(reader, fresh);
+        } else if (origin.era() < shard.era()) {
+            awaitingCuts.add(() -> reader.ended || startBeforeCuts(reader, origin));
+        } else if (origin.era() == shard.era() && origin.position() <= fresh) {
+            onFound(reader, origin.position());
+        } else if (origin.era() == shard.era() || shard.replicas.allServe()) {
+            reader.session.end(EndCause.BAD_CURSOR, FOREIGN_LOGON);
+        } else {
+            reader.session.end(EndCause.OUTDATED, CursorCheck.unheardEra(shard.index, origin.era()));
+        }
+    }
+
+    /** Positions after a cut are given out again, and all of those came after the logon. */
+    private boolean startBeforeCuts(Reader reader, Origin origin) {
+        if (!shard.knowsRules() || !cuts.includeAllAfter(origin.era())) {
+            return false;
+        }
+        var cursor = new Cursor(shard.index, origin.position(), 0, origin.era(), origin.position());
+        onFound(reader, Rewind.of(cursor, cuts.soFar(), 0).map(Rewind::position).orElse(origin.position()));
+        return true;
+    }
+
+    private void placeBefore(Reader reader, long turn, long position) {
         Start start = reader.start;
-        if (start != null && start.source == source) {
+        if (start != null && turn > start.turn) {
+            start.latest = Math.min(start.latest, position - 1);
+            if (!start.isDeferred) {
+                place(reader, start);
+            }
+        }
+    }
+
+    private void onFound(Reader reader, long position) {
+        Start start = reader.start;
+        if (start != null) {
+            start.isDeferred = false;
             start.latest = Math.min(start.latest, position);
             if (!tryToPlace(reader)) {
                 awaitingStream.add(reader);
@@ -151,7 +158,7 @@ public final class Starts {
 
     private void place(Reader reader, Start start) {
         reader.start = null;
-        reader.place = reader.place().orLater(Place.after(start.latest));
+        reader.place = Place.after(start.latest);
         onPlaced.accept(reader);
         start.whenPlaced.run();
     }

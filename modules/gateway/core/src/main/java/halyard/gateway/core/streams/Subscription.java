@@ -7,6 +7,8 @@ import halyard.gateway.core.feed.FeedLog;
 import halyard.gateway.core.feed.FeedRounds;
 import halyard.gateway.core.feed.LogReader;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.uplink.Replicas;
+import halyard.orders.RejectCause;
 import halyard.orders.Sharding;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,7 +17,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** A session's public feed. */
-public final class Subscription {
+public final class Subscription implements HeldStarts.Hold {
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     public final long request;
@@ -33,7 +35,9 @@ public final class Subscription {
     /** What starts each shard, once the client has been told that it is subscribed. */
     private final List<Runnable> heldBack = new ArrayList<>();
 
-    private int unplacedShards;
+    /** Those with some of its instruments that have yet to give a position to start from. */
+    private final List<Shard> unplacedShards = new ArrayList<>(0);
+
     private int ticks;
 
     private Subscription(GatewayCore core, Session session, long request) {
@@ -67,14 +71,16 @@ public final class Subscription {
                 whole.heldBack.add(part::startWithSnapshot);
             } else {
                 whole.heldBack.add(part::startFromNow);
-                whole.unplacedShards++;
-                part.findNow(whole::onShardPlaced);
+                part.findNow(() -> whole.onPlaced(shard));
+                if (instruments.length == 0 || chosen.length > 0) {
+                    whole.unplacedShards.add(shard);
+                }
             }
         }
-        if (whole.unplacedShards == 0) {
+        if (whole.unplacedShards.isEmpty()) {
             whole.endHold();
         } else {
-            core.heldStarts.add(whole::endHold);
+            core.heldStarts.add(whole);
         }
         return whole;
     }
@@ -124,9 +130,27 @@ public final class Subscription {
         return view;
     }
 
-    private void onShardPlaced() {
-        if (--unplacedShards == 0) {
-            heldStarts.onPlaced(this::endHold);
+    @Override
+    public void onPatienceEnded() {
+        if (session.client.startsLate()) {
+            endHold();
+        }
+    }
+
+    @Override
+    public void onLimit() {
+        if (!heldBack.isEmpty() && !unplacedShards.isEmpty() && session.client.retriesSubscriptions()) {
+            Replicas absent = unplacedShards.get(0).replicas;
+            heldBack.clear();
+            session.unsubscribe();
+            session.reject(
+                    request, absent.primary() == null ? absent.absenceCause() : RejectCause.OVERLOAD, absent.trySite());
+        }
+    }
+
+    private void onPlaced(Shard shard) {
+        if (unplacedShards.remove(shard) && unplacedShards.isEmpty()) {
+            heldStarts.soon(this::endHold);
         }
     }
 

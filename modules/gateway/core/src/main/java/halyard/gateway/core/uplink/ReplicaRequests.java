@@ -11,7 +11,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.sbe.Bool;
@@ -27,7 +26,6 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRiskEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.QueryTripsEncoder;
@@ -323,15 +321,6 @@ public final class ReplicaRequests extends LinkRequests {
                 .firm(firm)
                 .account(account)
                 .instrument(instrument)
-                .limit());
-    }
-
-    public void queryPastStamps(long request, List<Moment> moments) {
-        byte[] bytes = EncodedLists.encode(moments, Moment::write);
-        commit(new QueryPastStampsEncoder()
-                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
-                .request(request)
-                .putMoments(bytes, 0, bytes.length)
                 .limit());
     }
 

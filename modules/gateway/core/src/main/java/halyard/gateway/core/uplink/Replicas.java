@@ -199,15 +199,6 @@ public final class Replicas {
                 .orElseThrow();
     }
 
-    /** A shard's time is what two sites agree on, so one replica's may be wrong. */
-    public boolean knowsTime() {
-        return primary != null
-                || Arrays.stream(links)
-                                .filter(link -> link.timeMicrosAt(0) != Long.MAX_VALUE)
-                                .count()
-                        >= 2;
-    }
-
     /** This machine's time of day, corrected by the middle one of the replicas', or by the later of two. */
     public long correctedMicros(long ownMicros, long loopNs) {
         long earliest = Long.MAX_VALUE;
