@@ -60,7 +60,7 @@ export function showMarket(markets, streamUrls, key) {
       showTrades(streamedTrades, message.instrument);
     } else if (message.type === "market_candles") {
       const byStart = new Map([...(isFirst ? [] : candles), ...message.candles].map((candle) => [candle.start_micros, candle]));
-      candles = [...byStart.values()].sort((a, b) => Number(a.start_micros) - Number(b.start_micros)).slice(-CANDLES);
+      candles = [...byStart.values()].filter((candle) => candle.trades !== "0").sort((a, b) => Number(a.start_micros) - Number(b.start_micros)).slice(-CANDLES);
       showChart(candles);
       markLive("price", candles.length === 0 ? "no trade yet" : "by the minute");
     } else if (message.type === "market_ticker") {

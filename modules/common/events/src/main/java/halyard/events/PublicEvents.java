@@ -75,6 +75,10 @@ public final class PublicEvents {
         if (event.kind != EventKind.CONTROL || !(event.control instanceof Notice told)) {
             return null;
         }
+        if (told instanceof Notice.OfficialPrice official) {
+            var price = new FeedNotice.OfficialPrice(official.kind(), official.price(), official.volume());
+            return new FeedNotice(event.position, event.epoch, official.timeMicros(), told.instrument(), told.sequence(), price);
+        }
         FeedNotice.News news = newsOf(told);
         return news == null ? null : notice(event, told.instrument(), told.sequence(), news);
     }
@@ -82,9 +86,6 @@ public final class PublicEvents {
     private static FeedNotice.@Nullable News newsOf(Notice notice) {
         if (notice instanceof Notice.Indicative now) {
             return new FeedNotice.Indicative(now.price(), now.demand(), now.supply(), now.bid(), now.offer());
-        }
-        if (notice instanceof Notice.OfficialPrice official) {
-            return new FeedNotice.OfficialPrice(official.kind(), official.price(), official.volume());
         }
         return notice instanceof Notice.Delisting ? new FeedNotice.Delisting() : null;
     }

@@ -108,11 +108,13 @@ final class TradeRecorder {
     private final class Follower extends QuietClient {
         private final int shard;
         private final ShardTrades trades;
+        private final Repricer repricer;
         private @Nullable Session session;
 
         Follower(int shard, ShardTrades trades) {
             this.shard = shard;
             this.trades = trades;
+repricer = new Repricer(core, shard, trades);
         }
 
         void work() {
@@ -125,6 +127,9 @@ final class TradeRecorder {
                     open.feedPosition(shard),
                     core.era(shard),
                     core.instruments().all().size());
+if (open.feedPosition(shard) != Session.NO_POSITION) {
+repricer.work();
+}
         }
 
         @Override
@@ -157,6 +162,7 @@ final class TradeRecorder {
         private void startAnew(String cause) {
             loop.log("makes shard " + shard + "'s candles anew, because " + cause);
             trades.forget();
+repricer.abandon();
         }
     }
 }

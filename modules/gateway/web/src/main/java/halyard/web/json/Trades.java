@@ -1,5 +1,7 @@
 package halyard.web.json;
 
+import halyard.gateway.core.trades.Prices;
+import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.trades.Candle;
 import halyard.gateway.core.trades.TapeEntry;
 import halyard.gateway.core.trades.TradeSummary;
@@ -29,20 +31,23 @@ public final class Trades {
     }
 
     public static JsonOut ticker(JsonOut out, Instrument instrument, TradeSummary summary, long sinceMicros) {
-        Candle day = summary.day();
+        Candle day = summary.candles().day();
         out.wide("since_micros", sinceMicros).text("last_price", Notices.price(instrument, summary.lastPrice()));
         for (CallKind kind : CallKind.values()) {
-            out.text(
-                    Names.of(kind) + "_price",
-                    Notices.price(instrument, summary.officialPrices().getOrDefault(kind, 0L)));
+            TradeSummary.Official official = summary.officialPrices().get(kind);
+            out.text(Names.of(kind) + "_price", official == null ? null : Notices.price(instrument, official.price()))
+                .text(Names.of(kind) + "_time_micros", official == null ? null : Long.toString(official.timeMicros()));
         }
         return day == null ? out.text("day", null) : candle(out.object("day"), instrument, day);
     }
 
-    /** The latest {@code limit}, oldest first. */
-    public static JsonOut candles(
+    /** The latest {@code limit}, oldest first. Null while the prices of one are read again, after a bust. */
+    public static @Nullable JsonOut candles(
             JsonOut out, Instrument instrument, List<Candle> candles, long sinceMicros, int limit) {
         List<Candle> latest = candles.subList(Math.max(0, candles.size() - limit), candles.size());
+if (!latest.stream().allMatch(Candle::isPriced)) {
+return null;
+}
         out.wide("since_micros", latest.size() < candles.size() ? latest.get(0).startMicros() : sinceMicros)
                 .array("candles");
         latest.forEach(candle -> candle(out.object(), instrument, candle));
@@ -50,12 +55,12 @@ public final class Trades {
     }
 
     private static JsonOut candle(JsonOut out, Instrument instrument, Candle candle) {
-        Step tick = instrument.tick();
+        Prices prices = candle.prices();
         return out.wide("start_micros", candle.startMicros())
-                .decimal("open", tick, candle.open())
-                .decimal("high", tick, candle.high())
-                .decimal("low", tick, candle.low())
-                .decimal("close", tick, candle.close())
+                .text("open", Notices.price(instrument, prices.open()))
+                .text("high", Notices.price(instrument, prices.high()))
+                .text("low", Notices.price(instrument, prices.low()))
+                .text("close", Notices.price(instrument, prices.close()))
                 .text(
                         "volume",
                         candle.volume() == Candle.TOO_LARGE

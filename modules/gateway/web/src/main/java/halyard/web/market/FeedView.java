@@ -34,6 +34,7 @@ abstract class FeedView extends QuietClient {
     private final ArrayDeque<Question> waiting = new ArrayDeque<>();
     private final FairPlaces places = new FairPlaces(MAX_WAITING);
     private long askedNs;
+    private long polls;
     private boolean ended;
     private boolean gaveUp;
 
@@ -61,7 +62,8 @@ abstract class FeedView extends QuietClient {
         return session.feedPosition(shard);
     }
 
-    final void ask(Reply reply, Supplier<JsonOut> answer) {
+    /** An answer of null puts the question off until the next poll. */
+    final void ask(Reply reply, Supplier<@Nullable JsonOut> answer) {
         if (gaveUp || !places.hasRoomFor(reply.peer().firm())) {
             rejectForRoom(reply);
             return;
@@ -119,6 +121,7 @@ abstract class FeedView extends QuietClient {
 
     /** A view's position moves on with no call. Returns whether a question still waits. */
     final boolean poll() {
+polls++;
         if (!waiting.isEmpty()) {
             prepare();
             answerWaiting();
@@ -127,7 +130,7 @@ abstract class FeedView extends QuietClient {
     }
 
     final void answerWaiting() {
-        while (!waiting.isEmpty() && !gaveUp && isWhole() && position() >= waiting.element().freshPosition) {
+        while (!waiting.isEmpty() && !gaveUp && isWhole() && waiting.element().dueInPoll <= polls && position() >= waiting.element().freshPosition) {
             Question question = takeFirst();
             question.reply.peer().inShare(() -> answer(question));
         }
@@ -137,10 +140,13 @@ abstract class FeedView extends QuietClient {
     private void answer(Question question) {
         if (ended || gaveUp) {
             question.reply.reject(RejectCause.OVERLOAD, RETRY_MS, null);
-        } else if (isWhole()) {
-            question.reply.answer(question.answer.get());
+return; }
+        JsonOut answer = isWhole() ? question.answer.get() : null;
+        if (answer != null) {
+            question.reply.answer(answer);
         } else {
-            waiting.addFirst(question);
+            question.dueInPoll = polls + 1;
+            waiting.add(question);
             places.take(question.firm);
         }
     }
@@ -163,11 +169,12 @@ abstract class FeedView extends QuietClient {
     private final class Question implements Freshness {
         private final Reply reply;
         private final int firm;
-        private final Supplier<JsonOut> answer;
+        private final Supplier<@Nullable JsonOut> answer;
         private final long answerByNs;
+private long dueInPoll;
         private long freshPosition = Long.MAX_VALUE;
 
-        Question(Reply reply, Supplier<JsonOut> answer) {
+        Question(Reply reply, Supplier<@Nullable JsonOut> answer) {
             this.reply = reply;
             firm = reply.peer().firm();
             this.answer = answer;

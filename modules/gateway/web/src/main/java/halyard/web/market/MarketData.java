@@ -1,5 +1,6 @@
 package halyard.web.market;
 
+import org.jspecify.annotations.Nullable;
 import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
@@ -153,7 +154,7 @@ public final class MarketData {
         });
     }
 
-    private void askTape(Fields fields, Reply reply, BiFunction<Tape, Instrument, JsonOut> answer) {
+    private void askTape(Fields fields, Reply reply, BiFunction<Tape, Instrument, @Nullable JsonOut> answer) {
         ask(fields, reply, (core, instrument) -> {
             Tape tape = tapes.computeIfAbsent(
                     shardOf(instrument), shard -> new Tape(core, shard, trades, () -> tapes.remove(shard)));

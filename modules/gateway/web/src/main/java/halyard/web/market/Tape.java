@@ -1,5 +1,6 @@
 package halyard.web.market;
 
+import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.trades.Candle;
@@ -33,21 +34,21 @@ final class Tape extends FeedView {
         return Trades.list(out, "trades", instrument, latest);
     }
 
-    JsonOut ticker(Instrument instrument) {
+    @Nullable JsonOut ticker(Instrument instrument) {
         TradeSummary summary = summaryOf(instrument);
-        return Trades.ticker(
+        return !summary.hasTicker() ? null : Trades.ticker(
                 head("ticker", instrument, summary),
                 instrument,
                 summary,
                 board.origin(shard).timeMicros());
     }
 
-    JsonOut candles(Instrument instrument, int minutes, int limit) {
+    @Nullable JsonOut candles(Instrument instrument, int minutes, int limit) {
         TradeSummary summary = summaryOf(instrument);
         return Trades.candles(
                 head("candles", instrument, summary),
                 instrument,
-                summary.candles(minutes * Candle.MINUTE_MICROS),
+                summary.candles().ofLength(minutes * Candle.MINUTE_MICROS).stream().filter(candle -> candle.trades() > 0).toList(),
                 board.sinceMicros(shard, summary),
                 limit);
     }

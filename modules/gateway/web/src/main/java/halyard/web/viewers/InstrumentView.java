@@ -49,11 +49,11 @@ final class InstrumentView {
         Arrays.fill(sequences, -1);
     }
 
-    /** False while the node lacks the book, or still reads past trades. */
+    /** False while the node lacks the book, or still reads past trades. A bust may have it read some again. */
     boolean has(Channel channel) {
         return channel.needsBook()
                 ? book != null && book.edition() != null
-                : hub.trades.position(shard) != Session.NO_POSITION;
+                : hub.trades.position(shard) != Session.NO_POSITION && isPriced(channel, trades.summary());
     }
 
     /** Null if there is nothing new. */
@@ -62,7 +62,8 @@ final class InstrumentView {
             return has(channel) ? nextTrades(trades.summary()) : null;
         }
         if (!channel.needsBook()) {
-            return has(channel) ? nextOfTrades(channel, trades.summary()) : null;
+            TradeSummary summary = trades.summary();
+return has(channel) && isPriced(channel, summary) ? nextOfTrades(channel, summary) : null;
         }
         BookEdition edition = book == null ? null : book.edition();
         return edition == null || edition.levels() < levels
@@ -83,6 +84,10 @@ final class InstrumentView {
         if (book != null) {
             hub.watched.unwatch(book);
         }
+    }
+
+    private static boolean isPriced(Channel channel, TradeSummary summary) {
+        return channel == Channel.TICKER ? summary.hasTicker() : channel != Channel.CANDLES || summary.candles().areMinutesPriced();
     }
 
     private byte @Nullable [] nextOfBook(Channel channel, BookEdition edition, int levels) {

@@ -53,18 +53,18 @@ final class ViewerMessages {
                 .finish();
     }
 
-    /** Those that have changed from the sequence number on, or the latest {@code limit} of them. */
+    /** Those that have changed from the sequence number on, or the latest {@code limit} of them. A viewer that may have one hears that busts have emptied it. */
     static byte[] candles(
             Instrument instrument, long firstSequence, TradeSummary summary, long sinceMicros, int limit) {
-        List<Candle> changed = summary.candles(Candle.MINUTE_MICROS).stream()
-                .filter(candle -> candle.lastSequence() >= firstSequence)
+        List<Candle> changed = summary.candles().ofLength(Candle.MINUTE_MICROS).stream()
+                .filter(candle -> candle.lastSequence() >= firstSequence && (firstSequence > 1 || candle.trades() > 0))
                 .toList();
-        return Trades.candles(
+        return Objects.requireNonNull(Trades.candles(
                         head(Channel.CANDLES, instrument, firstSequence, summary.sequence()),
                         instrument,
                         changed,
                         sinceMicros,
-                        limit)
+                        limit))
                 .finish();
     }
 

@@ -5,20 +5,21 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /**
- * An instrument's trades in a stretch of time. A bust takes a trade out of the volume and the count, and leaves the prices.
+ * An instrument's trades that stand, in a stretch of time.
  *
  * @param firstSequence of its first trade
  * @param lastSequence of its last trade, or of a later bust of one
+ * @param unpricedThrough the prices leave out its trades up to this position, until a {@link Repricing} has read them; or 0
  * @param volume in lots, or {@link #TOO_LARGE}
  */
 public record Candle(
         long startMicros,
         long firstSequence,
         long lastSequence,
-        long open,
-        long high,
-        long low,
-        long close,
+        long firstPosition,
+        long lastPosition,
+        long unpricedThrough,
+        Prices prices,
         long volume,
         long trades) {
     public static final long MINUTE_MICROS = TimeUnit.MINUTES.toMicros(1);
@@ -33,11 +34,7 @@ public record Candle(
                 trade.timeMicros,
                 trade.sequence,
                 trade.sequence,
-                trade.price,
-                trade.price,
-                trade.price,
-                trade.price,
-                trade.quantity,
+trade.position, trade.position, 0, Prices.of(trade.price), trade.quantity,
                 1);
     }
 
@@ -57,25 +54,33 @@ public record Candle(
         return joined;
     }
 
+    /** Until then, nobody may be shown its prices. */
+    public boolean isPriced() {
+        return unpricedThrough == 0;
+    }
+
     boolean isOfSameDay(Candle other) {
         return Math.floorDiv(startMicros, DAY_MICROS) == Math.floorDiv(other.startMicros, DAY_MICROS);
     }
 
+    /** A price that is none of the four is not that of the first or the last trade either, so they stay. */
     Candle after(TapeEntry bust) {
-        return new Candle(
-                startMicros,
-                firstSequence,
-                bust.sequence,
-                open,
-                high,
-                low,
-                close,
-                volume == TOO_LARGE ? volume : volume - bust.quantity,
-                trades - 1);
+        long left = volume == TOO_LARGE ? volume : volume - bust.quantity;
+        var less = new Candle(startMicros, firstSequence, bust.sequence, firstPosition, lastPosition, unpricedThrough, prices, trades == 1 ? 0 : left, trades - 1);
+        return isPriced() && !prices.has(bust.price) ? less : less.with(less.trades == 0 ? 0 : lastPosition, Prices.NONE);
+    }
+
+    /** Given the prices of the trades that it left out. */
+    Candle repriced(Prices leftOut) {
+        return with(0, leftOut.followedBy(prices));
+    }
+
+    private Candle with(long unpriced, Prices known) {
+        return new Candle(startMicros, firstSequence, lastSequence, firstPosition, lastPosition, unpriced, known, volume, trades);
     }
 
     private Candle startingAt(long micros) {
-        return new Candle(micros, firstSequence, lastSequence, open, high, low, close, volume, trades);
+        return new Candle(micros, firstSequence, lastSequence, firstPosition, lastPosition, unpricedThrough, prices, volume, trades);
     }
 
     Candle followedBy(Candle next) {
@@ -84,10 +89,10 @@ public record Candle(
                 startMicros,
                 firstSequence,
                 Math.max(lastSequence, next.lastSequence),
-                open,
-                Math.max(high, next.high),
-                Math.min(low, next.low),
-                next.close,
+                firstPosition,
+                next.lastPosition,
+                Math.max(unpricedThrough, next.unpricedThrough),
+                next.isPriced() ? prices.followedBy(next.prices) : next.prices,
                 sum < 0 ? TOO_LARGE : sum,
                 trades + next.trades);
     }

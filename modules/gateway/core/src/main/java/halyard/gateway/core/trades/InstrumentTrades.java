@@ -24,11 +24,9 @@ public final class InstrumentTrades {
     /** The tape's {@link TapeEntry#netTrades}. At least so many of its trades stand. */
     private int netTrades;
 
-    private List<Candle> earlierMinutes = List.of();
-    private @Nullable Candle minute;
-    private @Nullable Candle day;
-    private long bookPrice;
-    private Map<CallKind, Long> officialPrices = Map.of();
+    private Candles candles = Candles.NONE;
+    private long correctedPrice;
+    private Map<CallKind, TradeSummary.Official> officialPrices = Map.of();
     private volatile TradeSummary summary = TradeSummary.empty();
 
     public TradeSummary summary() {
@@ -45,72 +43,41 @@ public final class InstrumentTrades {
         tape.clear();
         earlier.newestFirst().forEach(tape::addFirst);
         netTrades = tape.stream().mapToInt(TapeEntry::netTrades).sum();
-        earlierMinutes = earlier.earlierMinutes();
-        minute = earlier.minute();
-        day = earlier.day();
-        bookPrice = earlier.bookPrice();
+        candles = earlier.candles();
+ correctedPrice = earlier.correctedPrice();
         officialPrices = earlier.officialPrices();
         summary = earlier;
     }
 
     void addTrade(TapeEntry trade, int maxMinutes) {
         link(trade);
-        bookPrice = trade.price;
-        Candle own = Candle.of(trade);
-        List<Candle> minutes = Candle.join(minute == null ? List.of(own) : List.of(minute, own), Candle.MINUTE_MICROS);
-        minute = minutes.get(minutes.size() - 1);
-        if (minutes.size() > 1) {
-            earlierMinutes = Stream.concat(earlierMinutes.stream(), Stream.of(minutes.get(0)))
-                    .skip(Math.max(0, earlierMinutes.size() + 1 - maxMinutes))
-                    .toList();
-        }
-        List<Candle> days = Candle.join(day == null ? List.of(own) : List.of(day, own), Candle.DAY_MICROS);
-        day = days.size() == 1 ? days.get(0) : dayOf(own);
-    }
-
-    /** A day can have had trades before those that a wrong clock put into another. */
-    private Candle dayOf(Candle latest) {
-        return Candle.join(
-                        Stream.concat(earlierMinutes.stream().filter(latest::isOfSameDay), Stream.of(latest))
-                                .toList(),
-                        Candle.DAY_MICROS)
-                .get(0);
+        correctedPrice = 0;
+        candles = candles.withTrade(trade, maxMinutes);
     }
 
     void addBust(TapeEntry bust) {
         link(bust);
-        long sequence = bust.trade.sequence();
-        var minutes = new ArrayList<>(earlierMinutes);
-        if (minute != null) {
-            minutes.add(minute);
-        }
-        int holder = (int) minutes.stream()
-                        .filter(candle -> candle.firstSequence() <= sequence)
-                        .count()
-                - 1;
-        if (day != null && day.firstSequence() <= sequence && (holder < 0 || day.isOfSameDay(minutes.get(holder)))) {
-            day = day.after(bust);
-        }
-        if (holder >= 0) {
-            minutes.set(holder, minutes.get(holder).after(bust));
-            minute = minutes.remove(minutes.size() - 1);
-            earlierMinutes = List.copyOf(minutes);
-        }
+        correctedPrice = correctedPrice == bust.price ? 0 : correctedPrice;
+        candles = candles.withBust(bust);
+    }
+
+    void reprice(Repricing done) {
+        candles = candles.with(done);
     }
 
     void correctLastPrice(long price) {
-        bookPrice = price;
+        correctedPrice = price;
     }
 
-    void setOfficialPrice(CallKind kind, long price) {
+    void setOfficialPrice(CallKind kind, TradeSummary.Official official) {
         var prices = new HashMap<>(officialPrices);
-        prices.compute(kind, (unused, last) -> price == 0 ? null : price);
+        prices.compute(kind, (unused, last) -> official.price() == 0 ? null : official);
         officialPrices = Map.copyOf(prices);
     }
 
     void publish(long position) {
         summary = new TradeSummary(
-                position, tape.peekLast(), earlierMinutes, minute, day, bookPrice, officialPrices, new Renderings());
+                position, tape.peekLast(), candles, correctedPrice, officialPrices, new Renderings());
     }
 
     /** Counts a round, and lets go of the whole sequence numbers that are no longer fresh. */

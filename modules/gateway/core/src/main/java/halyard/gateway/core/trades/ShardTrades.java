@@ -1,5 +1,8 @@
 package halyard.gateway.core.trades;
 
+import java.util.Set;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
@@ -27,6 +30,9 @@ public final class ShardTrades {
     private final TradeBoard board;
     private final Loop loop;
     private final int shard;
+    /** The instruments that may be owed a {@link Repricing}, in the order of their turns. */
+    private final Set<Integer> unpriced = new LinkedHashSet<>();
+
     private TradeBoard.Origin origin = TradeBoard.Origin.START;
     private boolean hasPlace;
     private long position;
@@ -52,6 +58,7 @@ public final class ShardTrades {
         moveTo(saved.cursor);
         setOrigin(saved.origin);
         saved.summaries.forEach((instrument, summary) -> board.of(instrument).restore(summary));
+ unpriced.addAll(saved.summaries.keySet());
     }
 
     /** Empty until it has begun. */
@@ -126,7 +133,7 @@ public final class ShardTrades {
         seen = notice.position();
         InstrumentTrades trades = board.of(notice.instrument());
         if (notice.news() instanceof FeedNotice.OfficialPrice official) {
-            trades.setOfficialPrice(official.kind(), official.price());
+            trades.setOfficialPrice(official.kind(), new TradeSummary.Official(official.price(), notice.timeMicros()));
             trades.publish(seen);
         } else if (notice.news() instanceof FeedNotice.CorrectedLastPrice last
                 && seen > trades.summary().position()) {
@@ -144,7 +151,33 @@ public final class ShardTrades {
                     null,
                     olderThan(notice.sequence(), trades)));
             trades.publish(seen);
+            unpriced.add(notice.instrument());
         }
+    }
+
+    /** Null if none is owed. One that is not finished comes again, behind the other instruments'. */
+    public @Nullable Repricing nextRepricing() {
+        while (!unpriced.isEmpty()) {
+            int instrument = unpriced.iterator().next();
+            unpriced.remove(instrument);
+            Optional<Repricing> owed = board.of(instrument).summary().candles().owedRepricing(instrument);
+            if (owed.isPresent()) {
+                unpriced.add(instrument);
+                return owed.get();
+            }
+        }
+        return null;
+    }
+
+    /** Returns false amid an update, of which no part may be published. */
+    public boolean tryToFinish(Repricing done) {
+        if (fillIndex > 0) {
+            return false;
+        }
+        InstrumentTrades trades = board.of(done.instrument);
+        trades.reprice(done);
+        trades.publish(trades.summary().position());
+        return true;
     }
 
     /** Lets go of bursts that are no longer fresh. It counts calls, so neither a late trade nor a pause costs viewers their turn. */

@@ -52,7 +52,7 @@ public final class TradeBoard {
 
     /** The time from which a summary's candles lack no trade. */
     public long sinceMicros(int shard, TradeSummary summary) {
-        List<Candle> minutes = summary.earlierMinutes();
+        List<Candle> minutes = summary.candles().earlierMinutes();
         return Math.max(
                 origin(shard).timeMicros,
                 minutes.size() < maxMinutes ? 0 : minutes.get(0).startMicros());

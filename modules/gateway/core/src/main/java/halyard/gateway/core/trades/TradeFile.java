@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A feed node's candles and last trades, with their cursors. It only spares reading the history again, so it may be lost. */
 public record TradeFile(Path path, long venueId) {
-    private static final long FORMAT = 0x48_41_4C_59_54_52_44_01L;
+    private static final long FORMAT = 0x48_41_4C_59_54_52_44_02L;
     private static final int NO_SIDE = 2;
 
     /** Empty if there is no file. Throws if it is damaged, or another venue's. */
@@ -51,9 +51,6 @@ public record TradeFile(Path path, long venueId) {
                 }
                 shards.add(new ShardTrades.Saved(cursor, origin, summaries));
             }
-            if (in.available() > Long.BYTES) {
-                readBookPrices(in, shards);
-            }
             return shards;
         }
     }
@@ -70,7 +67,6 @@ public record TradeFile(Path path, long venueId) {
             for (ShardTrades.Saved shard : shards) {
                 writeShard(out, shard);
             }
-            writeBookPrices(out, shards);
             out.flush();
             out.writeLong(checksum.getValue());
             out.flush();
@@ -106,25 +102,6 @@ public record TradeFile(Path path, long venueId) {
         }
     }
 
-    /** They come last, where release 0.3.0 has only the checksum and reads no further. */
-    private static void writeBookPrices(DataOutputStream out, List<ShardTrades.Saved> shards) throws IOException {
-        for (ShardTrades.Saved shard : shards) {
-            for (var entry : shard.summaries().entrySet()) {
-                writeLongs(out, entry.getKey(), entry.getValue().bookPrice());
-            }
-        }
-    }
-
-    private static void readBookPrices(DataInputStream in, List<ShardTrades.Saved> shards) throws IOException {
-        for (ShardTrades.Saved shard : shards) {
-            for (int left = shard.summaries().size(); left > 0; left--) {
-                int instrument = (int) in.readLong();
-                long price = in.readLong();
-                shard.summaries().computeIfPresent(instrument, (id, summary) -> summary.withBookPrice(price));
-            }
-        }
-    }
-
     private static void writeSummary(DataOutputStream out, TradeSummary summary) throws IOException {
         var tape = new ArrayDeque<TapeEntry>();
         int netTrades = 0;
@@ -147,25 +124,29 @@ public record TradeFile(Path path, long venueId) {
                     entry.takerSide == null ? NO_SIDE : entry.takerSide.ordinal(),
                     entry.olderSequence);
         }
-        List<Candle> candles = Stream.concat(summary.minutes().stream(), Stream.ofNullable(summary.day()))
-                .toList();
-        out.writeInt(candles.size());
-        for (Candle each : candles) {
-            writeLongs(
-                    out,
-                    each.startMicros(),
-                    each.firstSequence(),
-                    each.lastSequence(),
-                    each.open(),
-                    each.high(),
-                    each.low(),
-                    each.close(),
-                    each.volume(),
-                    each.trades());
+        writeCandles(out, summary.candles());
+        out.writeLong(summary.correctedPrice());
+        out.writeInt(summary.officialPrices().size());
+        for (var official : summary.officialPrices().entrySet()) {
+            writeLongs(out, official.getKey().ordinal(), official.getValue().price(), official.getValue().timeMicros());
         }
-        for (CallKind kind : CallKind.values()) {
-            out.writeLong(summary.officialPrices().getOrDefault(kind, 0L));
+    }
+
+    private static void writeCandles(DataOutputStream out, Candles candles) throws IOException {
+        List<TradeId> busted = candles.busted().stream().toList();
+        out.writeInt(busted.size());
+        for (TradeId trade : busted) {
+            writeLongs(out, trade.sequence(), trade.fillIndex());
         }
+        List<Candle> parts = candles.parts();
+        out.writeInt(parts.size());
+        for (Candle each : parts) {
+            writeLongs(out, each.startMicros(), each.firstSequence(), each.lastSequence());
+            writeLongs(out, each.firstPosition(), each.lastPosition(), each.unpricedThrough());
+            Prices prices = each.prices();
+            writeLongs(out, prices.open(), prices.high(), prices.low(), prices.close(), each.volume(), each.trades());
+        }
+        out.writeBoolean(candles.retired() != null);
     }
 
     private static TradeSummary readSummary(DataInputStream in, int instrument, long position) throws IOException {
@@ -183,27 +164,26 @@ public record TradeFile(Path path, long venueId) {
             entry.older = newest;
             newest = entry;
         }
-        var candles = new ArrayDeque<Candle>();
+        Candles candles = readCandles(in, instrument);
+        long correctedPrice = in.readLong();
+        var officialPrices = new EnumMap<CallKind, TradeSummary.Official>(CallKind.class);
         for (int left = in.readInt(); left > 0; left--) {
-            candles.add(new Candle(
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong(),
-                    in.readLong()));
+            officialPrices.put(CallKind.values()[(int) in.readLong()], new TradeSummary.Official(in.readLong(), in.readLong()));
         }
-        Candle day = candles.pollLast();
-        Candle minute = candles.pollLast();
-        var officialPrices = new EnumMap<CallKind, Long>(CallKind.class);
-        for (CallKind kind : CallKind.values()) {
-            officialPrices.put(kind, in.readLong());
+        return new TradeSummary(0, newest, candles, correctedPrice, officialPrices, new Renderings());
+    }
+
+    private static Candles readCandles(DataInputStream in, int instrument) throws IOException {
+        BustedTrades busted = BustedTrades.NONE;
+        for (int left = in.readInt(); left > 0; left--) {
+            busted = busted.and(new TradeId(instrument, in.readLong(), (int) in.readLong()));
         }
-        officialPrices.values().removeIf(price -> price == 0);
-        return new TradeSummary(0, newest, List.copyOf(candles), minute, day, 0, officialPrices, new Renderings());
+        var parts = new ArrayList<Candle>();
+        for (int left = in.readInt(); left > 0; left--) {
+            parts.add(new Candle(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(),
+                    new Prices(in.readLong(), in.readLong(), in.readLong(), in.readLong()), in.readLong(), in.readLong()));
+        }
+        return Candles.of(parts, in.readBoolean(), busted);
     }
 
     private static @Nullable Side sideOf(long code) {

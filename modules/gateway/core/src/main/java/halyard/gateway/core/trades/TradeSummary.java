@@ -17,20 +17,18 @@ import org.jspecify.annotations.Nullable;
  * All that a node knows of an instrument's trades at one moment.
  *
  * @param position of the last change to it, or 0 if it was read from a file
- * @param earlierMinutes those with trades, oldest first
- * @param minute that of the last trade
- * @param day likewise, from midnight UTC
- * @param bookPrice the last trade's, or what the desk has since put in its place, or 0
+ * @param correctedPrice the last price that the desk has found after a bust, or 0 once there is a later trade or bust of it
  */
 public record TradeSummary(
         long position,
         @Nullable TapeEntry newest,
-        List<Candle> earlierMinutes,
-        @Nullable Candle minute,
-        @Nullable Candle day,
-        long bookPrice,
-        Map<CallKind, Long> officialPrices,
+        Candles candles,
+        long correctedPrice,
+        Map<CallKind, Official> officialPrices,
         Renderings renderings) {
+
+    /** A call's price, and when the call ended. */
+    public record Official(long price, long timeMicros) {}
 
     /** Every trade and bust from one sequence number to another, oldest first, and perhaps the first fills of the next. */
     public record Stretch(long firstSequence, long sequence, List<TapeEntry> entries) {
@@ -46,28 +44,18 @@ public record TradeSummary(
     }
 
     static TradeSummary empty() {
-        return new TradeSummary(0, null, List.of(), null, null, 0, Map.of(), new Renderings());
+        return new TradeSummary(0, null, Candles.NONE, 0, Map.of(), new Renderings());
     }
 
-    TradeSummary withBookPrice(long price) {
-        return new TradeSummary(position, newest, earlierMinutes, minute, day, price, officialPrices, new Renderings());
-    }
 
     /** Of the last trade or bust, or 0. */
     public long sequence() {
         return newest == null ? 0 : newest.sequence;
     }
 
-    public List<Candle> minutes() {
-        return Stream.concat(earlierMinutes.stream(), Stream.ofNullable(minute)).toList();
-    }
-
-    /** In the order of time, and each start once, though a clock that was set back makes minutes come again. */
-    public List<Candle> candles(long lengthMicros) {
-        var byStart = new TreeMap<Long, Candle>();
-        Candle.join(minutes(), lengthMicros)
-                .forEach(candle -> byStart.merge(candle.startMicros(), candle, Candle::followedBy));
-        return List.copyOf(byStart.values());
+    /** False while the day's prices are read again, after a bust. */
+    public boolean hasTicker() {
+        return candles.day() == null || candles.day().isPriced();
     }
 
     /** What came after a sequence number, as far back as that is still held. Only after 0 can it begin inside one. */
@@ -102,13 +90,9 @@ public record TradeSummary(
         return trades;
     }
 
-    /** That of the latest trade that stands, even if it is no longer held, or 0. */
+    /** That of the latest trade that stands, or 0. It needs {@link #hasTicker}. */
     public long lastPrice() {
-        List<TapeEntry> last = latestTrades(1);
-        if (!last.isEmpty()) {
-            return last.get(0).price;
-        }
-        return newest == null || newestFirst().anyMatch(entry -> entry.olderSequence == 0) ? 0 : bookPrice;
+        return candles.day() == null ? correctedPrice : candles.day().prices().close();
     }
 
     /** It still holds every trade after this position, if it was given every one after {@code origin}. */
