@@ -20,7 +20,7 @@
  * @typedef {{trade_id: string, sequence: string, time_micros: string, price: string, quantity: string, taker_side: string}} Trade
  * @typedef {{trades: Trade[]}} Trades
  * @typedef {{start_micros: string, open: string, high: string, low: string, close: string, volume: string | null, trades: string}} Candle
- * @typedef {{last_price: string | null, opening_price: string | null, closing_price: string | null, day: Candle | null}} Ticker
+ * @typedef {{last_price: string | null, opening_price: string | null, opening_time_micros: string | null, closing_price: string | null, closing_time_micros: string | null, day: Candle | null}} Ticker
  * @typedef {[price: string, quantity: string, orders: number][]} StreamedSide
  * @typedef {{type: "market_depth", instrument: string, sequence: string, bids: StreamedSide, asks: StreamedSide}
  *   | {type: "market_trades", instrument: string, trades: Trade[], busts: Trade[]}

@@ -41,11 +41,19 @@ export function showTicker(ticker) {
     High: ticker?.day?.high,
     Low: ticker?.day?.low,
     Volume: ticker?.day?.volume,
-    Opening: ticker?.opening_price,
-    Closing: ticker?.closing_price,
+    Opening: dated(ticker?.opening_price, ticker?.opening_time_micros),
+    Closing: dated(ticker?.closing_price, ticker?.closing_time_micros),
   };
   const known = Object.entries(figures).flatMap(([name, value]) => (value ? [html("span", "quiet", `${name} `, html("b", "", value))] : []));
   show(byId("ticker"), known);
+}
+
+/**
+ * @param {string | null | undefined} price
+ * @param {string | null | undefined} micros
+ */
+function dated(price, micros) {
+  return price && micros ? `${price} (${new Date(Number(micros) / 1000).toISOString().slice(0, 10)})` : price;
 }
 
 /**

@@ -12,7 +12,7 @@ public record FeedNotice(long position, int epoch, long timeMicros, int instrume
     /** What an uncross would give now. If that is nothing, the price is 0 and it has the best limits, with 0 for none. */
     public record Indicative(long price, long demand, long supply, long bid, long offer) implements News {}
 
-    /** What a call ended at. With no volume, it is the last price. A price of 0 withdraws it, after a bust. */
+    /** What a call ended at. With no volume, it is the last price. A price of 0 withdraws it, after a bust or a missed close. The notice has the call's time. */
     public record OfficialPrice(CallKind kind, long price, long volume) implements News {}
 
     /** An operator has undone a trade. */

@@ -7,6 +7,7 @@ import java.util.stream.Stream;
  * Where an instrument's auctions and corridors stand. A price of 0 is none.
  *
  * @param kind of the call under way
+ * @param hasMissedClose the last day ended amid its closing call, and no other has given a price since
  * @param indicative what an uncross would give now
  * @param basisPoints each {@link Corridor}'s width
  * @param officialPrices the latest of each kind
@@ -16,6 +17,7 @@ public record MarketStatus(
         TradingPhase phase,
         CallKind kind,
         boolean isDelisted,
+boolean hasMissedClose,
         long lastPrice,
         long staticReference,
         long interruptionMicros,
@@ -24,10 +26,13 @@ public record MarketStatus(
         List<Notice.OfficialPrice> officialPrices) {
     public static final int MAX_IN_A_MESSAGE = 256;
 
+private static final int DELISTED = 1;
+private static final int MISSED_CLOSE = 2;
+
     public void write(ByteWriter out) {
         ControlCodec.write(
                 out,
-                isDelisted ? 1 : 0,
+                (isDelisted ? DELISTED : 0) | (hasMissedClose ? MISSED_CLOSE : 0),
                 instrument,
                 phase.ordinal(),
                 kind.ordinal(),
@@ -40,13 +45,14 @@ public record MarketStatus(
     }
 
     public static MarketStatus read(ByteReader in) {
-        boolean isDelisted = in.readByte() != 0;
+        int flags = in.readByte();
         return new MarketStatus(
                 in.readVarInt(),
                 ControlCodec.readConstant(TradingPhase.values(), in),
                 ControlCodec.readConstant(CallKind.values(), in),
-                isDelisted,
-                in.readVarLong(),
+(flags & DELISTED) != 0,
+(flags & MISSED_CLOSE) != 0,
+in.readVarLong(),
                 in.readVarLong(),
                 in.readVarLong(),
                 Stream.of(Corridor.values()).map(corridor -> in.readVarLong()).toList(),

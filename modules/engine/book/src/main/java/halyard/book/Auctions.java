@@ -95,14 +95,6 @@ final class Auctions {
         }
     }
 
-    /** A price of 0 withdraws the last of its kind. */
-    void publishOfficial(Market market, long book, CallKind kind, long price, long volume) {
-        var official = new Notice.OfficialPrice(
-                market.instrument, Book.sequence(book), kind, price, volume, markets.nowMicros());
-        market.officialPrices.compute(kind, (unused, last) -> price == 0 ? null : official);
-        steps.listener.onNotice(official);
-    }
-
     private void end(Market market, long book) {
         auction.find(book);
         long price = auction.price;
@@ -130,7 +122,7 @@ final class Auctions {
         }
         phases.cancelAuctionOrders(market, book);
         if (Book.lastPrice(book) != 0) {
-            publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume());
+            phases.publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume(), markets.nowMicros());
         }
         phases.finish(market, book);
         if (price != 0) {

@@ -308,6 +308,11 @@ public final class Books {
                 .toList();
     }
 
+    /** It looks at every instrument that is not plain. */
+    public int missedCloses() {
+        return (int) markets.all().stream().filter(market -> market.hasMissedClose && !market.isDelisted).count();
+    }
+
     public MarketStatus statusOf(int instrument) {
         Market market = markets.of(instrument);
         long book = resting.existingBook(instrument);
@@ -316,6 +321,7 @@ public final class Books {
                 market.shownPhase(),
                 market.callKind(),
                 market.isDelisted,
+market.hasMissedClose,
                 Book.lastPrice(book),
                 Book.staticReference(book),
                 market.interruptionMicros,

@@ -166,8 +166,7 @@ final class Desk {
                 Notice.OfficialPrice official =
                         market.officialPrices.get(price.kept().callKind());
                 if (official != null && official.price() == price.wrong()) {
-                    market.officialPrices.remove(official.kind());
-                    auctions.publishOfficial(market, book, official.kind(), price.right(), 0);
+phases.correctOfficial(market, book, official, price.right());
                 }
             }
         }

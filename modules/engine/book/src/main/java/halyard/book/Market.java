@@ -36,6 +36,7 @@ final class Market {
     private static final int HAS_FINISHED = 2;
     private static final int HAS_LAPSED = 4;
     private static final int HAS_UNFINISHED = 8;
+    private static final int HAS_MISSED_CLOSE = 16;
 
     /** 0 in the one that stands for every plain instrument, and never changes. */
     final int instrument;
@@ -53,6 +54,9 @@ final class Market {
 
     /** The call under way was to close a day that has ended. */
     boolean hasLapsed;
+
+    /** The last day ended amid its closing call, and no other has given a price since. */
+    boolean hasMissedClose;
 
     /** Counts the times that a call's time has begun. */
     long draw;
@@ -146,7 +150,7 @@ final class Market {
         long hash = instrument
                 + Arrays.hashCode(widths)
                 + (finished == null ? 0 : Hashing.hash(finished))
-                + (hasLapsed ? HAS_LAPSED : 0)
+                + (hasLapsed ? HAS_LAPSED : 0) + (hasMissedClose ? HAS_MISSED_CLOSE : 0)
                 + unfinished.hash()
                 + (request == null
                         ? 0
@@ -170,7 +174,7 @@ final class Market {
         }
         out.writeVarLong((request == null ? 0 : HAS_REQUEST)
                 | (finished == null ? 0 : HAS_FINISHED)
-                | (hasLapsed ? HAS_LAPSED : 0)
+                | (hasLapsed ? HAS_LAPSED : 0) | (hasMissedClose ? HAS_MISSED_CLOSE : 0)
                 | (unfinished.isEmpty() ? 0 : HAS_UNFINISHED));
         if (!unfinished.isEmpty()) {
             unfinished.write(out);
@@ -201,6 +205,7 @@ final class Market {
         request = (calls & HAS_REQUEST) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         finished = (calls & HAS_FINISHED) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         hasLapsed = (calls & HAS_LAPSED) != 0;
+hasMissedClose = (calls & HAS_MISSED_CLOSE) != 0;
         EncodedLists.readCounted(in, from -> Control.read(from, Notice.OfficialPrice.class))
                 .forEach(price -> officialPrices.put(price.kind(), price));
     }

@@ -52,6 +52,7 @@ final class Phases {
     void finish(Market market, long book) {
         restrictAsRequested(market);
         enter(market, book, TradingPhase.CONTINUOUS);
+        market.hasMissedClose &= market.callKind() != CallKind.CLOSING;
         if (identifiesCalls() && market.callKind() != CallKind.REOPENING) {
             market.finished = market.request;
         }
@@ -62,11 +63,23 @@ final class Phases {
     void endDay() {
         for (Market market : markets.all()) {
             market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
+            market.hasMissedClose = market.hasLapsed && datesPrices();
             market.unfinished.clear();
             if (isOpen(market)) {
                 market.finished = null;
             }
         }
+    }
+
+    /** A price of 0 withdraws the last of its kind. */
+    void publishOfficial(Market market, long book, CallKind kind, long price, long volume, long timeMicros) {
+        var official = new Notice.OfficialPrice(market.instrument, Book.sequence(book), kind, price, volume, timeMicros);
+        market.officialPrices.compute(kind, (unused, last) -> price == 0 ? null : official);
+        steps.listener.onNotice(official);
+    }
+
+    void correctOfficial(Market market, long book, Notice.OfficialPrice wrong, long price) {
+        publishOfficial(market, book, wrong.kind(), price, 0, datesPrices() ? wrong.timeMicros() : markets.nowMicros());
     }
 
     void closeIfLapsed(Market market, long book) {
@@ -163,6 +176,9 @@ final class Phases {
     /** Leaves a call without an uncross. A book that is still crossed waits in a reopening call. */
     private void abandon(Market market, long book) {
         cancelAuctionOrders(market, book);
+        if (market.hasMissedClose && market.officialPrices.containsKey(CallKind.CLOSING)) {
+            publishOfficial(market, book, CallKind.CLOSING, 0, 0, markets.nowMicros()); // It would pass for this day's.
+        }
         market.finished = isOpen(market) ? null : market.request;
         market.request = null;
         market.hasLapsed = false;
@@ -185,6 +201,10 @@ final class Phases {
 
     private boolean isOpen(Market market) {
         return rules.stateOf(market.instrument) == TradingState.OPEN;
+    }
+
+    private boolean datesPrices() {
+        return rules.featureLevel() >= FeatureLevel.DATED_PRICES;
     }
 
     private boolean identifiesCalls() {

@@ -1,6 +1,7 @@
 package halyard.web;
 
 import static halyard.web.Caller.assertHas;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import halyard.admin.MarketDesk;
@@ -62,6 +63,43 @@ class BustedAuctionTest extends VenueTest {
         new MarketDesk(operator).bust(7, sweep, 0);
 
         assertHas(late.get("/v1/ticker?instrument=I7").ok(), "{'last_price':'90'}");
+    }
+
+    @Test
+    void aBustedPriceLeavesTheTickerAndTheCandlesOfEveryNode() {
+        cross(9, "first", "100");
+        cross(9, "wrong", "10000");
+        north.get("/v1/ticker?instrument=I9").ok();
+
+        JsonNode ticker = tickerAfterBust(9, 4);
+
+        String day = "{'open':'100','high':'100','low':'100','close':'100','volume':'1','trades':'1'}";
+        assertHas(ticker.get("day"), day);
+        Caller late = new Caller(venue.newServerOnThisFile(Site.SOUTH), "key-1");
+        for (Caller node : List.of(north, late)) {
+            assertThat(node.get("/v1/candles?instrument=I9").ok().get("candles"))
+                    .singleElement()
+                    .satisfies(candle -> assertHas(candle, day));
+        }
+        try (var viewer = new Stream(north.address(), "/v1/market", "MarketMessage")) {
+            viewer.sendAnything("{'type':'watch','key':'key-1','instruments':['I9'],'channels':['candles']}");
+            viewer.await(message -> message.has("candles"));
+
+            assertHas(tickerAfterBust(9, 2), "{'day':null,'last_price':null}");
+
+            assertHas(viewer.await(message -> message.has("candles")).at("/candles/0"), "{'high':null,'trades':'0'}");
+        }
+        assertHas(north.get("/v1/candles?instrument=I9").ok(), "{'candles':[]}");
+    }
+
+    @Test
+    void aCorrectedOfficialPriceKeepsTheTimeOfItsCall() {
+        cross(11, "earlier", "90");
+        open(11);
+        String time = north.get("/v1/ticker?instrument=I11").ok().get("opening_time_micros").asText();
+
+        assertThat(Long.parseLong(time)).isPositive();
+        assertHas(tickerAfterBust(11, 5), "{'opening_price':'90','opening_time_micros':'" + time + "','closing_time_micros':null}");
     }
 
     private static MarketControl.Party party(int account, String id, long orderId) {

@@ -149,6 +149,9 @@ final class Calls {
 
     private void abandon() {
         Uncross.cancelLeftovers(market);
+        if (officialPrices.remove(CallKind.CLOSING) != null) {
+            publishOfficial(CallKind.CLOSING, ReferencePrices.NONE, BigInteger.ZERO, market.nowMicros());
+        }
         finished = isOpen() ? null : request;
         request = null;
         hasLapsed = false;
@@ -167,13 +170,13 @@ final class Calls {
     private void fixOfficialPrice(@Nullable AuctionPrice auction) {
         long price = auction == null ? market.prices.last : auction.price();
         if (price != ReferencePrices.NONE) {
-            publishOfficial(kind(), price, auction == null ? BigInteger.ZERO : auction.volume());
+            publishOfficial(kind(), price, auction == null ? BigInteger.ZERO : auction.volume(), market.nowMicros());
         }
     }
 
-    void publishOfficial(CallKind kind, long price, BigInteger volume) {
+    void publishOfficial(CallKind kind, long price, BigInteger volume, long timeMicros) {
         var official =
-                new Step.OfficialPrice(market.instrument, market.sequence(), kind, price, volume, market.nowMicros());
+                new Step.OfficialPrice(market.instrument, market.sequence(), kind, price, volume, timeMicros);
         if (price != ReferencePrices.NONE) {
             officialPrices.put(kind, official);
         }

@@ -52,12 +52,13 @@ final class OperatorDesk {
             market.prices.last = price.right();
         } else if (price.kept() == KeptPrice.STATIC && market.prices.staticReference == price.wrong()) {
             market.prices.staticReference = price.right();
-        } else if (market.calls
-                .officialPrices
-                .values()
-                .removeIf(official ->
-                        KeptPrice.officialOf(official.kind()) == price.kept() && official.price() == price.wrong())) {
-            market.calls.publishOfficial(price.kept().callKind(), price.right(), BigInteger.ZERO);
+        } else {
+            for (Step.OfficialPrice official : List.copyOf(market.calls.officialPrices.values())) {
+                if (KeptPrice.officialOf(official.kind()) == price.kept() && official.price() == price.wrong()) {
+                    market.calls.officialPrices.remove(official.kind());
+                    market.calls.publishOfficial(official.kind(), price.right(), BigInteger.ZERO, official.timeMicros());
+                }
+            }
         }
     }
 

@@ -1,5 +1,11 @@
 package halyard.admin;
 
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListSet;
+import halyard.venue.Instrument;
+import halyard.orders.MarketStatus;
 import halyard.venue.Venue;
 import java.io.PrintWriter;
 import java.util.Set;
@@ -20,10 +26,13 @@ public final class EndOfDayCommand extends RulesCommand {
         if (!operator.shards().containsAll(shards)) {
             throw new ParameterException(spec.commandLine(), "the shards are 0 to " + (venue.shardCount() - 1));
         }
-        SortedMap<Integer, String> failures = operator.endDay(
-                shards.isEmpty() ? operator.shards() : shards,
-                (shard, end) -> out.println("Shard " + shard + " has ended its day " + end.day()
-                        + ". Day orders cancelled: " + end.cancelled() + "."));
+        var ended = new ConcurrentSkipListSet<Integer>();
+        SortedMap<Integer, String> failures = operator.endDay(shards.isEmpty() ? operator.shards() : shards, (shard, end) -> {
+            out.println("Shard " + shard + " has ended its day " + end.day() + ". Day orders cancelled: " + end.cancelled() + ".");
+            ended.add(shard);
+        });
+        ShardJobs.run(ended, shard -> nameMissedCloses(shard, operator, out))
+                .forEach((shard, failure) -> out.println("Shard " + shard + " didn't say whether it missed a close, which 'halyard auction show' tells: " + failure));
         if (!failures.isEmpty()) {
             String left =
                     failures.keySet().stream().map(shard -> " --shard " + shard).collect(Collectors.joining());
@@ -36,6 +45,18 @@ public final class EndOfDayCommand extends RulesCommand {
     @Override
     String adviceInDoubt() {
         return "'halyard journal controls' lists the days that each shard has ended";
+    }
+
+    /** They don't fail the command, since running it again would end another day. */
+    private static void nameMissedCloses(int shard, VenueOperator operator, PrintWriter out) {
+        List<Instrument> listed = operator.listedOn(shard, operator.shard(shard).read());
+        Map<Integer, MarketStatus> markets = operator.markets(listed);
+        for (Instrument each : listed) {
+            MarketStatus market = Objects.requireNonNull(markets.get(each.id()));
+            if (market.hasMissedClose() && !market.isDelisted()) {
+                out.println(each.symbol() + " has no closing price: the day ended before its closing call did.");
+            }
+        }
     }
 
     private static String forShell(String word) {

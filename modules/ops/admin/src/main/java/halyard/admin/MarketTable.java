@@ -1,5 +1,9 @@
 package halyard.admin;
 
+import java.time.LocalDate;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import halyard.orders.CallKind;
 import halyard.orders.MarketPhase;
 import halyard.orders.MarketStatus;
@@ -53,9 +57,9 @@ final class MarketTable {
         for (CallKind kind : CallKind.values()) {
             row.add(market.officialPrices().stream()
                     .filter(official -> official.kind() == kind)
-                    .map(official -> auction(instrument, official.volume(), official.price()))
+                    .map(official -> auction(instrument, official.volume(), official.price()) + "/" + LocalDate.ofInstant(Instant.EPOCH.plus(official.timeMicros(), ChronoUnit.MICROS), ZoneOffset.UTC))
                     .findAny()
-                    .orElse(NONE));
+                    .orElse(kind == CallKind.CLOSING && market.hasMissedClose() ? "missed" : NONE));
         }
         market.basisPoints()
                 .forEach(width -> row.add(

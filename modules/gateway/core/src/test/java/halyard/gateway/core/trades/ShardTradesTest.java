@@ -3,6 +3,14 @@ package halyard.gateway.core.trades;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import halyard.gateway.core.streams.FeedUpdate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.feed.FeedSettings;
@@ -26,6 +34,8 @@ class ShardTradesTest {
     private static final long MINUTE = Candle.MINUTE_MICROS;
 
     private final Loop loop = new FakeWorld(1).newLoop("keeper", 0);
+    private final List<Runnable> history = new ArrayList<>();
+    private Consumer<FeedUpdate> reader = update -> this.trades.onUpdate(update);
     private final UpdateBuilder builder = new UpdateBuilder();
     private FeedHub hub = new FeedHub(FeedSettings.TINY, 1);
     private ShardTrades trades = new ShardTrades(hub, loop, 0);
@@ -36,17 +46,19 @@ class ShardTradesTest {
     }
 
     @Test
-    void aBustLeavesTheTapeAndTheVolumeOfItsOwnMinute() {
+    void aBustLeavesTheTapeItsOwnMinuteAndTheDay() {
         trade(1, 5, true, 10, 14, 9);
         trade(2, 61 * MINUTE, true, 11);
         var bust = new FeedNotice(3, 1, 62 * MINUTE, 1, 3, new FeedNotice.Bust(new TradeId(1, 1, 1), 14, 2));
         trades.onNotice(bust);
         trades.onNotice(bust);
+ assertThat(summary().hasTicker()).isFalse();
+ repriceAll();
 
-        assertThat(summary().minutes())
+        assertThat(minutes())
                 .containsExactly(
-                        new Candle(0, 1, 3, 10, 14, 9, 9, 4, 2), new Candle(61 * MINUTE, 2, 2, 11, 11, 11, 11, 2, 1));
-        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 3, 10, 14, 9, 11, 6, 3));
+                        new Candle(0, 1, 3, 1, 1, 0, new Prices(10, 10, 9, 9), 4, 2), new Candle(61 * MINUTE, 2, 2, 2, 2, 0, new Prices(11, 11, 11, 11), 2, 1));
+        assertThat(summary().candles().day()).isEqualTo(new Candle(0, 1, 3, 1, 2, 0, new Prices(10, 11, 9, 11), 6, 3));
         assertThat(summary().latestTrades(9))
                 .extracting(entry -> entry.trade.toString())
                 .containsExactly("1-2-0", "1-1-2", "1-1-0");
@@ -98,7 +110,7 @@ class ShardTradesTest {
         trade(2, 0, false, 11);
         trade(2, 0, true, 12);
 
-        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 2, 10, 12, 10, 12, 6, 3));
+        assertThat(summary().candles().day()).isEqualTo(new Candle(0, 1, 2, 1, 2, 0, new Prices(10, 12, 10, 12), 6, 3));
         assertThat(summary().after(1).entries())
                 .extracting(entry -> entry.trade.toString())
                 .containsExactly("1-2-0", "1-2-1");
@@ -173,8 +185,8 @@ class ShardTradesTest {
         trade(3, 2 * MINUTE, true, 12);
         trades.onNotice(new FeedNotice(4, 1, 3 * MINUTE, 1, 4, new FeedNotice.Bust(new TradeId(1, 2, 0), 20, 2)));
 
-        assertThat(summary().minute()).isEqualTo(new Candle(2 * MINUTE, 3, 3, 12, 12, 12, 12, 2, 1));
-        assertThat(summary().day()).isEqualTo(new Candle(0, 1, 3, 10, 12, 10, 12, 4, 2));
+        assertThat(summary().candles().minute()).isEqualTo(new Candle(2 * MINUTE, 3, 3, 3, 3, 0, new Prices(12, 12, 12, 12), 2, 1));
+        assertThat(summary().candles().day()).isEqualTo(new Candle(0, 1, 3, 1, 3, 0, new Prices(10, 12, 10, 12), 4, 2));
     }
 
     @Test
@@ -183,12 +195,12 @@ class ShardTradesTest {
         trade(2, 7 * MINUTE, true, 20);
         trade(3, MINUTE, true, 12);
 
-        assertThat(summary().candles(MINUTE))
+        assertThat(minutes())
                 .containsExactly(
-                        new Candle(MINUTE, 1, 3, 10, 12, 10, 12, 4, 2),
-                        new Candle(7 * MINUTE, 2, 2, 20, 20, 20, 20, 2, 1));
+                        new Candle(MINUTE, 1, 3, 1, 3, 0, new Prices(10, 12, 10, 12), 4, 2),
+                        new Candle(7 * MINUTE, 2, 2, 2, 2, 0, new Prices(20, 20, 20, 20), 2, 1));
         trade(4, 6 * MINUTE, true, 13);
-        assertThat(summary().candles(5 * MINUTE)).map(Candle::trades).containsExactly(2L, 2L);
+        assertThat(summary().candles().ofLength(5 * MINUTE)).map(Candle::trades).containsExactly(2L, 2L);
     }
 
     @Test
@@ -204,12 +216,12 @@ class ShardTradesTest {
         trades = new ShardTrades(hub, loop, 0);
         trades.restore(file.read().get(0));
         assertThat(trades.begin(9_000_000, 0)).isEqualTo(new Cursor(0, 2, 0));
-        assertThat(summary().bookPrice()).isEqualTo(12);
+        assertThat(summary().lastPrice()).isEqualTo(12);
         trade(3, MINUTE, true, 11);
-        assertThat(summary().minutes())
+        assertThat(minutes())
                 .containsExactly(
-                        new Candle(0, 1, 1, 10, 10, 10, 10, 2, 1), new Candle(MINUTE, 2, 3, 12, 12, 11, 11, 4, 2));
-        assertThat(summary().officialPrices()).isEqualTo(Map.of(CallKind.OPENING, 12L));
+                        new Candle(0, 1, 1, 1, 1, 0, new Prices(10, 10, 10, 10), 2, 1), new Candle(MINUTE, 2, 3, 2, 3, 0, new Prices(12, 12, 11, 11), 4, 2));
+        assertThat(summary().officialPrices()).isEqualTo(Map.of(CallKind.OPENING, new TradeSummary.Official(12, MINUTE)));
         assertThat(summary().latestTrades(9)).hasSize(3);
 
         assertThatThrownBy(new TradeFile(file.path(), 8)::read).hasMessageContaining("another venue");
@@ -219,11 +231,88 @@ class ShardTradesTest {
         assertThatThrownBy(file::read).hasMessageContaining("damaged");
     }
 
-    private void trade(long sequence, long timeMicros, boolean isLast, long... prices) {
-        for (long price : prices) {
-            builder.trade(1, Side.SELL, price, 2);
+    /** Busts come amid trades, re-readings and restarts, and some hit minutes that there was no room for. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_000_000})
+    void theCandlesAreThoseOfTheTradesThatStand(int instruments, @TempDir Path folder) throws IOException {
+        var random = new SplittableRandom(instruments);
+        var file = new TradeFile(folder.resolve("candles"), 7);
+        var standing = new ArrayList<Standing>();
+        long micros = 0;
+        Repricing underWay = null;
+        for (long sequence = 1; sequence < 1500; sequence++) {
+            trades.advance(sequence - 1, 0, instruments);
+            if (standing.isEmpty() || random.nextBoolean()) {
+                micros += random.nextInt(8) == 0 ? MINUTE : 0;
+                long[] prices = random.longs(random.nextInt(1, 3), 1, 30).toArray();
+                trade(sequence, micros, true, prices);
+                for (int fill = 0; fill < prices.length; fill++) {
+                    standing.add(new Standing(new TradeId(1, sequence, fill), micros, prices[fill]));
+                }
+            } else {
+                Standing busted = standing.remove(random.nextInt(standing.size()));
+                trades.onNotice(new FeedNotice(sequence, 1, micros, 1, sequence, new FeedNotice.Bust(busted.id, busted.price, 2)));
+            }
+            if (underWay != null) {
+                reprice(underWay);
+            }
+            underWay = random.nextBoolean() ? trades.nextRepricing() : null;
+            if (sequence % 100 == 0) {
+                file.write(List.of(trades.save().orElseThrow()));
+                hub = new FeedHub(FeedSettings.TINY, 1);
+                trades = new ShardTrades(hub, loop, 0);
+                trades.restore(file.read().get(0));
+                repriceAll();
+                assertThat(summary().hasTicker() && summary().candles().areMinutesPriced()).isTrue();
+            }
+            for (Candle minute : minutes()) {
+                assertIsOf(minute, standing.stream().filter(each -> each.micros == minute.startMicros()).toList());
+            }
+            assertIsOf(summary().candles().day(), standing);
         }
-        trades.onUpdate(builder.finish(sequence, 1, timeMicros, 1, sequence, isLast));
+    }
+
+    private record Standing(TradeId id, long micros, long price) {}
+
+    private static void assertIsOf(@Nullable Candle candle, List<Standing> standing) {
+        assertThat(candle == null ? 0 : candle.volume()).isEqualTo(2L * standing.size());
+        if (candle != null && candle.isPriced()) {
+            List<Long> prices = standing.isEmpty() ? List.of(0L) : standing.stream().map(Standing::price).toList();
+            assertThat(candle.prices()).isEqualTo(new Prices(prices.get(0), Collections.max(prices), Collections.min(prices), prices.get(prices.size() - 1)));
+        }
+    }
+
+    private void repriceAll() {
+        for (Repricing next = trades.nextRepricing(); next != null; next = trades.nextRepricing()) {
+            reprice(next);
+        }
+    }
+
+    private void reprice(Repricing repricing) {
+        Consumer<FeedUpdate> live = reader;
+        reader = update -> {
+            if (update.position() > repricing.after()) {
+                repricing.onUpdate(update);
+            }
+        };
+        history.forEach(Runnable::run);
+        reader = live;
+        assertThat(trades.tryToFinish(repricing)).isTrue();
+    }
+
+    private List<Candle> minutes() {
+        return summary().candles().ofLength(MINUTE);
+    }
+
+    private void trade(long sequence, long timeMicros, boolean isLast, long... prices) {
+        Runnable send = () -> {
+            for (long price : prices) {
+                builder.trade(1, Side.SELL, price, 2);
+            }
+            reader.accept(builder.finish(sequence, 1, timeMicros, 1, sequence, isLast));
+        };
+        history.add(send);
+        send.run();
     }
 
     private void letSecondsPass(int seconds) {
