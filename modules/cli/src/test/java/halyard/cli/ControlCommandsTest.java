@@ -455,6 +455,22 @@ class ControlCommandsTest {
 
     @Test
     @Order(6)
+    void aCloseThatDidNotHappenIsNamedAndLeavesNoEarlierOneInItsPlace() {
+        run("auction corridors I0301 --reference 1.00").succeeds();
+        run("auction call I0301 --kind closing --seconds 600").succeeds();
+        assertThat(run("auction uncross I0301").succeeds()).containsPattern("0@1.00/\\d{4}-\\d\\d-\\d\\d ");
+        assertThat(run("end-of-day").succeeds()).doesNotContain("I0301");
+        run("instrument open I0301").succeeds();
+        run("auction call I0301 --kind closing --seconds 600").succeeds();
+
+        assertThat(run("end-of-day").succeeds()).contains("I0301 has no closing price");
+
+        assertThat(run("auction show I0301").succeeds()).contains(" missed ");
+        assertThat(run("end-of-day").succeeds()).doesNotContain("I0301");
+    }
+
+    @Test
+    @Order(6)
     void aBustTakesBackThePricesThatItsTradeGave() {
         try (HalyardClient client = builder(8, 1).connect()) {
             var trades = new ArrayList<TradeId>();

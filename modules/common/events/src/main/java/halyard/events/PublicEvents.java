@@ -77,7 +77,8 @@ public final class PublicEvents {
         }
         if (told instanceof Notice.OfficialPrice official) {
             var price = new FeedNotice.OfficialPrice(official.kind(), official.price(), official.volume());
-            return new FeedNotice(event.position, event.epoch, official.timeMicros(), told.instrument(), told.sequence(), price);
+            return new FeedNotice(
+                    event.position, event.epoch, official.timeMicros(), told.instrument(), told.sequence(), price);
         }
         FeedNotice.News news = newsOf(told);
         return news == null ? null : notice(event, told.instrument(), told.sequence(), news);

@@ -17,7 +17,7 @@ public record MarketStatus(
         TradingPhase phase,
         CallKind kind,
         boolean isDelisted,
-boolean hasMissedClose,
+        boolean hasMissedClose,
         long lastPrice,
         long staticReference,
         long interruptionMicros,
@@ -26,8 +26,8 @@ boolean hasMissedClose,
         List<Notice.OfficialPrice> officialPrices) {
     public static final int MAX_IN_A_MESSAGE = 256;
 
-private static final int DELISTED = 1;
-private static final int MISSED_CLOSE = 2;
+    private static final int DELISTED = 1;
+    private static final int MISSED_CLOSE = 2;
 
     public void write(ByteWriter out) {
         ControlCodec.write(
@@ -50,9 +50,9 @@ private static final int MISSED_CLOSE = 2;
                 in.readVarInt(),
                 ControlCodec.readConstant(TradingPhase.values(), in),
                 ControlCodec.readConstant(CallKind.values(), in),
-(flags & DELISTED) != 0,
-(flags & MISSED_CLOSE) != 0,
-in.readVarLong(),
+                (flags & DELISTED) != 0,
+                (flags & MISSED_CLOSE) != 0,
+                in.readVarLong(),
                 in.readVarLong(),
                 in.readVarLong(),
                 Stream.of(Corridor.values()).map(corridor -> in.readVarLong()).toList(),

@@ -4,7 +4,6 @@ import static halyard.book.Slab.NONE;
 
 import halyard.orders.ActionKind;
 import halyard.orders.BookChange;
-import halyard.orders.CallKind;
 import halyard.orders.Corridor;
 import halyard.orders.FeatureLevel;
 import halyard.orders.Notice;
@@ -122,7 +121,8 @@ final class Auctions {
         }
         phases.cancelAuctionOrders(market, book);
         if (Book.lastPrice(book) != 0) {
-            phases.publishOfficial(market, book, market.callKind(), Book.lastPrice(book), auction.volume(), markets.nowMicros());
+            phases.publishOfficial(
+                    market, book, market.callKind(), Book.lastPrice(book), auction.volume(), markets.nowMicros());
         }
         phases.finish(market, book);
         if (price != 0) {

@@ -308,9 +308,9 @@ public final class Books {
                 .toList();
     }
 
-    /** It looks at every instrument that is not plain. */
+    /** How many instruments have {@link MarketStatus#hasMissedClose}. */
     public int missedCloses() {
-        return (int) markets.all().stream().filter(market -> market.hasMissedClose && !market.isDelisted).count();
+        return parts.phases().missedCloses();
     }
 
     public MarketStatus statusOf(int instrument) {
@@ -321,7 +321,7 @@ public final class Books {
                 market.shownPhase(),
                 market.callKind(),
                 market.isDelisted,
-market.hasMissedClose,
+                market.hasMissedClose,
                 Book.lastPrice(book),
                 Book.staticReference(book),
                 market.interruptionMicros,

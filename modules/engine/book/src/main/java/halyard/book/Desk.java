@@ -166,7 +166,7 @@ final class Desk {
                 Notice.OfficialPrice official =
                         market.officialPrices.get(price.kept().callKind());
                 if (official != null && official.price() == price.wrong()) {
-phases.correctOfficial(market, book, official, price.right());
+                    phases.correctOfficial(market, book, official, price.right());
                 }
             }
         }

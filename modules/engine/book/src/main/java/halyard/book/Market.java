@@ -150,7 +150,8 @@ final class Market {
         long hash = instrument
                 + Arrays.hashCode(widths)
                 + (finished == null ? 0 : Hashing.hash(finished))
-                + (hasLapsed ? HAS_LAPSED : 0) + (hasMissedClose ? HAS_MISSED_CLOSE : 0)
+                + (hasLapsed ? HAS_LAPSED : 0)
+                + (hasMissedClose ? HAS_MISSED_CLOSE : 0)
                 + unfinished.hash()
                 + (request == null
                         ? 0
@@ -174,7 +175,8 @@ final class Market {
         }
         out.writeVarLong((request == null ? 0 : HAS_REQUEST)
                 | (finished == null ? 0 : HAS_FINISHED)
-                | (hasLapsed ? HAS_LAPSED : 0) | (hasMissedClose ? HAS_MISSED_CLOSE : 0)
+                | (hasLapsed ? HAS_LAPSED : 0)
+                | (hasMissedClose ? HAS_MISSED_CLOSE : 0)
                 | (unfinished.isEmpty() ? 0 : HAS_UNFINISHED));
         if (!unfinished.isEmpty()) {
             unfinished.write(out);
@@ -205,7 +207,7 @@ final class Market {
         request = (calls & HAS_REQUEST) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         finished = (calls & HAS_FINISHED) == 0 ? null : Control.read(in, MarketControl.StartCall.class);
         hasLapsed = (calls & HAS_LAPSED) != 0;
-hasMissedClose = (calls & HAS_MISSED_CLOSE) != 0;
+        hasMissedClose = (calls & HAS_MISSED_CLOSE) != 0;
         EncodedLists.readCounted(in, from -> Control.read(from, Notice.OfficialPrice.class))
                 .forEach(price -> officialPrices.put(price.kind(), price));
     }

@@ -15,10 +15,13 @@ import org.agrona.collections.IntHashSet;
 
 /** Begins and leaves calls, keeps their time, and announces each change of an instrument's phase. */
 final class Phases {
+    private static final int UNCOUNTED = -1;
+
     private final RestingOrders resting;
     private final Markets markets;
     private final Rules rules;
     private final Steps steps;
+    private int missedCloses = UNCOUNTED;
 
     Phases(RestingOrders resting, Rules rules, Steps steps) {
         this.resting = resting;
@@ -52,7 +55,10 @@ final class Phases {
     void finish(Market market, long book) {
         restrictAsRequested(market);
         enter(market, book, TradingPhase.CONTINUOUS);
-        market.hasMissedClose &= market.callKind() != CallKind.CLOSING;
+        if (market.hasMissedClose && market.callKind() == CallKind.CLOSING) {
+            market.hasMissedClose = false;
+            missedCloses = UNCOUNTED;
+        }
         if (identifiesCalls() && market.callKind() != CallKind.REOPENING) {
             market.finished = market.request;
         }
@@ -61,9 +67,10 @@ final class Phases {
 
     /** A position has one change of status at most, so each closing call is left by a later entry of its own. */
     void endDay() {
+        missedCloses = UNCOUNTED;
         for (Market market : markets.all()) {
             market.hasLapsed = identifiesCalls() && market.callKind() == CallKind.CLOSING;
-            market.hasMissedClose = market.hasLapsed && datesPrices();
+            market.hasMissedClose = market.hasLapsed && datesPrices() && !market.isDelisted;
             market.unfinished.clear();
             if (isOpen(market)) {
                 market.finished = null;
@@ -71,9 +78,19 @@ final class Phases {
         }
     }
 
+    int missedCloses() {
+        if (missedCloses == UNCOUNTED) {
+            missedCloses = (int) markets.all().stream()
+                    .filter(market -> market.hasMissedClose)
+                    .count();
+        }
+        return missedCloses;
+    }
+
     /** A price of 0 withdraws the last of its kind. */
     void publishOfficial(Market market, long book, CallKind kind, long price, long volume, long timeMicros) {
-        var official = new Notice.OfficialPrice(market.instrument, Book.sequence(book), kind, price, volume, timeMicros);
+        var official =
+                new Notice.OfficialPrice(market.instrument, Book.sequence(book), kind, price, volume, timeMicros);
         market.officialPrices.compute(kind, (unused, last) -> price == 0 ? null : official);
         steps.listener.onNotice(official);
     }
@@ -176,7 +193,7 @@ final class Phases {
     /** Leaves a call without an uncross. A book that is still crossed waits in a reopening call. */
     private void abandon(Market market, long book) {
         cancelAuctionOrders(market, book);
-        if (market.hasMissedClose && market.officialPrices.containsKey(CallKind.CLOSING)) {
+        if (datesPrices() && market.officialPrices.containsKey(CallKind.CLOSING)) {
             publishOfficial(market, book, CallKind.CLOSING, 0, 0, markets.nowMicros()); // It would pass for this day's.
         }
         market.finished = isOpen(market) ? null : market.request;

@@ -96,10 +96,15 @@ class BustedAuctionTest extends VenueTest {
     void aCorrectedOfficialPriceKeepsTheTimeOfItsCall() {
         cross(11, "earlier", "90");
         open(11);
-        String time = north.get("/v1/ticker?instrument=I11").ok().get("opening_time_micros").asText();
+        String time = north.get("/v1/ticker?instrument=I11")
+                .ok()
+                .get("opening_time_micros")
+                .asText();
 
         assertThat(Long.parseLong(time)).isPositive();
-        assertHas(tickerAfterBust(11, 5), "{'opening_price':'90','opening_time_micros':'" + time + "','closing_time_micros':null}");
+        assertHas(
+                tickerAfterBust(11, 5),
+                "{'opening_price':'90','opening_time_micros':'" + time + "','closing_time_micros':null}");
     }
 
     private static MarketControl.Party party(int account, String id, long orderId) {

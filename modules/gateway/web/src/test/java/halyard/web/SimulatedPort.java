@@ -6,6 +6,7 @@ import halyard.adapter.Host;
 import halyard.engine.Crew;
 import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeChannelLoop;
+import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.GatewaySettings;
@@ -38,8 +39,10 @@ public final class SimulatedPort {
     private static final Address PORT = new Address("gateway", 2);
 
     final FakeWorld world = new FakeWorld(1);
-    final FakeLoop gateway = world.newLoop("gateway", 0);
+    private final Host host;
+    FakeLoop gateway = world.newLoop("gateway", 0);
     final List<FakeLoop> engines = new ArrayList<>();
+    final List<FakeDisk> disks = new ArrayList<>();
 
     SimulatedPort() {
         this(GatewaySettings.DEFAULT);
@@ -49,12 +52,24 @@ public final class SimulatedPort {
         Venue venue = plan();
         for (Site site : Site.values()) {
             engines.add(world.newLoop(site.toString(), site.ordinal()));
+            disks.add(world.newDisk());
             engines.get(site.ordinal()).start(loop -> {
                 var crew = new Crew(venue, site, loop);
-                return crew.start(List.of(crew.open(0, world.newDisk(), ReplicaSettings.tiny())));
+                return crew.start(List.of(crew.open(0, disks.get(site.ordinal()), ReplicaSettings.tiny())));
             });
         }
-        var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {}).withSettings(settings);
+        host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {}).withSettings(settings);
+startGateway();
+}
+
+/** The new one has none of the history in its memory. */
+void restartGateway() {
+gateway.kill();
+gateway = world.newLoop("gateway", 0);
+startGateway();
+}
+
+private void startGateway() {
         gateway.start(loop -> {
             GatewayCore core = host.newCore(loop, new Meters());
             return new BinaryServer(PoolThread.alone(loop, new Meters()), core, null);

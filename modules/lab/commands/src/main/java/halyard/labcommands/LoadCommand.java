@@ -155,7 +155,8 @@ public final class LoadCommand implements Callable<Integer> {
         List<Integer> hot = List.of();
         String name = "a file";
         if (flow.file != null) {
-            sources = part.of(FlowFile.open(flow.file, scope, this::onMalformedRow));
+            sources = part.of(FlowFile.open(flow.file, scope, this::onMalformedRow)
+                    .remarkingTo(spec.commandLine().getErr()::println));
         } else {
             Profile profile = flow.profile(scope, start);
             name = format(

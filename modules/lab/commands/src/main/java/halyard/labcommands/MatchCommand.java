@@ -44,8 +44,9 @@ public final class MatchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         PrintWriter err = Objects.requireNonNull(spec).commandLine().getErr();
-        try (FlowFile flow =
-                FlowFile.open(file, FlowScope.DEFAULT, (line, cause) -> err.println("line " + line + ": " + cause))) {
+        try (FlowFile flow = FlowFile.open(
+                        file, FlowScope.DEFAULT, (line, cause) -> err.println("line " + line + ": " + cause))
+                .remarkingTo(err::println)) {
             var trades = new TradePrinter(out);
             long hashSeed = new SplittableRandom().nextLong();
             var ids = new SeenIds(hashSeed);

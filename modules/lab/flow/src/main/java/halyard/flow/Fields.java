@@ -74,6 +74,7 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
     /** The field as a whole number up to {@code max}, or else -1. */
     long number(int index, long max) {
         trim(index);
+        to -= isFloatOfAWhole(from, to) ? 2 : 0;
         long value = 0;
         for (int at = from; at < to; at++) {
             int digit = chars[at] - '0';
@@ -85,10 +86,23 @@ final class Fields extends AbstractBaseCsvCallbackHandler<Fields> {
         return from == to ? -1 : value;
     }
 
-    /** Takes the field exactly as it is written. Returns false if it is no ID. */
-    boolean readId(int index, ClientId id) {
+    /** Whether it is like {@code 7.0}, as pandas writes the whole numbers of a column that has gaps. */
+    boolean isFloatOfAWhole(int index) {
+        return isFloatOfAWhole(start(index), end(index));
+    }
+
+    private boolean isFloatOfAWhole(int start, int end) {
+        boolean is = end - start > 2 && chars[end - 2] == '.' && chars[end - 1] == '0';
+        for (int at = start; is && at < end - 2; at++) {
+            is = chars[at] >= '0' && chars[at] <= '9';
+        }
+        return is;
+    }
+
+    /** Takes the field exactly as it is written, but for a {@code .0} if it is a number. Returns false if it is no ID. */
+    boolean readId(int index, boolean asNumber, ClientId id) {
         int start = start(index);
-        int length = end(index) - start;
+        int length = end(index) - start - (asNumber && isFloatOfAWhole(index) ? 2 : 0);
         for (int i = 0; i < Math.min(length, ClientId.MAX_TEXT_LENGTH); i++) {
             idText.putByte(i, (byte) Math.min(chars[start + i], 0xFF));
         }

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /**
  * Streams the rows of an order-flow file, gzipped or not. Malformed rows go to a listener and are skipped. A bad header
@@ -15,6 +16,7 @@ import java.util.Objects;
 public final class FlowFile implements FlowSource {
     private final String name;
     private final Records records;
+    private final Header header;
     private final RowParser parser;
     private final MalformedRowListener listener;
     private long malformedRows;
@@ -36,7 +38,8 @@ public final class FlowFile implements FlowSource {
             if (names == null) {
                 throw new FlowFileException(name + " is empty; a flow file starts with a header", null);
             }
-            parser = new RowParser(new Header(names.asList()), scope);
+            header = new Header(names.asList());
+            parser = new RowParser(header, scope);
             records = opened;
         } catch (Malformed e) {
             throw new FlowFileException(
@@ -62,6 +65,13 @@ public final class FlowFile implements FlowSource {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Gives {@code remarks} a sentence for each column that is not read. */
+    public FlowFile remarkingTo(Consumer<String> remarks) {
+        header.ignored.forEach(
+                column -> remarks.accept(name + ": the column " + Malformed.quote(column) + " is ignored"));
+        return this;
     }
 
     /** For a caller that obeys operators' rows. */

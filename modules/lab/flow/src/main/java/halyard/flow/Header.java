@@ -1,24 +1,44 @@
 package halyard.flow;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Where each column is in a file's records. */
 final class Header {
     private static final List<Column> REQUIRED =
             List.of(Column.ACCOUNT, Column.INSTRUMENT, Column.ACTION, Column.CLIENT_ID);
 
+    /** Terms that other venues give a column, and a flow file has in {@code tif} or {@code price}, or not at all. */
+    private static final Pattern FOREIGN_TERM = Pattern.compile(
+            "postonly|^(ord|order)?type$|execinst|min(qty|quantity)|allornone|^(aon|ioc|fok|hidden|auction.*)$");
+
+    private static final String NOTE = "note";
+
+    /** The columns that are not read, but for notes. */
+    final List<String> ignored = new ArrayList<>();
+
     private final int[] places = new int[Column.values().length];
     private final int width;
 
     Header(List<String> names) throws Malformed {
         width = names.size();
-        List<String> plainNames = names.stream().map(Header::plain).toList();
-        for (Column column : Column.values()) {
-            String name = plain(column.name());
-            places[column.ordinal()] = plainNames.indexOf(name);
-            if (plainNames.indexOf(name) != plainNames.lastIndexOf(name)) {
+        Arrays.fill(places, Fields.ABSENT);
+        for (int place = 0; place < width; place++) {
+            String name = plain(names.get(place));
+            Column column = Stream.of(Column.values())
+                    .filter(each -> each.names.stream().map(Header::plain).anyMatch(name::equals))
+                    .findAny()
+                    .orElse(null);
+            if (column != null && has(column)) {
                 throw new Malformed("the header has two columns named " + column);
+            } else if (column != null) {
+                places[column.ordinal()] = place;
+            } else if (!name.isEmpty() && !name.startsWith(NOTE)) {
+                ignored.add(names.get(place));
             }
         }
         for (Column column : REQUIRED) {
@@ -27,13 +47,22 @@ final class Header {
                         + " separated by commas, semicolons or tabs, not " + Malformed.quote(String.join(",", names)));
             }
         }
-        for (String name : names) {
-            // Passing over this column would turn every limit order into a market order.
-            if (!has(Column.PRICE)
-                    && plain(name).contains("price")
-                    && !plain(name).equals(plain(Column.STOP_PRICE.name()))) {
-                throw new Malformed("the header has no price column; rename " + Malformed.quote(name));
+        for (String name : ignored) {
+            requireHarmless(name);
+        }
+    }
+
+    private void requireHarmless(String name) throws Malformed {
+        String orNote = ", or begin its name with '" + NOTE + "' to have it ignored";
+        for (Column column : Column.values()) {
+            if (!has(column) && column.likeness.matcher(plain(name)).find()) {
+                throw new Malformed(
+                        "the header has no " + column + " column; rename " + Malformed.quote(name) + orNote);
             }
+        }
+        if (FOREIGN_TERM.matcher(plain(name)).find()) {
+            throw new Malformed("a flow file has no column like " + Malformed.quote(name)
+                    + "; give an order's type in tif and price" + orNote);
         }
     }
 

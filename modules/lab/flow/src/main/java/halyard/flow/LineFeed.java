@@ -44,17 +44,30 @@ final class LineFeed extends Reader {
         return line - 1;
     }
 
-    /** The first line that has a letter, which is still to be read afterwards. Call it before anything else. */
+    /** The first line that has a letter, which is still to be read afterwards. Call it before any read. */
     String peekFirstWords() throws IOException {
         var words = new StringBuilder();
         boolean hasLetter = false;
-        while (position < MAX_RECORD_LENGTH && hasMore() && !(hasLetter && chars[position] == '\n')) {
+        while (position - recordStart < MAX_RECORD_LENGTH && hasMore() && !(hasLetter && chars[position] == '\n')) {
             char next = chars[position++];
             hasLetter |= Character.isLetter(next);
             words.append(next);
         }
-        position = 0;
+        position = recordStart;
         return words.substring(words.lastIndexOf("\n") + 1);
+    }
+
+    /** Goes on from the line after that of {@link #peekFirstWords}. */
+    void skipFirstWords() throws IOException {
+        for (boolean hasLetter = false; hasMore(); ) {
+            char next = chars[position++];
+            hasLetter |= Character.isLetter(next);
+            line += next == '\n' ? 1 : 0;
+            if (hasLetter && next == '\n') {
+                break;
+            }
+        }
+        beginRecord();
     }
 
     /** Goes on from the line after the current record's first. */

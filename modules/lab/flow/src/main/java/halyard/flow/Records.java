@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Iterator;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,8 @@ final class Records implements Closeable {
     private static final int BUFFER_LENGTH = 1 << 16;
     private static final int UTF_16_LITTLE_ENDIAN = 0xFEFF;
     private static final int UTF_16_BIG_ENDIAN = 0xFFFE;
+    /** For Excel, above the header, which shows the separator anyway. */
+    private static final Pattern SEPARATOR_HINT = Pattern.compile("(?i)\"?sep=.\"?[,;\\s]*");
 
     private final LineFeed lines;
     private final Dialect dialect;
@@ -33,6 +36,9 @@ final class Records implements Closeable {
         int mark = peekTwoBytes(bytes);
         boolean wide = mark == UTF_16_LITTLE_ENDIAN || mark == UTF_16_BIG_ENDIAN;
         lines = new LineFeed(new InputStreamReader(bytes, wide ? StandardCharsets.UTF_16 : StandardCharsets.UTF_8));
+        if (SEPARATOR_HINT.matcher(lines.peekFirstWords()).matches()) {
+            lines.skipFirstWords();
+        }
         dialect = Dialect.of(lines.peekFirstWords());
         parser = parse();
     }

@@ -26,6 +26,7 @@ final class RowParser {
     private static final TermInForce[] TERMS_IN_FORCE = TermInForce.values();
     private static final SelfTradeMode[] SELF_TRADE_MODES = SelfTradeMode.values();
     private static final OperatorAction.Kind[] OPERATOR_KINDS = OperatorAction.Kind.values();
+    private static final Column[] TERMS_OF_A_NEW = {Column.PEAK, Column.EXPIRES_US, Column.SELF_TRADE};
     /** Thirty years, so that a time in nanoseconds fits a long. */
     private static final long MAX_TIME_MICROS = 1_000_000_000_000_000L;
 
@@ -36,6 +37,8 @@ final class RowParser {
     private final OrderTerms parsedTerms = new OrderTerms();
     private Fields record = new Fields();
     private long lastTimeMicros;
+    /** Until a client ID is like {@code 7.0}, a reference like that can only mean {@code 7}. */
+    private boolean hasFloatIds;
 
     RowParser(Header header, FlowScope scope) {
         this.header = header;
@@ -104,6 +107,21 @@ final class RowParser {
             terms.selfTrade = isEmpty(Column.SELF_TRADE)
                     ? SelfTradeMode.CANCEL_INCOMING
                     : keyword(Column.SELF_TRADE, SELF_TRADE_MODES);
+        } else if (action.kind == ActionKind.REPLACE) {
+            requireNoTerms();
+        }
+    }
+
+    /** A side, or a tif with which the order can have rested, only repeats the order's. */
+    private void requireNoTerms() throws Malformed {
+        for (Column column : TERMS_OF_A_NEW) {
+            if (!isEmpty(column)) {
+                throw mustBe(column, "empty, since a replace can't change it");
+            }
+        }
+        TimeInForce named = find(Column.TIF, TIMES_IN_FORCE);
+        if ((named == TimeInForce.IOC || named == TimeInForce.FOK) && isEmpty(Column.STOP_PRICE)) {
+            throw mustBe(Column.TIF, "empty, since a replace can't change it");
         }
     }
 
@@ -149,7 +167,8 @@ final class RowParser {
     }
 
     private void readId(Column column, ClientId id) throws Malformed {
-        if (!record.readId(header.place(column), id)) {
+        hasFloatIds |= column == Column.CLIENT_ID && record.isFloatOfAWhole(header.place(column));
+        if (!record.readId(header.place(column), !hasFloatIds, id)) {
             throw mustBe(column, "1 to 36 printable ASCII characters");
         }
     }

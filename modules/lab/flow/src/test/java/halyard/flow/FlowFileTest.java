@@ -66,6 +66,9 @@ class FlowFileTest {
                 "\uFEFF" + CLEAN.replace("\n", "\r\n"),
                 CLEAN.replace("\n", "\r"),
                 CLEAN.strip(),
+                "sep=,\r\n" + CLEAN,
+                CLEAN.replace("tif", "time_in_force"),
+                CLEAN.replace("10050,300", "10050.0,300.0").replace(",17,", ",17.0,"),
                 "\n" + CLEAN.replace("\n", "\n\n  \n,,,\n"),
                 CLEAN.replace("client_id", " Client ID").replace("new", "NEW").replace("I0001", "i0001"),
                 CLEAN.replace(",17,", ", 17\t,")
@@ -140,6 +143,42 @@ class FlowFileTest {
         assertThatThrownBy(() -> rewrite(CLEAN.replace(',', '|'))).hasMessageContainingAll("line 1", "commas");
         assertThatThrownBy(() -> rewrite(CLEAN.replace("tif", "Side"))).hasMessageContaining("two columns named side");
         assertThatThrownBy(() -> rewrite(CLEAN.replace("price", "limit_price"))).hasMessageContaining("'limit_price'");
+    }
+
+    @Test
+    void noColumnIsIgnoredInSilence() {
+        for (String name :
+                List.of("stop price (ticks)", "DisplayQty", "expires_micros", "STP", "post_only", "Order Type")) {
+            assertThatThrownBy(() -> rewrite(HEADER.strip() + "," + name + "\n"))
+                    .hasMessageContaining("'" + name + "'");
+        }
+        assertThatThrownBy(() -> rewrite(CLEAN.replace("tif", "TimeInForce (FIX)")))
+                .hasMessageContaining("no tif column");
+        assertThatThrownBy(() -> rewrite("time_in_force," + HEADER)).hasMessageContaining("two columns named tif");
+
+        var in = new ByteArrayInputStream((",desk,note_stop," + HEADER).getBytes(UTF_8));
+        new FlowFile("f.csv", in, FlowScope.DEFAULT, (line, cause) -> {})
+                .remarkingTo(complaints::add)
+                .close();
+        assertThat(complaints).containsExactly("f.csv: the column 'desk' is ignored");
+    }
+
+    @Test
+    void aReplaceTakesNoTermThatItCannotChange() {
+        String replace = "0,,17,I0001,replace,b,a,,5,5,";
+        assertThat(rewrite("sep=,\n" + HEADER.strip() + ",peak\n" + replace + ",2\n" + replace + "ioc,\n"))
+                .isEqualTo(HEADER);
+        assertThat(complaints)
+                .containsExactly(
+                        "3: peak must be empty, since a replace can't change it, not '2'",
+                        "4: tif must be empty, since a replace can't change it, not 'ioc'");
+    }
+
+    @Test
+    void aNumberAsAReferenceFindsItsOrderThoughPandasMadeItAFloat() {
+        String rows = HEADER + "0,,17,I0001,new,%s,,sell,5,3,gtc\n0,,17,I0001,cancel,8,%s,,,,\n";
+        assertThat(rewrite(rows.formatted("7", "7.0"))).isEqualTo(rows.formatted("7", "7"));
+        assertThat(rewrite(rows.formatted("7.0", "7.0"))).isEqualTo(rows.formatted("7.0", "7.0"));
     }
 
     @Test

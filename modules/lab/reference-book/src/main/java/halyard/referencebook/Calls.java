@@ -175,8 +175,7 @@ final class Calls {
     }
 
     void publishOfficial(CallKind kind, long price, BigInteger volume, long timeMicros) {
-        var official =
-                new Step.OfficialPrice(market.instrument, market.sequence(), kind, price, volume, timeMicros);
+        var official = new Step.OfficialPrice(market.instrument, market.sequence(), kind, price, volume, timeMicros);
         if (price != ReferencePrices.NONE) {
             officialPrices.put(kind, official);
         }

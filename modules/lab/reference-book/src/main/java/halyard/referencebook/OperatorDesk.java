@@ -56,7 +56,8 @@ final class OperatorDesk {
             for (Step.OfficialPrice official : List.copyOf(market.calls.officialPrices.values())) {
                 if (KeptPrice.officialOf(official.kind()) == price.kept() && official.price() == price.wrong()) {
                     market.calls.officialPrices.remove(official.kind());
-                    market.calls.publishOfficial(official.kind(), price.right(), BigInteger.ZERO, official.timeMicros());
+                    market.calls.publishOfficial(
+                            official.kind(), price.right(), BigInteger.ZERO, official.timeMicros());
                 }
             }
         }

@@ -1,16 +1,16 @@
 package halyard.admin;
 
+import halyard.orders.MarketStatus;
+import halyard.venue.Instrument;
+import halyard.venue.Venue;
+import java.io.PrintWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentSkipListSet;
-import halyard.venue.Instrument;
-import halyard.orders.MarketStatus;
-import halyard.venue.Venue;
-import java.io.PrintWriter;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,12 +27,15 @@ public final class EndOfDayCommand extends RulesCommand {
             throw new ParameterException(spec.commandLine(), "the shards are 0 to " + (venue.shardCount() - 1));
         }
         var ended = new ConcurrentSkipListSet<Integer>();
-        SortedMap<Integer, String> failures = operator.endDay(shards.isEmpty() ? operator.shards() : shards, (shard, end) -> {
-            out.println("Shard " + shard + " has ended its day " + end.day() + ". Day orders cancelled: " + end.cancelled() + ".");
-            ended.add(shard);
-        });
+        SortedMap<Integer, String> failures =
+                operator.endDay(shards.isEmpty() ? operator.shards() : shards, (shard, end) -> {
+                    out.println("Shard " + shard + " has ended its day " + end.day() + ". Day orders cancelled: "
+                            + end.cancelled() + ".");
+                    ended.add(shard);
+                });
         ShardJobs.run(ended, shard -> nameMissedCloses(shard, operator, out))
-                .forEach((shard, failure) -> out.println("Shard " + shard + " didn't say whether it missed a close, which 'halyard auction show' tells: " + failure));
+                .forEach((shard, failure) -> out.println("Shard " + shard
+                        + " didn't say whether it missed a close, which 'halyard auction show' tells: " + failure));
         if (!failures.isEmpty()) {
             String left =
                     failures.keySet().stream().map(shard -> " --shard " + shard).collect(Collectors.joining());
@@ -52,8 +55,7 @@ public final class EndOfDayCommand extends RulesCommand {
         List<Instrument> listed = operator.listedOn(shard, operator.shard(shard).read());
         Map<Integer, MarketStatus> markets = operator.markets(listed);
         for (Instrument each : listed) {
-            MarketStatus market = Objects.requireNonNull(markets.get(each.id()));
-            if (market.hasMissedClose() && !market.isDelisted()) {
+            if (Objects.requireNonNull(markets.get(each.id())).hasMissedClose()) {
                 out.println(each.symbol() + " has no closing price: the day ended before its closing call did.");
             }
         }

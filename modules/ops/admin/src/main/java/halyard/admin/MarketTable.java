@@ -1,9 +1,5 @@
 package halyard.admin;
 
-import java.time.LocalDate;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.temporal.ChronoUnit;
 import halyard.orders.CallKind;
 import halyard.orders.MarketPhase;
 import halyard.orders.MarketStatus;
@@ -12,6 +8,10 @@ import halyard.orders.TradingState;
 import halyard.venue.Instrument;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -55,11 +55,18 @@ final class MarketTable {
                 price(instrument, market.lastPrice()),
                 price(instrument, market.staticReference())));
         for (CallKind kind : CallKind.values()) {
-            row.add(market.officialPrices().stream()
-                    .filter(official -> official.kind() == kind)
-                    .map(official -> auction(instrument, official.volume(), official.price()) + "/" + LocalDate.ofInstant(Instant.EPOCH.plus(official.timeMicros(), ChronoUnit.MICROS), ZoneOffset.UTC))
-                    .findAny()
-                    .orElse(kind == CallKind.CLOSING && market.hasMissedClose() ? "missed" : NONE));
+            boolean isMissed = kind == CallKind.CLOSING && market.hasMissedClose();
+            row.add(
+                    isMissed
+                            ? "missed"
+                            : market.officialPrices().stream()
+                                    .filter(official -> official.kind() == kind)
+                                    .map(official -> auction(instrument, official.volume(), official.price()) + "/"
+                                            + LocalDate.ofInstant(
+                                                    Instant.EPOCH.plus(official.timeMicros(), ChronoUnit.MICROS),
+                                                    ZoneOffset.UTC))
+                                    .findAny()
+                                    .orElse(NONE));
         }
         market.basisPoints()
                 .forEach(width -> row.add(

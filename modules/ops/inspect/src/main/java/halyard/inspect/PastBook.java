@@ -65,14 +65,15 @@ public final class PastBook {
         }
     }
 
-    /** Bids and then offers, each in the order in which they would trade. Parked stops are in no book. */
+    /** Bids and then offers, each in the order in which they would trade. Then come the parked stops, oldest first. */
     public void write(Names names, Writer out) throws IOException {
-        CsvWriter csv =
-                Cells.writer(out, "side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id");
-        for (OpenOrder order : sorted()) {
-            if (order.details.terms.hasStop()) {
-                continue;
-            }
+        CsvWriter csv = Cells.writer(
+                out, "side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id,stop_price");
+        Stream<OpenOrder> resting = sorted().stream().filter(order -> !order.details.terms.hasStop());
+        Stream<OpenOrder> parked = orders.values().stream()
+                .filter(order -> order.details.terms.hasStop())
+                .sorted(Comparator.comparingLong(order -> order.orderId));
+        for (OpenOrder order : Stream.concat(resting, parked).toList()) {
             csv.writeRecord(
                     Cells.word(order.side),
                     order.price == Action.MARKET_PRICE ? "" : instrument.tick().format(order.price),
@@ -82,7 +83,8 @@ public final class PastBook {
                     Long.toString(order.priority),
                     names.firmOf(order.session),
                     Integer.toString(order.account),
-                    Cells.text(order.clientId));
+                    Cells.text(order.clientId),
+                    order.details.terms.hasStop() ? instrument.tick().format(order.details.terms.stopPrice) : "");
         }
         csv.flush();
     }

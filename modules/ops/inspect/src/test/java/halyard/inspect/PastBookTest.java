@@ -66,12 +66,12 @@ class PastBookTest {
         new PastBook(replica, TradingShard.GOLD, PastBook.LATEST, note -> {}).write(TradingShard.names(replica), out);
 
         assertThat(out.toString()).isEqualTo("""
-                side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id
-                buy,100.50,0.002,0.000,3,3,acme,3,c
-                buy,100.25,0.001,0.000,2,2,acme,2,b
-                buy,100.25,1.600,0.000,1,6,acme,1,a
-                sell,100.75,0.004,0.000,5,5,acme,5,'=e
-                sell,101.00,0.003,0.000,4,4,acme,4,d
+                side,price,open_quantity,filled_quantity,order,priority,firm,account,client_id,stop_price
+                buy,100.50,0.002,0.000,3,3,acme,3,c,
+                buy,100.25,0.001,0.000,2,2,acme,2,b,
+                buy,100.25,1.600,0.000,1,6,acme,1,a,
+                sell,100.75,0.004,0.000,5,5,acme,5,'=e,
+                sell,101.00,0.003,0.000,4,4,acme,4,d,
                 """);
         assertThatThrownBy(() -> new PastBook(replica, TradingShard.GOLD, 7, note -> {}))
                 .hasMessageContaining("GOLD has reached only sequence 6");

@@ -28,7 +28,10 @@ final class Repricer extends QuietClient {
 
     /** Call it after the core's turn. */
     void work() {
-        if (session != null && underWay != null && session.feedPosition(shard) >= underWay.through() && trades.tryToFinish(underWay)) {
+        if (session != null
+                && underWay != null
+                && session.feedPosition(shard) >= underWay.through()
+                && trades.tryToFinish(underWay)) {
             abandon();
         }
         if (underWay != null) {

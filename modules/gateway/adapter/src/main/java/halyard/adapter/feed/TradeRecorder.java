@@ -114,7 +114,7 @@ final class TradeRecorder {
         Follower(int shard, ShardTrades trades) {
             this.shard = shard;
             this.trades = trades;
-repricer = new Repricer(core, shard, trades);
+            repricer = new Repricer(core, shard, trades);
         }
 
         void work() {
@@ -127,9 +127,9 @@ repricer = new Repricer(core, shard, trades);
                     open.feedPosition(shard),
                     core.era(shard),
                     core.instruments().all().size());
-if (open.feedPosition(shard) != Session.NO_POSITION) {
-repricer.work();
-}
+            if (open.feedPosition(shard) != Session.NO_POSITION) {
+                repricer.work();
+            }
         }
 
         @Override
@@ -162,7 +162,7 @@ repricer.work();
         private void startAnew(String cause) {
             loop.log("makes shard " + shard + "'s candles anew, because " + cause);
             trades.forget();
-repricer.abandon();
+            repricer.abandon();
         }
     }
 }

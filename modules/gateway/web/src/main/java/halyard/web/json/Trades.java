@@ -1,14 +1,13 @@
 package halyard.web.json;
 
-import halyard.gateway.core.trades.Prices;
-import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.trades.Candle;
+import halyard.gateway.core.trades.Prices;
 import halyard.gateway.core.trades.TapeEntry;
 import halyard.gateway.core.trades.TradeSummary;
 import halyard.orders.CallKind;
 import halyard.venue.Instrument;
-import halyard.venue.Step;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes an instrument's public trades, ticker and candles. */
 public final class Trades {
@@ -36,7 +35,9 @@ public final class Trades {
         for (CallKind kind : CallKind.values()) {
             TradeSummary.Official official = summary.officialPrices().get(kind);
             out.text(Names.of(kind) + "_price", official == null ? null : Notices.price(instrument, official.price()))
-                .text(Names.of(kind) + "_time_micros", official == null ? null : Long.toString(official.timeMicros()));
+                    .text(
+                            Names.of(kind) + "_time_micros",
+                            official == null ? null : Long.toString(official.timeMicros()));
         }
         return day == null ? out.text("day", null) : candle(out.object("day"), instrument, day);
     }
@@ -45,9 +46,9 @@ public final class Trades {
     public static @Nullable JsonOut candles(
             JsonOut out, Instrument instrument, List<Candle> candles, long sinceMicros, int limit) {
         List<Candle> latest = candles.subList(Math.max(0, candles.size() - limit), candles.size());
-if (!latest.stream().allMatch(Candle::isPriced)) {
-return null;
-}
+        if (!latest.stream().allMatch(Candle::isPriced)) {
+            return null;
+        }
         out.wide("since_micros", latest.size() < candles.size() ? latest.get(0).startMicros() : sinceMicros)
                 .array("candles");
         latest.forEach(candle -> candle(out.object(), instrument, candle));

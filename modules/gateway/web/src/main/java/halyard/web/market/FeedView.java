@@ -121,7 +121,7 @@ abstract class FeedView extends QuietClient {
 
     /** A view's position moves on with no call. Returns whether a question still waits. */
     final boolean poll() {
-polls++;
+        polls++;
         if (!waiting.isEmpty()) {
             prepare();
             answerWaiting();
@@ -130,7 +130,11 @@ polls++;
     }
 
     final void answerWaiting() {
-        while (!waiting.isEmpty() && !gaveUp && isWhole() && waiting.element().dueInPoll <= polls && position() >= waiting.element().freshPosition) {
+        while (!waiting.isEmpty()
+                && !gaveUp
+                && isWhole()
+                && waiting.element().dueInPoll <= polls
+                && position() >= waiting.element().freshPosition) {
             Question question = takeFirst();
             question.reply.peer().inShare(() -> answer(question));
         }
@@ -140,7 +144,8 @@ polls++;
     private void answer(Question question) {
         if (ended || gaveUp) {
             question.reply.reject(RejectCause.OVERLOAD, RETRY_MS, null);
-return; }
+            return;
+        }
         JsonOut answer = isWhole() ? question.answer.get() : null;
         if (answer != null) {
             question.reply.answer(answer);
@@ -171,7 +176,7 @@ return; }
         private final int firm;
         private final Supplier<@Nullable JsonOut> answer;
         private final long answerByNs;
-private long dueInPoll;
+        private long dueInPoll;
         private long freshPosition = Long.MAX_VALUE;
 
         Question(Reply reply, Supplier<@Nullable JsonOut> answer) {

@@ -1,6 +1,5 @@
 package halyard.web.market;
 
-import org.jspecify.annotations.Nullable;
 import halyard.adapter.TextCore;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
@@ -29,6 +28,7 @@ import java.util.WeakHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for instruments, depth and recent trades, from views that follow the public feed while they are in demand. */
 public final class MarketData {

@@ -1,6 +1,5 @@
 package halyard.web.market;
 
-import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.trades.Candle;
@@ -11,6 +10,7 @@ import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Trades;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Answers for one shard from the node's {@link TradeBoard}. */
 final class Tape extends FeedView {
@@ -34,21 +34,27 @@ final class Tape extends FeedView {
         return Trades.list(out, "trades", instrument, latest);
     }
 
-    @Nullable JsonOut ticker(Instrument instrument) {
+    @Nullable
+    JsonOut ticker(Instrument instrument) {
         TradeSummary summary = summaryOf(instrument);
-        return !summary.hasTicker() ? null : Trades.ticker(
-                head("ticker", instrument, summary),
-                instrument,
-                summary,
-                board.origin(shard).timeMicros());
+        return !summary.hasTicker()
+                ? null
+                : Trades.ticker(
+                        head("ticker", instrument, summary),
+                        instrument,
+                        summary,
+                        board.origin(shard).timeMicros());
     }
 
-    @Nullable JsonOut candles(Instrument instrument, int minutes, int limit) {
+    @Nullable
+    JsonOut candles(Instrument instrument, int minutes, int limit) {
         TradeSummary summary = summaryOf(instrument);
         return Trades.candles(
                 head("candles", instrument, summary),
                 instrument,
-                summary.candles().ofLength(minutes * Candle.MINUTE_MICROS).stream().filter(candle -> candle.trades() > 0).toList(),
+                summary.candles().ofLength(minutes * Candle.MINUTE_MICROS).stream()
+                        .filter(candle -> candle.trades() > 0)
+                        .toList(),
                 board.sinceMicros(shard, summary),
                 limit);
     }

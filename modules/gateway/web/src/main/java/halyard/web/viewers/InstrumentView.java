@@ -63,7 +63,7 @@ final class InstrumentView {
         }
         if (!channel.needsBook()) {
             TradeSummary summary = trades.summary();
-return has(channel) && isPriced(channel, summary) ? nextOfTrades(channel, summary) : null;
+            return has(channel) && isPriced(channel, summary) ? nextOfTrades(channel, summary) : null;
         }
         BookEdition edition = book == null ? null : book.edition();
         return edition == null || edition.levels() < levels
@@ -87,7 +87,9 @@ return has(channel) && isPriced(channel, summary) ? nextOfTrades(channel, summar
     }
 
     private static boolean isPriced(Channel channel, TradeSummary summary) {
-        return channel == Channel.TICKER ? summary.hasTicker() : channel != Channel.CANDLES || summary.candles().areMinutesPriced();
+        return channel == Channel.TICKER
+                ? summary.hasTicker()
+                : channel != Channel.CANDLES || summary.candles().areMinutesPriced();
     }
 
     private byte @Nullable [] nextOfBook(Channel channel, BookEdition edition, int levels) {

@@ -22,7 +22,8 @@ public final class BustedTrades {
 
     BustedTrades from(long sequence) {
         BustedTrades kept = NONE;
-        for (TradeId trade : stream().filter(each -> each.sequence() >= sequence).toList()) {
+        for (TradeId trade :
+                stream().filter(each -> each.sequence() >= sequence).toList()) {
             kept = kept.and(trade);
         }
         return kept;

@@ -34,7 +34,11 @@ public record Candle(
                 trade.timeMicros,
                 trade.sequence,
                 trade.sequence,
-trade.position, trade.position, 0, Prices.of(trade.price), trade.quantity,
+                trade.position,
+                trade.position,
+                0,
+                Prices.of(trade.price),
+                trade.quantity,
                 1);
     }
 
@@ -66,8 +70,19 @@ trade.position, trade.position, 0, Prices.of(trade.price), trade.quantity,
     /** A price that is none of the four is not that of the first or the last trade either, so they stay. */
     Candle after(TapeEntry bust) {
         long left = volume == TOO_LARGE ? volume : volume - bust.quantity;
-        var less = new Candle(startMicros, firstSequence, bust.sequence, firstPosition, lastPosition, unpricedThrough, prices, trades == 1 ? 0 : left, trades - 1);
-        return isPriced() && !prices.has(bust.price) ? less : less.with(less.trades == 0 ? 0 : lastPosition, Prices.NONE);
+        var less = new Candle(
+                startMicros,
+                firstSequence,
+                bust.sequence,
+                firstPosition,
+                lastPosition,
+                unpricedThrough,
+                prices,
+                trades == 1 ? 0 : left,
+                trades - 1);
+        return isPriced() && !prices.has(bust.price)
+                ? less
+                : less.with(less.trades == 0 ? 0 : lastPosition, Prices.NONE);
     }
 
     /** Given the prices of the trades that it left out. */
@@ -76,11 +91,21 @@ trade.position, trade.position, 0, Prices.of(trade.price), trade.quantity,
     }
 
     private Candle with(long unpriced, Prices known) {
-        return new Candle(startMicros, firstSequence, lastSequence, firstPosition, lastPosition, unpriced, known, volume, trades);
+        return new Candle(
+                startMicros, firstSequence, lastSequence, firstPosition, lastPosition, unpriced, known, volume, trades);
     }
 
     private Candle startingAt(long micros) {
-        return new Candle(micros, firstSequence, lastSequence, firstPosition, lastPosition, unpricedThrough, prices, volume, trades);
+        return new Candle(
+                micros,
+                firstSequence,
+                lastSequence,
+                firstPosition,
+                lastPosition,
+                unpricedThrough,
+                prices,
+                volume,
+                trades);
     }
 
     Candle followedBy(Candle next) {

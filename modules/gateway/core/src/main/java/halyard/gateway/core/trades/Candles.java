@@ -21,7 +21,7 @@ public record Candles(
         List<Candle> earlierMinutes,
         @Nullable Candle minute,
         @Nullable Candle day,
-boolean areMinutesPriced,
+        boolean areMinutesPriced,
         BustedTrades busted) {
     static final Candles NONE = new Candles(null, List.of(), null, null, true, BustedTrades.NONE);
 
@@ -35,7 +35,7 @@ boolean areMinutesPriced,
                         List.copyOf(parts.subList(hasRetired ? 1 : 0, last)),
                         parts.get(last),
                         lastDayOf(parts),
-parts.stream().skip(hasRetired ? 1 : 0).allMatch(Candle::isPriced),
+                        parts.stream().skip(hasRetired ? 1 : 0).allMatch(Candle::isPriced),
                         busted);
     }
 
@@ -115,6 +115,7 @@ parts.stream().skip(hasRetired ? 1 : 0).allMatch(Candle::isPriced),
             return null;
         }
         Candle last = standing.get(standing.size() - 1);
-        return Candle.join(standing.stream().filter(last::isOfSameDay).toList(), Candle.DAY_MICROS).get(0);
+        return Candle.join(standing.stream().filter(last::isOfSameDay).toList(), Candle.DAY_MICROS)
+                .get(0);
     }
 }

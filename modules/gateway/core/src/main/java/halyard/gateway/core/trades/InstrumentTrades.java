@@ -3,12 +3,8 @@ package halyard.gateway.core.trades;
 import halyard.gateway.core.feed.Renderings;
 import halyard.orders.CallKind;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** One instrument's {@link TradeSummary}. Any thread may read it, and the keeper builds the next. */
 public final class InstrumentTrades {
@@ -44,7 +40,7 @@ public final class InstrumentTrades {
         earlier.newestFirst().forEach(tape::addFirst);
         netTrades = tape.stream().mapToInt(TapeEntry::netTrades).sum();
         candles = earlier.candles();
- correctedPrice = earlier.correctedPrice();
+        correctedPrice = earlier.correctedPrice();
         officialPrices = earlier.officialPrices();
         summary = earlier;
     }
@@ -76,8 +72,8 @@ public final class InstrumentTrades {
     }
 
     void publish(long position) {
-        summary = new TradeSummary(
-                position, tape.peekLast(), candles, correctedPrice, officialPrices, new Renderings());
+        summary =
+                new TradeSummary(position, tape.peekLast(), candles, correctedPrice, officialPrices, new Renderings());
     }
 
     /** Counts a round, and lets go of the whole sequence numbers that are no longer fresh. */

@@ -1,8 +1,5 @@
 package halyard.gateway.core.trades;
 
-import java.util.Set;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
@@ -11,11 +8,14 @@ import halyard.orders.FeedNotice;
 import halyard.orders.Sharding;
 import halyard.orders.TradeId;
 import halyard.runtime.Loop;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Records one shard's trades on a {@link TradeBoard}, from a feed that has at least the updates with trades. For the keeper's thread. */
 public final class ShardTrades {
@@ -58,7 +58,7 @@ public final class ShardTrades {
         moveTo(saved.cursor);
         setOrigin(saved.origin);
         saved.summaries.forEach((instrument, summary) -> board.of(instrument).restore(summary));
- unpriced.addAll(saved.summaries.keySet());
+        unpriced.addAll(saved.summaries.keySet());
     }
 
     /** Empty until it has begun. */

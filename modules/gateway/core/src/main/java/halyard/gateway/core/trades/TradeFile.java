@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
@@ -128,7 +127,11 @@ public record TradeFile(Path path, long venueId) {
         out.writeLong(summary.correctedPrice());
         out.writeInt(summary.officialPrices().size());
         for (var official : summary.officialPrices().entrySet()) {
-            writeLongs(out, official.getKey().ordinal(), official.getValue().price(), official.getValue().timeMicros());
+            writeLongs(
+                    out,
+                    official.getKey().ordinal(),
+                    official.getValue().price(),
+                    official.getValue().timeMicros());
         }
     }
 
@@ -168,7 +171,8 @@ public record TradeFile(Path path, long venueId) {
         long correctedPrice = in.readLong();
         var officialPrices = new EnumMap<CallKind, TradeSummary.Official>(CallKind.class);
         for (int left = in.readInt(); left > 0; left--) {
-            officialPrices.put(CallKind.values()[(int) in.readLong()], new TradeSummary.Official(in.readLong(), in.readLong()));
+            officialPrices.put(
+                    CallKind.values()[(int) in.readLong()], new TradeSummary.Official(in.readLong(), in.readLong()));
         }
         return new TradeSummary(0, newest, candles, correctedPrice, officialPrices, new Renderings());
     }
@@ -180,8 +184,16 @@ public record TradeFile(Path path, long venueId) {
         }
         var parts = new ArrayList<Candle>();
         for (int left = in.readInt(); left > 0; left--) {
-            parts.add(new Candle(in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readLong(),
-                    new Prices(in.readLong(), in.readLong(), in.readLong(), in.readLong()), in.readLong(), in.readLong()));
+            parts.add(new Candle(
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    in.readLong(),
+                    new Prices(in.readLong(), in.readLong(), in.readLong(), in.readLong()),
+                    in.readLong(),
+                    in.readLong()));
         }
         return Candles.of(parts, in.readBoolean(), busted);
     }

@@ -9,7 +9,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +45,6 @@ public record TradeSummary(
     static TradeSummary empty() {
         return new TradeSummary(0, null, Candles.NONE, 0, Map.of(), new Renderings());
     }
-
 
     /** Of the last trade or bust, or 0. */
     public long sequence() {

@@ -3,18 +3,11 @@ package halyard.gateway.core.trades;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.SplittableRandom;
-import java.util.function.Consumer;
-import halyard.gateway.core.streams.FeedUpdate;
-import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import halyard.fakeruntime.FakeWorld;
 import halyard.gateway.core.feed.FeedHub;
 import halyard.gateway.core.feed.FeedSettings;
 import halyard.gateway.core.streams.Cursor;
+import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.UpdateBuilder;
 import halyard.orders.CallKind;
 import halyard.orders.FeedNotice;
@@ -24,11 +17,18 @@ import halyard.runtime.Loop;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardTradesTest {
     private static final long MINUTE = Candle.MINUTE_MICROS;
@@ -52,12 +52,13 @@ class ShardTradesTest {
         var bust = new FeedNotice(3, 1, 62 * MINUTE, 1, 3, new FeedNotice.Bust(new TradeId(1, 1, 1), 14, 2));
         trades.onNotice(bust);
         trades.onNotice(bust);
- assertThat(summary().hasTicker()).isFalse();
- repriceAll();
+        assertThat(summary().hasTicker()).isFalse();
+        repriceAll();
 
         assertThat(minutes())
                 .containsExactly(
-                        new Candle(0, 1, 3, 1, 1, 0, new Prices(10, 10, 9, 9), 4, 2), new Candle(61 * MINUTE, 2, 2, 2, 2, 0, new Prices(11, 11, 11, 11), 2, 1));
+                        new Candle(0, 1, 3, 1, 1, 0, new Prices(10, 10, 9, 9), 4, 2),
+                        new Candle(61 * MINUTE, 2, 2, 2, 2, 0, new Prices(11, 11, 11, 11), 2, 1));
         assertThat(summary().candles().day()).isEqualTo(new Candle(0, 1, 3, 1, 2, 0, new Prices(10, 11, 9, 11), 6, 3));
         assertThat(summary().latestTrades(9))
                 .extracting(entry -> entry.trade.toString())
@@ -185,7 +186,8 @@ class ShardTradesTest {
         trade(3, 2 * MINUTE, true, 12);
         trades.onNotice(new FeedNotice(4, 1, 3 * MINUTE, 1, 4, new FeedNotice.Bust(new TradeId(1, 2, 0), 20, 2)));
 
-        assertThat(summary().candles().minute()).isEqualTo(new Candle(2 * MINUTE, 3, 3, 3, 3, 0, new Prices(12, 12, 12, 12), 2, 1));
+        assertThat(summary().candles().minute())
+                .isEqualTo(new Candle(2 * MINUTE, 3, 3, 3, 3, 0, new Prices(12, 12, 12, 12), 2, 1));
         assertThat(summary().candles().day()).isEqualTo(new Candle(0, 1, 3, 1, 3, 0, new Prices(10, 12, 10, 12), 4, 2));
     }
 
@@ -220,8 +222,10 @@ class ShardTradesTest {
         trade(3, MINUTE, true, 11);
         assertThat(minutes())
                 .containsExactly(
-                        new Candle(0, 1, 1, 1, 1, 0, new Prices(10, 10, 10, 10), 2, 1), new Candle(MINUTE, 2, 3, 2, 3, 0, new Prices(12, 12, 11, 11), 4, 2));
-        assertThat(summary().officialPrices()).isEqualTo(Map.of(CallKind.OPENING, new TradeSummary.Official(12, MINUTE)));
+                        new Candle(0, 1, 1, 1, 1, 0, new Prices(10, 10, 10, 10), 2, 1),
+                        new Candle(MINUTE, 2, 3, 2, 3, 0, new Prices(12, 12, 11, 11), 4, 2));
+        assertThat(summary().officialPrices())
+                .isEqualTo(Map.of(CallKind.OPENING, new TradeSummary.Official(12, MINUTE)));
         assertThat(summary().latestTrades(9)).hasSize(3);
 
         assertThatThrownBy(new TradeFile(file.path(), 8)::read).hasMessageContaining("another venue");
@@ -251,7 +255,8 @@ class ShardTradesTest {
                 }
             } else {
                 Standing busted = standing.remove(random.nextInt(standing.size()));
-                trades.onNotice(new FeedNotice(sequence, 1, micros, 1, sequence, new FeedNotice.Bust(busted.id, busted.price, 2)));
+                trades.onNotice(new FeedNotice(
+                        sequence, 1, micros, 1, sequence, new FeedNotice.Bust(busted.id, busted.price, 2)));
             }
             if (underWay != null) {
                 reprice(underWay);
@@ -263,10 +268,15 @@ class ShardTradesTest {
                 trades = new ShardTrades(hub, loop, 0);
                 trades.restore(file.read().get(0));
                 repriceAll();
-                assertThat(summary().hasTicker() && summary().candles().areMinutesPriced()).isTrue();
+                assertThat(summary().hasTicker() && summary().candles().areMinutesPriced())
+                        .isTrue();
             }
             for (Candle minute : minutes()) {
-                assertIsOf(minute, standing.stream().filter(each -> each.micros == minute.startMicros()).toList());
+                assertIsOf(
+                        minute,
+                        standing.stream()
+                                .filter(each -> each.micros == minute.startMicros())
+                                .toList());
             }
             assertIsOf(summary().candles().day(), standing);
         }
@@ -277,8 +287,15 @@ class ShardTradesTest {
     private static void assertIsOf(@Nullable Candle candle, List<Standing> standing) {
         assertThat(candle == null ? 0 : candle.volume()).isEqualTo(2L * standing.size());
         if (candle != null && candle.isPriced()) {
-            List<Long> prices = standing.isEmpty() ? List.of(0L) : standing.stream().map(Standing::price).toList();
-            assertThat(candle.prices()).isEqualTo(new Prices(prices.get(0), Collections.max(prices), Collections.min(prices), prices.get(prices.size() - 1)));
+            List<Long> prices = standing.isEmpty()
+                    ? List.of(0L)
+                    : standing.stream().map(Standing::price).toList();
+            assertThat(candle.prices())
+                    .isEqualTo(new Prices(
+                            prices.get(0),
+                            Collections.max(prices),
+                            Collections.min(prices),
+                            prices.get(prices.size() - 1)));
         }
     }
 
