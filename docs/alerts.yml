@@ -102,6 +102,12 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.node }} has {{ $value | humanizeDuration }} left."
 
+      - alert: HalyardCloseWasMissed
+        expr: max by (shard) (halyard_replica_missed_closes) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value }} of shard {{ $labels.shard }}'s instruments have no closing price."
+
       - alert: HalyardGatewayIsCutOff
         expr: halyard_gateway_shards_out_of_reach > 0
         for: 15s

@@ -162,3 +162,16 @@ tests:
         expr: *firing
         exp_samples:
           - {labels: '{alertname="HalyardCertificateExpires",site="north"}', value: 1}
+
+  - name: a day ends amid a closing call
+    interval: 1m
+    input_series:
+      - {series: 'halyard_replica_phase{shard="0",site="north",phase="primary"}', values: 1x2}
+      - {series: 'halyard_replica_phase{shard="0",site="south",phase="backup"}', values: 1x2}
+      - {series: 'halyard_replica_phase{shard="0",site="west",phase="backup"}', values: 1x2}
+      - {series: 'halyard_replica_missed_closes{shard="0",site="north"}', values: 1x2}
+    promql_expr_test:
+      - eval_time: 1m
+        expr: *firing
+        exp_samples:
+          - {labels: '{alertname="HalyardCloseWasMissed"}', value: 1}

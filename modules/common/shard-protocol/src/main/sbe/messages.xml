@@ -242,6 +242,7 @@
     <field name="timeMicros" id="40" type="int64" description="The replica's time of day."/>
     <field name="unorderedIds" id="150" type="int64" description="History.unorderedIds."/>
     <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
+    <field name="missedCloses" id="152" type="int64" description="Books.missedCloses."/>
     <field name="provenEpoch" id="185" type="int32" description="With the next, a stamp. No batch up to it will be sequenced from now on."/>
     <field name="provenMicros" id="186" type="int64"/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>

@@ -196,9 +196,6 @@ public final class ReadGate extends ChannelDuplexHandler {
     /** The end must not overtake deferred work. */
     void endInput() {
         inputEnded = true;
-        if (channel.isOpen()) {
-            Transport.keepWatchingOutput(channel);
-        }
         if (deferred.isEmpty()) {
             onCaughtUp();
         }

@@ -1,12 +1,9 @@
 package halyard.runtime;
 
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.epoll.Native;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
@@ -15,8 +12,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.internal.logging.InternalLoggerFactory;
 import io.netty.util.internal.logging.JdkLoggerFactory;
-import java.io.IOException;
-import java.lang.reflect.Method;
 
 /** The way in which Netty reaches the operating system. */
 enum Transport {
@@ -45,7 +40,7 @@ enum Transport {
     }
 
     IoHandlerFactory ioHandlers() {
-        return this == EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
+        return this == EPOLL ? LastingEpoll.factory() : NioIoHandler.newFactory();
     }
 
     SocketChannel newSocket() {
@@ -55,23 +50,6 @@ enum Transport {
     /** Whether the other end has closed, however much it sent first. Only Linux tells. */
     static boolean hasHungUp(SocketChannel channel) {
         return channel instanceof EpollSocketChannel epoll && epoll.tcpInfo().state() != TCP_ESTABLISHED;
-    }
-
-    /**
-     * For a socket whose input has ended. Netty 4.2.21 takes one that waits for no event out of epoll, and can't put it
-     * back when a write has to wait. This flag asks for no event, and keeps a reset from waking the loop more than once.
-     */
-    static void keepWatchingOutput(SocketChannel channel) {
-        if (channel instanceof EpollSocketChannel) {
-            try {
-                Method setFlag =
-                        AbstractEpollStreamChannel.class.getSuperclass().getDeclaredMethod("setFlag", int.class);
-                setFlag.setAccessible(true);
-                setFlag.invoke(channel, Native.EPOLLET);
-            } catch (ReflectiveOperationException e) {
-                channel.pipeline().fireExceptionCaught(new IOException(e));
-            }
-        }
     }
 
     /** Of the connections that it will accept. Only Linux can. */

@@ -1,10 +1,10 @@
 package halyard.venue;
 
 import halyard.orders.Site;
+import halyard.orders.VenueIds;
 import halyard.runtime.Address;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -51,7 +51,7 @@ public final class NewVenue {
                 .mapToObj(id -> new Instrument(id, String.format(Locale.ROOT, "I%04d", id), CENT, Step.ONE))
                 .toList();
         venue = new Venue(
-                new SecureRandom().nextLong(),
+                VenueIds.next(),
                 shards,
                 engines,
                 gateways,

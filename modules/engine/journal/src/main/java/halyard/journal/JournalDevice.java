@@ -1,5 +1,6 @@
 package halyard.journal;
 
+import halyard.orders.VenueIds;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import halyard.runtime.FileDisk;
@@ -75,7 +76,7 @@ public final class JournalDevice {
         return disk;
     }
 
-    /** Blocks. The folder of a written log of any of the replicas, or of one that names nobody, as 0.3.0's don't. */
+    /** Blocks. The folder of a written log of any of the replicas, or of one that names nobody, as 0.3.0's don't, unless the venue is newer. */
     public static @Nullable Path findWrittenLog(Path device, Collection<ReplicaIdentity> replicas) {
         try (DirectoryStream<Path> folders = Files.newDirectoryStream(device, FOLDER_PREFIX + "*")) {
             for (Path folder : folders) {
@@ -92,7 +93,10 @@ public final class JournalDevice {
 
     private static boolean mayHaveWritten(Collection<ReplicaIdentity> replicas, Disk folder) {
         List<String> owners = ownersIn(folder);
-        return (owners.isEmpty() || replicas.stream().anyMatch(replica -> owners.contains(fileNameOf(replica))))
+        return replicas.stream()
+                        .anyMatch(replica -> owners.isEmpty()
+                                ? VenueIds.mayHaveUnnamedFiles(replica.venueId())
+                                : owners.contains(fileNameOf(replica)))
                 && CommitLog.wasWrittenOn(folder);
     }
 

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 15 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 16 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -38,6 +38,8 @@ public final class Progress {
     /** The steps and fills of uncrosses and triggered stops since the start. It grows amid a group too. */
     public long venueWork;
 
+    public long missedCloses;
+
     public void write(MutableDirectBuffer out) {
         out.putLong(0, journalOffset);
         out.putLong(8, position);
@@ -54,6 +56,7 @@ public final class Progress {
         out.putLong(96, unorderedIds);
         out.putLong(104, diskLookups);
         out.putLong(112, venueWork);
+        out.putLong(120, missedCloses);
     }
 
     public void read(DirectBuffer in) {
@@ -72,5 +75,6 @@ public final class Progress {
         unorderedIds = in.getLong(96);
         diskLookups = in.getLong(104);
         venueWork = in.getLong(112);
+        missedCloses = in.getLong(120);
     }
 }

@@ -246,6 +246,7 @@ public final class Replies {
                 .provenMicros(proven.micros())
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
+                .missedCloses(state.missedCloses)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .note(note);
         link.commit(status.limit());

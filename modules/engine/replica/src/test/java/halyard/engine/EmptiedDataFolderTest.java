@@ -6,8 +6,10 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.journal.Anchor;
 import halyard.journal.CommitLog;
 import halyard.journal.Journal;
+import halyard.journal.JournalDevice;
 import halyard.journal.ReplicaIdentity;
 import halyard.orders.Site;
+import halyard.orders.VenueIds;
 import halyard.runtime.Disk;
 import halyard.runtime.FileDisk;
 import halyard.runtime.MachineMemory;
@@ -15,6 +17,7 @@ import halyard.venue.EngineNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +56,14 @@ final class EmptiedDataFolderTest {
         Files.writeString(Files.createDirectory(device.resolve("halyard-1-2")).resolve("commit-log"), "acked actions");
 
         assertThat(startsAsReplacement(Site.NORTH, "emptied")).isTrue();
+    }
+
+    @Test
+    void butNotForAVenueThatIsTooNewToHaveWrittenIt() throws IOException {
+        Files.writeString(Files.createDirectory(device.resolve("halyard-1-2")).resolve("commit-log"), "acked actions");
+
+        assertThat(JournalDevice.findWrittenLog(device, List.of(new ReplicaIdentity(VenueIds.next(), 1, 0, 0))))
+                .isNull();
     }
 
     @Test

@@ -6,7 +6,7 @@ import halyard.replication.sbe.Role;
 final class Obstacles {
     private Obstacles() {}
 
-    static String describe(Standing self, Peer[] peers, long nowNs, Timeouts timeouts) {
+    static String describe(Standing self, Peer[] peers, long nowNs, long startNs, Timeouts timeouts) {
         Peer missing = null;
         Peer present = null;
         for (Peer peer : peers) {
@@ -27,6 +27,13 @@ final class Obstacles {
                     + (self.recovering ? self.site : present.site) + " has caught up";
         }
         if (missing != null && (self.recovering || !present.isSound())) {
+            // An operator who resumed without a site that is running would give up its acks for nothing.
+            if (present.said.hearsThirdRaw() != 0) {
+                return "doesn't hear " + missing.site + ", though " + present.site + " does";
+            }
+            if (!missing.heard && nowNs - startNs < timeouts.deadLinkNs()) {
+                return "has yet to hear " + missing.site;
+            }
             return "halted: a replica restarted without its witness while " + missing.site + " is away. Bring "
                     + missing.site
                     + " back, or run 'halyard resume --without " + missing.site

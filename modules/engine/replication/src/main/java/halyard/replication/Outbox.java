@@ -78,12 +78,14 @@ final class Outbox {
             sightings.sendIfDue(peer, link, nowNs);
             StatusSender status = statuses[peer.site.ordinal()];
 
+            Peer third = peers[peer == peers[0] ? 1 : 0];
             StatusEncoder fields = status.begin(nowNs, shownRole())
                     .proposedAfterEpoch(
                             peer == self.proposedTo ? self.journal.tip().epoch() : 0)
                     .preparing(StatusSender.flag(self.role == Role.CANDIDATE && !campaign.hasAsked()))
                     .relaxed(StatusSender.flag(spared))
                     .wanted(intake.wantedFrom(peer))
+                    .hearsThird(StatusSender.flag(third.heardWithin(nowNs, timeouts.unansweredNs())))
                     .rewinds(intake.rewinds());
             ballot.describe(fields, peer);
             status.send(link, nowNs, intake.received(), matched, marks);

@@ -377,7 +377,7 @@ public final class Replication {
                     + " Move the wrong one's folder away and keep it, and start that replica again";
         }
         boolean served = isPrimary() ? leadership.isConfirmed(nowNs) : self.isSound() && hearsPrimary(nowNs);
-        return served ? "" : Obstacles.describe(self, peers, nowNs, timeouts);
+        return served ? "" : Obstacles.describe(self, peers, nowNs, startNs, timeouts);
     }
 
     /** Moves the protocol on from what has arrived. {@code matchedOffset} is how far the matcher has come. */

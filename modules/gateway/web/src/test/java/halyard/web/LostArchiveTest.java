@@ -4,7 +4,9 @@ import static halyard.web.SimulatedPort.MS;
 import static halyard.web.SimulatedPort.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import halyard.engine.ReplicaSettings;
 import halyard.fakeruntime.FakeDisk;
+import halyard.gateway.GatewaySettings;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import java.util.List;
@@ -13,10 +15,11 @@ import org.junit.jupiter.api.Test;
 
 /** No site has the archive's files, and a reader needs them. */
 class LostArchiveTest {
-    private static final int TRADES = 1000;
+    private static final int TRADES = 500;
     private static final String ARCHIVE = "history/archive/files/";
 
-    private final SimulatedPort port = new SimulatedPort();
+    private final SimulatedPort port =
+            new SimulatedPort(GatewaySettings.DEFAULT, ReplicaSettings.tiny().keepingRecent(8 << 10));
 
     LostArchiveTest() {
         var trader = new Reader();
@@ -24,14 +27,21 @@ class LostArchiveTest {
             String order = "{'client_id':'o%d','account':%d,'instrument':'A','side':'%s','price':1,'quantity':1}"
                     .formatted(i, 1 + i % 2, i % 2 == 0 ? "buy" : "sell")
                     .replace('\'', '"');
-            send(trader.socket, "POST /v1/orders HTTP/1.1\r\nAuthorization: Bearer key\r\nContent-Length: " + order.length() + "\r\n\r\n" + order);
+            send(
+                    trader.socket,
+                    "POST /v1/orders HTTP/1.1\r\nAuthorization: Bearer key\r\nContent-Length: " + order.length()
+                            + "\r\n\r\n" + order);
             port.world.runFor(2 * MS);
         }
         port.world.runFor(5000 * MS);
         for (FakeDisk disk : port.disks) {
-            List<String> files = disk.paths().stream().filter(path -> path.contains(ARCHIVE)).toList();
+            List<String> files =
+                    disk.paths().stream().filter(path -> path.contains(ARCHIVE)).toList();
             assertThat(files).isNotEmpty();
-            files.forEach(path -> disk.folder("history").folder("archive").folder("files").delete(path.substring(path.lastIndexOf('/') + 1)));
+            files.forEach(path -> disk.folder("history")
+                    .folder("archive")
+                    .folder("files")
+                    .delete(path.substring(path.lastIndexOf('/') + 1)));
         }
         port.restartGateway();
     }
@@ -39,14 +49,17 @@ class LostArchiveTest {
     @Test
     void aPageOfFillsIsAnErrorEachTime() {
         for (int attempt = 0; attempt < 3; attempt++) {
-            assertThat(get("/v1/fills", "key", 2000)).startsWith("HTTP/1.1 503").contains("shard 0's history at position 1");
+            assertThat(get("/v1/fills", "key", 2000))
+                    .startsWith("HTTP/1.1 503")
+                    .contains("shard 0's history at position 1");
         }
     }
 
     @Test
     void aClearingStreamIsClosedWithTheCause() {
         for (String stream : List.of("trades", "orders")) {
-            assertThat(get("/v1/clearing/" + stream, "clears", 12_000)).contains("\"cause\":\"unavailable\"", "shard 0's history at position 1");
+            assertThat(get("/v1/clearing/" + stream, "clears", 12_000))
+                    .contains("\"cause\":\"unavailable\"", "shard 0's history at position 1");
         }
     }
 

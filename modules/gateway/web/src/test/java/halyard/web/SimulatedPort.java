@@ -39,7 +39,7 @@ public final class SimulatedPort {
     private static final Address PORT = new Address("gateway", 2);
 
     final FakeWorld world = new FakeWorld(1);
-    private final Host host;
+    private final GatewaySettings settings;
     FakeLoop gateway = world.newLoop("gateway", 0);
     final List<FakeLoop> engines = new ArrayList<>();
     final List<FakeDisk> disks = new ArrayList<>();
@@ -49,27 +49,32 @@ public final class SimulatedPort {
     }
 
     SimulatedPort(GatewaySettings settings) {
+        this(settings, ReplicaSettings.tiny());
+    }
+
+    SimulatedPort(GatewaySettings settings, ReplicaSettings replicas) {
         Venue venue = plan();
         for (Site site : Site.values()) {
             engines.add(world.newLoop(site.toString(), site.ordinal()));
             disks.add(world.newDisk());
             engines.get(site.ordinal()).start(loop -> {
                 var crew = new Crew(venue, site, loop);
-                return crew.start(List.of(crew.open(0, disks.get(site.ordinal()), ReplicaSettings.tiny())));
+                return crew.start(List.of(crew.open(0, disks.get(site.ordinal()), replicas)));
             });
         }
-        host = new Host("gateway", Site.NORTH, VenueWatch.fixed(venue), failure -> {}).withSettings(settings);
-startGateway();
-}
+        this.settings = settings;
+        startGateway();
+    }
 
-/** The new one has none of the history in its memory. */
-void restartGateway() {
-gateway.kill();
-gateway = world.newLoop("gateway", 0);
-startGateway();
-}
+    /** The new one has none of the history in its memory. */
+    void restartGateway() {
+        gateway.kill();
+        gateway = world.newLoop("gateway", 0);
+        startGateway();
+    }
 
-private void startGateway() {
+    private void startGateway() {
+        var host = new Host("gateway", Site.NORTH, VenueWatch.fixed(plan()), failure -> {}).withSettings(settings);
         gateway.start(loop -> {
             GatewayCore core = host.newCore(loop, new Meters());
             return new BinaryServer(PoolThread.alone(loop, new Meters()), core, null);

@@ -196,6 +196,18 @@ final class WitnessTest extends Scenario {
     }
 
     @Test
+    void anEmptiedReplicaAdvisesNoResumeWithoutASiteThatItsPeerHears() {
+        network.cut(Site.NORTH.ordinal(), Site.SOUTH.ordinal());
+        restartWith(south, FakeDisk::wipe);
+
+        world.runFor(3 * SECOND);
+
+        assertThat(timesLogged("resume --without north")).isZero();
+        assertThat(timesLogged("note: doesn't hear north, though west does")).isPositive();
+        network.heal();
+    }
+
+    @Test
     void aPowerCutLeavesNoWitness() {
         isolate(west);
 

@@ -48,7 +48,11 @@ class MarketStepsTest {
 
         var out = new StringWriter();
         new PastBook(replica, TradingShard.GOLD, 3, note -> {}).write(names, out);
-        assertThat(cells(out, 0, 1, 2, 3, 8, 9)).containsExactly("buy,,2.000,0.000,market,", "sell,100.00,9.000,0.000,ice,", "buy,100.25,1.500,0.000,stop,100.00");
+        assertThat(cells(out, 0, 1, 2, 3, 8, 9))
+                .containsExactly(
+                        "buy,,2.000,0.000,market,",
+                        "sell,100.00,9.000,0.000,ice,",
+                        "buy,100.25,1.500,0.000,stop,100.00");
         new PastBook(replica, TradingShard.GOLD, 7, note -> {}).write(names, out);
         assertThat(cells(out, 0, 1, 2, 3, 5)).containsExactly("sell,100.00,5.000,1.500,5");
 

@@ -87,6 +87,10 @@ final class EngineMonitor {
                 "halyard_replica_takeover_at_risk",
                 "1 while it lags so far that its takeover might need over 2 seconds.",
                 each(seen, state -> isAtRisk(state) ? 1 : 0));
+        metrics.gauge(
+                "halyard_replica_missed_closes",
+                "Instruments whose last day ended amid their closing call.",
+                each(seen, ReplicaState::missedCloses));
         metrics.counter(
                 "halyard_replica_unordered_ids",
                 "IDs that came in no order. An old venue reads its disk for each.",

@@ -18,6 +18,7 @@ public record ReplicaState(
         long diskRoomBytes,
         long unorderedIds,
         long diskLookups,
+        long missedCloses,
         boolean lacksIndex,
         String note) {
     /** A replica's phase, or that it gave none. */
@@ -50,12 +51,13 @@ public record ReplicaState(
                 status.diskRoomBytes(),
                 status.unorderedIds(),
                 status.diskLookups(),
+                status.missedCloses(),
                 status.lacksIndexRaw() != 0,
                 status.note());
     }
 
     public static ReplicaState unreachable(Site site, String why) {
-        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, false, why);
+        return new ReplicaState(site, Standing.UNREACHABLE, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, why);
     }
 
     public boolean serves() {

@@ -227,6 +227,7 @@ public final class MatchingStage implements Duty {
             sequencer.onDirectoryChanged(directory);
         }
         progress.instrumentLimit = state.books.instrumentLimit();
+        progress.missedCloses = state.books.missedCloses();
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();
         sequencer.report(progress);

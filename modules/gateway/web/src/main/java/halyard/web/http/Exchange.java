@@ -119,6 +119,13 @@ final class Exchange implements Reply {
         return deadline.answerByNs();
     }
 
+    void unavailable(String reason, int retryAfterMs) {
+        respondRetryable(
+                HttpResponseStatus.SERVICE_UNAVAILABLE,
+                retryAfterMs,
+                Reports.reject(RejectCause.UNREACHABLE, retryAfterMs, null).text("reason", reason));
+    }
+
     void unknown() {
         respondRetryable(HttpResponseStatus.GATEWAY_TIMEOUT, 0, Reports.unknown());
     }

@@ -48,6 +48,7 @@ final class FillPage extends QuietClient {
     private static final long WAIT_FOR_NEXT_NS = 10_000_000_000L;
 
     private static final int RETRY_MS = 100;
+    private static final long HAS_MOVED = Long.MIN_VALUE;
 
     /** What all pages share. The executor runs its tasks on their thread, outside any core. */
     record Shared(int shardCount, List<FillPage> pages, Executor later) {}
@@ -66,6 +67,8 @@ final class FillPage extends QuietClient {
     private final long[] readBefore;
     /** By shard: the position that covers all that was acked before the request. */
     private final long[] freshPositions;
+    /** By shard: where the reading stood at the request, or {@link #HAS_MOVED} once it has met a fill. */
+    private final long[] askedAt;
 
     /** They have an array of their own, since a reader that knows no busts would book one as a fill. */
     private final List<Runnable> busts = new ArrayList<>();
@@ -91,6 +94,7 @@ final class FillPage extends QuietClient {
         toSkip = Arrays.stream(cursors).mapToInt(FillCursor::fills).toArray();
         readBefore = Arrays.stream(cursors).mapToLong(FillCursor::lastBegun).toArray();
         freshPositions = new long[cursors.length];
+        askedAt = new long[cursors.length];
         session = core.open(question.login, 0, List.of(), this);
         shared.pages.add(this);
         for (int shard = 0; shard < cursors.length; shard++) {
@@ -143,6 +147,7 @@ final class FillPage extends QuietClient {
         if (ended || count == limit) {
             return;
         }
+        askedAt[shard] = HAS_MOVED;
         FillCursor before = cursors[shard];
         boolean samePosition = event.position == before.position() + 1;
         if (samePosition && toSkip[shard] > 0) {
@@ -168,10 +173,10 @@ final class FillPage extends QuietClient {
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR && exchange != null) {
             refuseCursor(exchange, reason);
-            end();
-        } else {
-            fail(RejectCause.UNREACHABLE, null);
+        } else if (exchange != null) {
+            exchange.unavailable(reason, RETRY_MS);
         }
+        end();
     }
 
     private void refuseCursor(Exchange asker, String reason) {
@@ -199,6 +204,7 @@ final class FillPage extends QuietClient {
         sinceNs = core.awakeNs();
         Arrays.fill(freshPositions, Long.MAX_VALUE);
         for (int shard = 0; shard < cursors.length; shard++) {
+            askedAt[shard] = Math.max(cursors[shard].position(), session.reportPosition(shard));
             askFresh(shard, asker.answerByNs());
         }
     }
@@ -254,16 +260,25 @@ final class FillPage extends QuietClient {
         boolean full = count == limit;
         boolean more = full;
         boolean started = true;
+        int stalled = -1;
         for (int shard = 0; shard < cursors.length && !full; shard++) {
             long position = session.reportPosition(shard);
             if (position > cursors[shard].position()) {
                 cursors[shard] = new FillCursor(core.era(shard), position, 0);
             }
             more |= position < freshPositions[shard];
+            stalled = position < freshPositions[shard] && position <= askedAt[shard] ? shard : stalled;
             started &= position != Session.NO_POSITION && freshPositions[shard] != Long.MAX_VALUE;
         }
         boolean isDue = tookNs > READ_LIMIT_NS || exchange.peer().clockNs() > exchange.answerByNs();
-        if (full || !more || (started && isDue)) {
+        if (started && isDue && stalled >= 0) {
+            exchange.unavailable(
+                    "shard " + stalled + "'s history at position " + (askedAt[stalled] + 1)
+                            + " can't be read now; ask again with the same cursor",
+                    RETRY_MS);
+            exchange = null; // It reads on, in case the history is only slow.
+            sinceNs = core.awakeNs();
+        } else if (full || !more || (started && isDue)) {
             json.end().array("busts");
             busts.forEach(Runnable::run);
             exchange.answer(

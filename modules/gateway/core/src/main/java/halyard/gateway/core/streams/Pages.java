@@ -104,7 +104,11 @@ final class Pages {
 
         @Override
         public void onHistoryPage(long historyOffset, DirectBuffer blocks, int first, int end) {
-            if (first == end || historyOffset >= live.offset()) {
+            if (first == end) {
+                onFailed(RejectCause.UNREACHABLE); // The replica lacks what the live stream has passed.
+                return;
+            }
+            if (historyOffset >= live.offset()) {
                 rest();
                 return;
             }
