@@ -48,11 +48,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -543,16 +545,18 @@ class ControlCommandsTest {
     void whenASiteDiesOnlyTheSessionThatStaysAwayLosesItsOrders() throws InterruptedException {
         Duration grace = Duration.ofSeconds(3);
         try (HalyardClient mover = builder(5, 1).cancelOnDisconnect(grace).connect()) {
-            Cursors cursors;
-            try (HalyardClient dying = builder(5, 2).cancelOnDisconnect(grace).connect()) {
+            var saved = new AtomicReference<>(Cursors.NONE);
+            try (HalyardClient dying =
+                    builder(5, 2).onSave(saved::set).cancelOnDisconnect(grace).connect()) {
                 buy(mover, "I0001", "stays", 1, 50);
                 buy(dying, "I0001", "goes-1", 1, 50);
                 buy(dying, "I0002", "goes-2", 1, 50);
-                cursors = dying.reportCursors();
             }
             run("fault kill north").succeeds();
 
-            try (HalyardClient back = builder(5, 2).resumeFrom(cursors).connect()) {
+            try (HalyardClient back = builder(5, 2)
+                    .resumeFrom(Objects.requireNonNull(saved.get()))
+                    .connect()) {
                 assertThat(List.of(cancellations.take(), cancellations.take()))
                         .allMatch(cancellation -> cancellation.cause() == CancelCause.DISCONNECT)
                         .map(Cancellation::clientId)

@@ -19,16 +19,19 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Trades on a local cluster, and describes all that clients can see of it. src/test/releases/store runs this very source on
@@ -129,13 +132,13 @@ final class StoredVenue {
 
     private void send(int from, int to) throws IOException {
         for (int firm : FIRMS) {
-            try (HalyardClient client = builder(firm).connect()) {
+            var saved = new AtomicReference<>(Cursors.NONE);
+            try (HalyardClient client = builder(firm).onSave(saved::set).connect()) {
                 requestsOf(client)
                         .subList(from, to)
                         .forEach(request -> client.submit(request).join());
                 if (from == 0) {
-                    Files.writeString(
-                            cursorsFile("firm-" + firm), client.reportCursors().toString());
+                    Files.writeString(cursorsFile("firm-" + firm), String.valueOf(saved.get()));
                 }
             }
         }
@@ -195,26 +198,24 @@ final class StoredVenue {
     }
 
     private void describeReports(int firm, List<String> lines) throws IOException, InterruptedException {
-        List<Cursors.Shard> now;
-        try (HalyardClient client = builder(firm).connect()) {
-            now = client.reportCursors().shards();
-        }
+        var saved = new AtomicReference<>(Cursors.NONE);
+        builder(firm).onSave(saved::set).connect().close();
+        List<Long> latest = reportNumbersOf(saved.getAndSet(Cursors.NONE));
         Queue<String> heard = new ConcurrentLinkedQueue<>();
         try (HalyardClient client = builder(firm)
                 .resumeFrom(Cursors.parse(Files.readString(cursorsFile("firm-" + firm))))
+                .onSave(saved::set)
                 .onFill(fill -> heard.add(line(fill)))
                 .onCancel(gone -> heard.add(words("cancelled", gone.clientId(), gone.cause())))
                 .connect()) {
-            await(() -> client.reportCursors().shards().stream()
-                    .allMatch(cursor ->
-                            cursor.position() >= now.get(cursor.shard()).position()));
-            lines.add(words("reports", firm, reportNumbersOf(client)));
+            await(() -> reportNumbersOf(saved.get()).equals(latest));
+            lines.add(words("reports", firm, latest));
         }
         heard.stream().sorted().forEach(lines::add);
     }
 
-    private static List<Long> reportNumbersOf(HalyardClient client) {
-        return client.reportCursors().shards().stream()
+    private static List<Long> reportNumbersOf(@Nullable Cursors cursors) {
+        return Objects.requireNonNull(cursors).shards().stream()
                 .map(Cursors.Shard::number)
                 .toList();
     }

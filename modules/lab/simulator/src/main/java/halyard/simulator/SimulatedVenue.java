@@ -52,6 +52,7 @@ final class SimulatedVenue {
     final Venue venue;
     final ReplicaSettings settings;
     final Tally tally = new Tally();
+    final CallAudit calls = new CallAudit(this);
     final List<SimulatedReplica> replicas = new ArrayList<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
     final List<SimulatedClient> clients = new ArrayList<>();
