@@ -68,6 +68,9 @@ public final class EventReader {
     /** Of an era's start: how many positions just before it may have held other events in the history that was lost. */
     public int positionsInDoubt;
 
+    /** Whether its block is from before feature level 7. A repeat has no block, and doesn't say. */
+    public boolean predatesLevel7;
+
     private final ByteReader in = new ByteReader();
 
     /** Starts on a block. {@link #action} and {@link #result} are kept, for a group that continues here. */
@@ -75,13 +78,16 @@ public final class EventReader {
         epoch = EventBlock.epoch(buffer, block);
         timeMicros = EventBlock.timeMicros(buffer, block);
         int length = EventBlock.length(buffer, block) - EventBlock.HEADER_LENGTH;
-        return wrapEvents(buffer, block + EventBlock.HEADER_LENGTH, length, EventBlock.position(buffer, block));
+        wrapEvents(buffer, block + EventBlock.HEADER_LENGTH, length, EventBlock.position(buffer, block));
+        predatesLevel7 = !EventBlock.indexesUntradedEndings(buffer, block);
+        return this;
     }
 
     /** Starts on whole events without a header, the first of them at {@code firstPosition}. */
     public EventReader wrapEvents(DirectBuffer buffer, int offset, int length, long firstPosition) {
         in.wrap(buffer, offset, length);
         position = firstPosition;
+        predatesLevel7 = false;
         endsGroup = false;
         endsStep = false;
         endsAnswer = false;

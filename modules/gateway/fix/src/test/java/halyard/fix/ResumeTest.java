@@ -332,7 +332,6 @@ class ResumeTest extends SharedVenue {
     void theLargestMarkFitsARecordAndReadsBack() {
         var mark = new Mark(
                 Long.MAX_VALUE / 4,
-                Long.MAX_VALUE / 4 - 2_000_000,
                 1L << 40,
                 1L << 40,
                 true,
@@ -344,7 +343,7 @@ class ResumeTest extends SharedVenue {
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
         assertThat(Mark.parse("~1.2s.a.5"))
                 .as("as 0.1.0 stored it")
-                .isEqualTo(new Mark(100, 90, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE));
+                .isEqualTo(new Mark(100, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE));
     }
 
     @Test

@@ -22,12 +22,10 @@ final class OpenRequests {
     /** The newest with each ID, of those that are invalid. */
     private final Map<Name, Request> invalidByName = new HashMap<>();
 
-    private final OpenIds<Request> byId;
     private int invalidCount;
 
     OpenRequests(SharedCaches sharedCaches) {
         this.sharedCaches = sharedCaches;
-        byId = sharedCaches.newOpenIds();
     }
 
     int size() {
@@ -66,7 +64,6 @@ final class OpenRequests {
     /** Lets a valid action be found by its own ID too. */
     void addOwnId(Request request) {
         Name name = ownName(request);
-        request.byId = request.isCancel() ? null : byId.add(name.id, name, request);
         request.twin = byName.put(name, request);
     }
 
@@ -76,9 +73,6 @@ final class OpenRequests {
         if (request == null) {
             return null;
         }
-        byId.remove(request.byId);
-        request.byId = null;
-        request.perhapsMeant = null;
         if (request.flaw != null) {
             invalidByName.remove(ownName(request), request);
             invalidCount--;
@@ -106,23 +100,11 @@ final class OpenRequests {
         return invalid != null && invalid.number < request.number ? invalid : null;
     }
 
-    boolean hasOrderWithId(ClientId id) {
-        return byId.elsewhere(0, 0, id) != null;
-    }
-
-    /** One that has the ID that this request names, but under another account or symbol. */
-    @Nullable
-    Request namedElsewhere(Request request) {
-        Action action = request.action;
-        return request.namedId == null ? null : byId.elsewhere(action.account, action.instrument, request.namedId);
-    }
-
     /** The earlier ones with either of this request's IDs. */
     List<Request> sharingAnId(Request request) {
-        Stream<Request> inItsScope = Stream.of(request.action.clientId, request.namedId)
+        return Stream.of(request.action.clientId, request.namedId)
                 .filter(Objects::nonNull)
-                .map(id -> newest(request.action, id));
-        return Stream.concat(inItsScope, Stream.ofNullable(namedElsewhere(request)))
+                .map(id -> newest(request.action, id))
                 .filter(other -> other != null && other.number < request.number)
                 .toList();
     }

@@ -4,24 +4,20 @@ import com.paritytrading.philadelphia.FIXMessage;
 import halyard.adapter.QuietClient;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
-import halyard.fix.reports.EarlierIds;
 import halyard.fix.reports.HeldReports;
 import halyard.fix.reports.Order;
 import halyard.fix.reports.OrderQueries;
 import halyard.fix.reports.Orders;
-import halyard.fix.reports.OrdersAtBusts;
+import halyard.fix.reports.PastOrders;
 import halyard.fix.reports.ReportWriter;
 import halyard.fix.reports.ReportWriter.Delivery;
-import halyard.fix.reports.ReportedIds;
 import halyard.fix.reports.Reports;
 import halyard.fix.resume.FailedIds;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
-import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
-import halyard.fix.wire.Tag;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.orders.Name;
@@ -30,14 +26,12 @@ import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
 import halyard.orders.ActionKind;
-import halyard.orders.ClientId;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -62,10 +56,8 @@ public final class OrderEntry extends QuietClient {
     private final OpenRequests openRequests;
     private final ChainNotes notes;
     private final OrderQueries queries;
-    private final EarlierIds earlierIds;
-    private final OrdersAtBusts ordersAtBusts;
+    private final PastOrders pastOrders;
     private final HeldReports heldReports;
-    private final ReportedIds reportedIds;
     private final RequestReader reader;
     private final InvalidRequests invalidRequests;
     private final ReportWriter writer;
@@ -91,12 +83,10 @@ public final class OrderEntry extends QuietClient {
         timer = session.timer;
         refusals = new Refusals(context);
         orders = new Orders(context);
-        marks = new Marks(context, session, orders);
+        marks = new Marks(context, session);
         queries = new OrderQueries(context, session);
-        earlierIds = new EarlierIds(context, session, orders, queries);
-        ordersAtBusts = new OrdersAtBusts(context, this::onEnded);
-        heldReports = new HeldReports(context, orders, marks, queries, earlierIds, ordersAtBusts, this::deliver);
-        reportedIds = new ReportedIds(context);
+        pastOrders = new PastOrders(context, session, this::onEnded);
+        heldReports = new HeldReports(context, orders, marks, queries, pastOrders, this::deliver);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
         notes = new ChainNotes(context, orders, reader, marks.failedIds);
@@ -124,9 +114,6 @@ public final class OrderEntry extends QuietClient {
             refusals.unsupported(message, number, "a drop copy takes no requests about orders");
             return;
         }
-        if (number > context.logon().number()) {
-            reportedIds.onResendsOver();
-        }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.server().loop.nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
             noteUnsent(message, number, deadline, shed -> notes.onAnswered(shed, notes.note(shed)));
@@ -147,7 +134,7 @@ public final class OrderEntry extends QuietClient {
             }
         } catch (Refusals.Invalid e) {
             notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
-            refusals.invalid(message, number, e, isInUse(message));
+            refusals.invalid(message, number, e);
         }
     }
 
@@ -169,10 +156,9 @@ public final class OrderEntry extends QuietClient {
     public boolean release() {
         boolean invalidWait = invalidRequests.advance();
         lists.advance();
-        ordersAtBusts.advance();
-        boolean searchesWait = earlierIds.advance();
+        boolean lookupsWait = pastOrders.advance();
         boolean requestsWait = requests.release();
-        return queries.advance() || searchesWait || requestsWait || invalidWait || lists.hasWork();
+        return queries.advance() || lookupsWait || requestsWait || invalidWait || lists.hasWork();
     }
 
     public void onInput(long sinceNs) {
@@ -185,7 +171,7 @@ public final class OrderEntry extends QuietClient {
         session.close();
         orders.clear();
         heldReports.clear();
-        ordersAtBusts.close();
+        pastOrders.close();
         notes.close();
     }
 
@@ -258,47 +244,24 @@ public final class OrderEntry extends QuietClient {
                 requests.leaveToReplay(event.action, event.position);
             }
         }
-        if (!prepare(event, repeat) || !isToldOf(event.action.account, event, event.reportNumber)) {
-            return;
-        }
-        if (heldReports.takes(event, null, writer.delivery)) {
+        if (report(event, null, repeat)) {
             requests.onAckHeld(event.action);
-            pausesStreams = heldReports.isFull();
-        } else {
-            deliverAck(event);
         }
     }
 
     @Override
     public void onFill(EventReader event, OwnFill own, boolean repeat) {
-        if (goesNow(event, own, own.account, repeat)) {
-            reports.onFill(event, own, repeat);
-        }
+        report(event, own, repeat);
     }
 
     @Override
     public void onCut(EventReader event) {
-        if (goesNow(event, null, event.cut.order.account, false)) {
-            reports.onCut(event);
-        }
+        report(event, null, false);
     }
 
     @Override
     public void onBust(EventReader event, OwnFill own) {
-        if (goesNow(event, own, own.account, false)) {
-            reports.onBust(event, own, null);
-        }
-    }
-
-    private boolean goesNow(EventReader event, @Nullable OwnFill own, int account, boolean repeat) {
-        if (!prepare(event, repeat) || !isToldOf(account, event, own == null ? event.reportNumber : own.reportNumber)) {
-            return false;
-        }
-        if (heldReports.takes(event, own, writer.delivery)) {
-            pausesStreams = heldReports.isFull();
-            return false;
-        }
-        return true;
+        report(event, own, false);
     }
 
     @Override
@@ -347,28 +310,16 @@ public final class OrderEntry extends QuietClient {
         Name name = context.server()
                 .sharedCaches
                 .name(request.action.account, request.action.instrument, request.firstId());
-        if (state.orderId == 0 && !request.wasSought && earlierIds.mayInclude(name)) {
-            request.wasSought = true;
-            earlierIds.seek(name, () -> requests.askAboutOrder(request));
-            return;
-        }
         Order seen = orders.anyNamed(name);
-        Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state, position);
+        Order order = Order.asQueried(name, seen == null ? request.action.side : seen.side, status, state);
 
-        Order meant = order.id == 0 ? orders.elsewhere(request.action, request.firstId()) : null;
-        if (request.flaw != null && meant != null) {
-            refuseWithStatusOf(meant.name, request);
-            return;
-        }
         requests.take(number);
         if (request.flaw != null) {
             refusals.invalid(request, order.status, order.id);
         } else if (status == OrderStatus.QUOTE) {
             refusals.invalid(request, "the ID is a quote's, which has no order status");
-        } else if (meant != null) {
-            refusals.invalid(request, context.whereIs(meant));
         } else {
-            writer.status(request, order, seen, position);
+            writer.status(request, order, position);
         }
     }
 
@@ -383,68 +334,17 @@ public final class OrderEntry extends QuietClient {
                         });
     }
 
-    private boolean isToldOf(int account, EventReader event, long reportNumber) {
-        if (!context.logon().dropCopy()) {
-            return true;
-        }
-        long mayHaveRead = marks.of(event.action.instrument).maybeSentUpTo();
-        return context.core().isCopiedTo(context.login().firm(), account, event, reportNumber, mayHaveRead);
-    }
-
     private void addInvalid(Request request) {
         invalidRequests.add(request);
     }
 
-    /** The session's reports don't show whether another session has ended the order. */
-    private void refuseWithStatusOf(Name meant, Request invalid) {
-        queries.ask(
-                meant,
-                null,
-                marks.of(meant.instrument).toldUpTo(),
-                () -> openRequests.has(invalid),
-                (status, state) -> {
-                    if (requests.take(invalid.number) != null) {
-                        refusals.invalid(invalid, Order.asQueried(meant, state.side, status, state, 0).status, 0);
-                    }
-                });
-    }
-
-    private void deliver(HeldReports.Held held) {
-        EventReader event = held.event.unpack();
+    private void deliver(EventReader event, @Nullable OwnFill own, @Nullable Order order, Delivery delivery) {
         pausesStreams = heldReports.isFull();
-        writer.delivery = held.delivery;
-        if (event.kind == EventKind.CUT) {
-            reports.onCut(event);
-        } else if (held.own != null && held.recalled != null) {
-            reports.onRecalledBust(event, held.own, held.recalled, Objects.requireNonNull(held.order));
-        } else if (held.own != null && event.kind == EventKind.BUST) {
-            reports.onBust(event, held.own, held.order);
-        } else if (held.own != null) {
-            reports.onFill(event, held.own, held.delivery == Delivery.REPEAT);
-        } else if (held.wasQueried) {
+        if (event.kind == EventKind.ACTION && event.stepKind == StepKind.ACTION) {
             requests.take(event.action);
-            reports.onRefused(event, held.order);
-        } else {
-            deliverAck(event);
         }
-    }
-
-    private void deliverAck(EventReader event) {
-        if (writer.delivery != Delivery.NONE && event.stepKind == StepKind.ACTION) {
-            requests.take(event.action);
-            if (!event.action.hasRef()) {
-                reportedIds.add(event.action.clientId);
-            }
-        }
-        reports.onAck(event, writer.delivery == Delivery.REPEAT);
-    }
-
-    /** Whether the client may take a report with the message's ClOrdID for one about another of the session's orders. */
-    private boolean isInUse(FIXMessage message) {
-        var id = new ClientId();
-        return MsgType.of(message) == MsgType.NEW_ORDER
-                && Fields.readId(message, Tag.CL_ORD_ID, id)
-                && (orders.hasOpenOrderWithId(id) || openRequests.hasOrderWithId(id) || reportedIds.mayHave(id));
+        writer.delivery = delivery;
+        reports.send(event, own, order);
     }
 
     private void noteUnsent(FIXMessage message, long number, Deadline deadline, Consumer<Request> noteAmendment) {
@@ -475,20 +375,19 @@ public final class OrderEntry extends QuietClient {
         return (type == MsgType.NEW_ORDER || type == MsgType.REPLACE) && !RequestReader.isResubmission(message);
     }
 
-    /** Says how the event's reports go out. Returns false for one that is left to the replay. */
-    private boolean prepare(EventReader event, boolean repeat) {
+    /** Returns whether the report has to wait. A repeat may be left to the replay. */
+    private boolean report(EventReader event, @Nullable OwnFill own, boolean repeat) {
         ShardCursor shard = marks.of(event.action.instrument);
-        if (!shard.isStarted() || (repeat && withholdsRepeat)) {
+        if (!shard.isStarted() || (repeat ? withholdsRepeat : !shard.takes(event.position))) {
             return false;
         }
         if (repeat) {
             shard.onRepeat(event.position);
-            writer.delivery = Delivery.REPEAT;
-        } else if (shard.takes(event.position)) {
-            writer.delivery = shard.mayRepeat(event.position) ? Delivery.REPLAY : Delivery.FIRST;
-        } else {
-            writer.delivery = Delivery.NONE;
         }
-        return true;
+        Delivery delivery =
+                repeat ? Delivery.REPEAT : shard.mayRepeat(event.position) ? Delivery.REPLAY : Delivery.FIRST;
+        boolean waits = heldReports.offer(event, own, delivery);
+        pausesStreams = heldReports.isFull();
+        return waits;
     }
 }

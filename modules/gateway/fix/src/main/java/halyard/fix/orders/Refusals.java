@@ -85,8 +85,8 @@ public final class Refusals {
         sender.send();
     }
 
-    /** The message has the fields that its type requires. {@code idIsInUse} says that an order may have its ClOrdID. */
-    void invalid(FIXMessage message, long number, Invalid problem, boolean idIsInUse) {
+    /** The message has the fields that its type requires. */
+    void invalid(FIXMessage message, long number, Invalid problem) {
         if (problem.reason == MAYBE_LISTED) {
             retry(message, number, RejectCause.UNREACHABLE, problem.text);
             return;
@@ -96,8 +96,11 @@ public final class Refusals {
             invalidWithNoStatus(number, type, idOf(message), problem.text);
             return;
         }
+        // A corrected order may have taken its ID since, or the firm may have lost its account.
+        boolean mayHaveBeenTaken =
+                RequestReader.isResubmission(message) || context.logon().follows(number, type);
         boolean namesAnOrder =
-                Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && idIsInUse);
+                Echo.amends(type) || type == MsgType.STATUS_REQUEST || (type == MsgType.NEW_ORDER && mayHaveBeenTaken);
         if (namesAnOrder && (problem.reason == UNKNOWN_SYMBOL || problem.reason == UNKNOWN_ACCOUNT)) {
             // The order that was meant can't be found and may be live, and only this answer needs no OrdStatus.
             invalidWithNoStatus(number, type, Fields.required(message, Tag.CL_ORD_ID), problem.text);

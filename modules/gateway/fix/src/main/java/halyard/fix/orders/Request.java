@@ -51,9 +51,6 @@ public final class Request {
     /** Earlier requests with one of its IDs, where either is invalid or this asks for a status. Their answers decide its own. */
     List<Request> after = List.of();
 
-    /** The ID that it names has been sought among the {@link halyard.fix.reports.EarlierIds}. */
-    boolean wasSought;
-
     /** It was noted before its shard's {@link halyard.fix.resume.FailedIds} were known. */
     boolean wasNotedEarly;
 
@@ -72,12 +69,6 @@ public final class Request {
     /** The next older unanswered request with the same ID. */
     @Nullable
     Request twin;
-
-    /** An unanswered request that has the ID that this one names, but under another account or symbol. */
-    @Nullable
-    Request perhapsMeant;
-
-    OpenIds.@Nullable Entry<Request> byId;
 
     // Of the lookup of its own ID, if it is from before the logon.
     boolean awaitsLookup;

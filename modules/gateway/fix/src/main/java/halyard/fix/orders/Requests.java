@@ -37,7 +37,6 @@ public final class Requests {
     private final OpenRequests open;
     private final ChainNotes notes;
     private final TermsCheck termsCheck;
-    private final OrderQueries queries;
     /** Takes over a request that has turned out to have a flaw. */
     private final Consumer<Request> onInvalid;
 
@@ -76,7 +75,6 @@ public final class Requests {
         this.marks = marks;
         this.refusals = refusals;
         this.open = open;
-        this.queries = queries;
         this.notes = notes;
         for (int shard = 0; shard < context.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
@@ -255,9 +253,6 @@ public final class Requests {
             lookUpOwnId(request);
         } else if (request.namedId != null && request.note != null) {
             termsCheck.begin(request, request.note);
-            if (!request.note.namesFirstId() && open.newest(action, request.namedId) == null) {
-                awaitIfMeantElsewhere(request, request.note);
-            }
         }
         if (request.isCancel()
                 && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
@@ -268,18 +263,6 @@ public final class Requests {
             enqueue(waiting, request);
         }
         open.addOwnId(request);
-    }
-
-    /** "No such order" would be taken for the end of one whose own shard is just slower to answer. */
-    private void awaitIfMeantElsewhere(Request amendment, RequestNote note) {
-        amendment.perhapsMeant = open.namedElsewhere(amendment);
-        if (amendment.perhapsMeant != null) {
-            queries.ask(amendment.action, note, () -> !amendment.released, (status, state) -> {
-                if (state.orderId != 0) {
-                    amendment.perhapsMeant = null;
-                }
-            });
-        }
     }
 
     /** For a request that is not to be sequenced now. If it was before, its ack has the first ID. */
@@ -331,10 +314,8 @@ public final class Requests {
         boolean unresolved = request.isUnresolved();
         boolean hopeless = (unresolved && request.failure != null)
                 || (!shard.isStarted() && !context.core().canReach(index));
-        Request meant = request.perhapsMeant;
-        boolean premature = meant != null && isUnanswered(meant);
         boolean early = awaitsEarlier(request);
-        boolean ready = !unresolved && !premature && !early && shard.takesRequests();
+        boolean ready = !unresolved && !early && shard.takesRequests();
         long waitedNs = context.core().awakeNs() - request.arrivedNs;
         Request follows = request.follows;
         boolean held = request.isCancel()
@@ -357,8 +338,6 @@ public final class Requests {
                 && !isFromBeforeLogon(request)
                 && marks.failedIds.include(request.action, request.namedId)) {
             request.failure = RejectCause.NO_PRIMARY; // Its resend will be bound to the order.
-        } else if (meant != null && premature) {
-            request.failure = context.core().absenceCause(context.shardOf(meant.action.instrument));
         }
         return false;
     }

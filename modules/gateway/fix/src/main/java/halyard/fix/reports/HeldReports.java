@@ -2,72 +2,85 @@ package halyard.fix.reports;
 
 import halyard.events.EventKind;
 import halyard.events.EventReader;
+import halyard.fix.reports.PastOrder.Lack;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.resume.Marks;
 import halyard.fix.session.SessionContext;
+import halyard.fix.session.SharedCaches;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.gateway.core.uplink.BustLookup;
-import halyard.orders.Action;
-import halyard.orders.MarketControl;
+import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
+import halyard.orders.Side;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The refusal of an amendment doesn't say how its order ended, or whether there was one. Nor does one that is sent again
- * say what the client has heard since, and it has no ExecID to be dropped by. Such a refusal waits until the venue has
- * given its order's state, and the shard's later reports behind it. So does a bust whose event lacks the order.
+ * Finds what a report needs beyond its event, as of that event: how a refusal's or a bust's order had ended, and what an old
+ * event leaves out. The report waits for that, and its shard's later ones behind it.
  */
 public final class HeldReports {
     /** Past this, the session's streams wait too. */
     private static final int MAX_HELD = 16_384;
+    /** Like any question for a report, it is answered even if the firm has lost the account. */
+    private static final BustLookup AS_IT_IS = new BustLookup(0, BustLookup.NOW);
+
+    /** Takes the reports that are ready. See {@link Reports#send}. */
+    public interface Outlet {
+        void send(EventReader event, @Nullable OwnFill own, @Nullable Order order, Delivery delivery);
+    }
 
     /** A copy of a report. */
-    public static final class Held {
-        public final PackedEvent event;
-        public final Delivery delivery;
+    private final class Held {
+        private final PackedEvent event;
+        private final @Nullable OwnFill own;
+        private final Delivery delivery;
+        private @Nullable Order order;
+        private @Nullable PastOrder past;
+        private int questions;
 
-        /** Null for an ack or a cut. */
-        @Nullable
-        public OwnFill own;
-
-        /** It is such a refusal or bust, and {@link #order} is what the venue has said of its order, or of one that has its ID elsewhere. */
-        public boolean wasQueried;
-
-        @Nullable
-        public Order order;
-
-        /** Of a bust from before level 7, once that is in force: its order as it left it. */
-        @Nullable
-        public Order recalled;
-
-        private @Nullable BustLookup bust;
-        private MarketControl.@Nullable Bust tradeToRecall;
-        private boolean awaitsOrder;
-
-        /** What a refusal names, until that has been sought among the {@link EarlierIds}. */
-        private @Nullable Name unsought;
-
-        private Held(PackedEvent event, Delivery delivery) {
-            this.event = event;
+        Held(EventReader event, @Nullable OwnFill own, Delivery delivery) {
+            this.event = new PackedEvent(event);
+            this.own = own == null ? null : own.copy();
             this.delivery = delivery;
+        }
+
+        void query(Name name, BustLookup lookup, BiConsumer<OrderStatus, OpenOrder> listener) {
+            questions++;
+            queries.ask(name, lookup, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
+                listener.accept(status, state);
+                onAnswer();
+            });
+        }
+
+        void recall(Name name, long orderId, Lack lack, Consumer<PastOrder> listener) {
+            questions++;
+            pastOrders.ask(name, orderId, event.unpack(), lack, found -> {
+                listener.accept(found);
+                onAnswer();
+            });
+        }
+
+        private void onAnswer() {
+            questions--;
+            release(lineOf(event.instrument));
         }
     }
 
     private final SessionContext context;
+    private final SharedCaches sharedCaches;
     private final Orders orders;
     private final Marks marks;
     private final OrderQueries queries;
-    private final EarlierIds earlierIds;
-    private final OrdersAtBusts ordersAtBusts;
-    private final Consumer<Held> outlet;
+    private final PastOrders pastOrders;
+    private final Outlet outlet;
     private final List<ArrayDeque<Held>> byShard;
     private final FairPlaces places;
     private final int firm;
@@ -78,17 +91,16 @@ public final class HeldReports {
             Orders orders,
             Marks marks,
             OrderQueries queries,
-            EarlierIds earlierIds,
-            OrdersAtBusts ordersAtBusts,
-            Consumer<Held> outlet) {
+            PastOrders pastOrders,
+            Outlet outlet) {
         this.context = context;
         this.orders = orders;
         this.marks = marks;
         this.queries = queries;
-        this.earlierIds = earlierIds;
-        this.ordersAtBusts = ordersAtBusts;
+        this.pastOrders = pastOrders;
         this.outlet = outlet;
-        places = context.server().sharedCaches.heldReports;
+        sharedCaches = context.server().sharedCaches;
+        places = sharedCaches.heldReports;
         firm = context.login().firm().id();
         byShard = Stream.generate(ArrayDeque<Held>::new)
                 .limit(context.shardCount())
@@ -106,132 +118,143 @@ public final class HeldReports {
         byShard.forEach(ArrayDeque::clear);
     }
 
-    /** Returns false if the report can go at once. Otherwise it comes to the outlet in its turn. */
-    public boolean takes(EventReader event, @Nullable OwnFill own, Delivery delivery) {
-        ArrayDeque<Held> line = byShard.get(context.shardOf(event.action.instrument));
-        List<Name> names = List.of();
-        if (event.kind == EventKind.ACTION && delivery != Delivery.NONE) {
-            names = ordersToAskAbout(event, delivery, !line.isEmpty());
-        } else if (event.kind == EventKind.BUST
-                && own != null
-                && delivery != Delivery.NONE
-                && (event.bustedOrders == null || event.bustedOrders.of(own.side) == null)) {
-            names = List.of(
-                    context.server().sharedCaches.name(own.account, event.action.instrument, own.orderName.copy()));
+    /** Passes a report to the outlet, now or in its turn. Returns whether it has to wait. */
+    public boolean offer(EventReader event, @Nullable OwnFill own, Delivery delivery) {
+        if (own != null && event.kind == EventKind.BUST) {
+            return offerBust(event, own, delivery);
         }
-        Name unsought = delivery == Delivery.NONE ? null : nameToSeek(event);
-        if (line.isEmpty() && names.isEmpty() && unsought == null) {
-            return false;
+        if (Reports.isRefusedAmendment(event)) {
+            return !context.logon().dropCopy() && offerRefusal(event, delivery);
         }
-        var held = new Held(new PackedEvent(event), delivery);
-        held.own = own == null ? null : own.copy();
-        line.add(held);
-        count++;
-        places.take(firm);
-        marks.of(event.action.instrument).onOwed(event.position);
-        if (!names.isEmpty() || unsought != null) {
-            held.unsought = unsought;
-            held.wasQueried = true;
-            held.awaitsOrder = true;
-            if (own != null) {
-                boolean isDescribed = event.bustedOrders != null;
-                boolean isDated =
-                        isDescribed || marks.of(event.action.instrument).hasLevel7();
-                held.bust = new BustLookup(own.orderId, isDated ? event.result.sequence : BustLookup.NOW);
-                held.tradeToRecall = isDated && !isDescribed ? event.bust() : null;
+        Lack lack = PastOrder.lackOf(event, own);
+        if (lack == Lack.NOTHING) {
+            return pass(event, own, null, delivery);
+        }
+        complete(hold(event, own, delivery), event, lack);
+        return true;
+    }
+
+    private boolean offerRefusal(EventReader event, Delivery delivery) {
+        if (event.result.openQuantity > 0) {
+            return offerRefusalOfOpenOrder(event, delivery);
+        }
+        if (event.result.outcome == Outcome.RESERVED) {
+            return pass(event, null, null, delivery);
+        }
+        Name name = Reports.nameOf(event, null, sharedCaches);
+        long sequence = event.result.sequence;
+        Order ended = orders.ended(name);
+        if (ended != null) {
+            return pass(event, null, ended.id < sequence ? ended : null, delivery);
+        }
+        boolean isOld = event.predatesLevel7;
+        Held held = hold(event, null, delivery);
+        held.query(name, AS_IT_IS, (status, state) -> {
+            // An order that is older than the refusal had ended by then, and stays as it was.
+            if (state.orderId != 0 && state.orderId < sequence) {
+                takeOrder(held, name, state.side, status, state, isOld && state.trail.latestId.isEmpty());
             }
-            askForFirstThatExists(names, held, line);
+        });
+        return true;
+    }
+
+    /**
+     * A refusal has no ExecID to be dropped by. So one that may be a copy has its order's present status, or it would undo
+     * what the client has heard since.
+     */
+    private boolean offerRefusalOfOpenOrder(EventReader event, Delivery delivery) {
+        Lack lack = PastOrder.lackOf(event, null);
+        if (delivery == Delivery.FIRST && lack == Lack.NOTHING) {
+            return pass(event, null, null, delivery);
+        }
+        Held held = hold(event, null, delivery);
+        if (lack != Lack.NOTHING) {
+            complete(held, event, lack);
+        }
+        if (delivery != Delivery.FIRST) {
+            Name name = Reports.nameOf(event, null, sharedCaches);
+            held.query(name, AS_IT_IS, (status, state) -> {
+                held.order = state.orderId == 0 ? null : Order.asQueried(name, state.side, status, state);
+            });
         }
         return true;
     }
 
-    private void askForFirstThatExists(List<Name> names, Held held, ArrayDeque<Held> line) {
-        if (names.isEmpty()) {
-            onNoOrder(held, line);
+    private boolean offerBust(EventReader event, OwnFill own, Delivery delivery) {
+        OpenOrder open = event.bustedOrders == null ? null : event.bustedOrders.of(own.side);
+        if (open != null && open.trail.value.isKnown()) {
+            return pass(event, own, null, delivery);
+        }
+        boolean mayHaveBeenOpen = open != null || event.bustedOrders == null;
+        Name name = Reports.nameOf(event, own, sharedCaches);
+        Side side = own.side;
+        Held held = hold(event, own, delivery);
+        held.query(name, new BustLookup(own.orderId, event.result.sequence), (status, state) -> {
+            if (state.orderId != 0) {
+                boolean lacksSome = !state.trail.value.isKnown() || state.cancelledQuantity == OpenOrder.UNDESCRIBED;
+                takeOrder(held, name, side, status, state, mayHaveBeenOpen || lacksSome);
+            }
+        });
+        return true;
+    }
+
+    private void takeOrder(Held held, Name name, Side side, OrderStatus status, OpenOrder queried, boolean isInDoubt) {
+        if (!isInDoubt) {
+            held.order = Order.asQueried(name, side, status, queried);
             return;
         }
-        Name name = names.get(0);
-        queries.ask(name, held.bust, marks.of(name.instrument).toldUpTo(), () -> true, (status, state) -> {
-            if (state.orderId == 0) {
-                askForFirstThatExists(names.subList(1, names.size()), held, line);
-                return;
-            }
-            held.order = Order.asQueried(name, held.own == null ? state.side : held.own.side, status, state, 0);
-            if (held.tradeToRecall != null) {
-                recall(held.tradeToRecall, held.order, held, line);
+        held.recall(name, queried.orderId, Lack.MORE, past -> {
+            if (past.state.openQuantity > 0) {
+                past.state.cancelledQuantity = OpenOrder.UNDESCRIBED;
+                held.order = Order.asQueried(name, side, OrderStatus.OPEN, past.state);
             } else {
-                held.awaitsOrder = false;
-                release(line);
+                past.complete(queried);
+                held.order = Order.asQueried(name, side, status, queried);
             }
         });
     }
 
-    /** The venue's answer is right only if the order had ended before the bust. */
-    private void recall(MarketControl.Bust trade, Order queried, Held held, ArrayDeque<Held> line) {
-        ordersAtBusts.ask(trade, queried.id, held.event.position, open -> {
-            held.recalled =
-                    open == null ? queried : Order.asQueried(queried.name, queried.side, OrderStatus.OPEN, open, 0);
-            held.awaitsOrder = false;
-            release(line);
-        });
+    private void complete(Held held, EventReader event, Lack lack) {
+        long orderId = held.own != null
+                ? held.own.orderId
+                : event.kind == EventKind.CUT ? event.cut.order.orderId : event.result.orderId;
+        held.recall(Reports.nameOf(event, held.own, sharedCaches), orderId, lack, past -> held.past = past);
     }
 
-    private void onNoOrder(Held held, ArrayDeque<Held> line) {
-        Name name = held.unsought;
-        if (name == null) {
-            held.awaitsOrder = false;
-            release(line);
-            return;
+    /** For a report that has all it needs. */
+    private boolean pass(EventReader event, @Nullable OwnFill own, @Nullable Order order, Delivery delivery) {
+        if (count == 0 || lineOf(event.action.instrument).isEmpty()) {
+            outlet.send(event, own, order, delivery);
+            return false;
         }
-        held.unsought = null;
-        earlierIds.seek(name, () -> {
-            Order meant = orders.elsewhere(name);
-            askForFirstThatExists(meant == null ? List.of() : List.of(meant.name), held, line);
-        });
+        hold(event, own, delivery).order = order;
+        return true;
     }
 
-    private @Nullable Name nameToSeek(EventReader event) {
-        Action action = event.action;
-        if (event.kind != EventKind.ACTION || !action.hasRef() || event.result.orderId != 0) {
-            return null;
-        }
-        Name name = context.server().sharedCaches.name(action.account, action.instrument, action.refId.copy());
-        return earlierIds.mayInclude(name) && orders.anyNamed(name) == null ? name : null;
+    private Held hold(EventReader event, @Nullable OwnFill own, Delivery delivery) {
+        var held = new Held(event, own, delivery);
+        lineOf(event.action.instrument).add(held);
+        count++;
+        places.take(firm);
+        marks.of(event.action.instrument).onOwed(event.position);
+        return held;
     }
 
     private void release(ArrayDeque<Held> line) {
-        while (!line.isEmpty() && !line.element().awaitsOrder) {
+        while (!line.isEmpty() && line.element().questions == 0) {
             Held held = line.remove();
             count--;
             places.release(firm);
             marks.of(held.event.instrument).onPaid(held.event.position);
-            outlet.accept(held);
+            EventReader event = held.event.unpack();
+            if (held.past != null) {
+                held.past.complete(event, held.own);
+            }
+            outlet.send(event, held.own, held.order, held.delivery);
         }
     }
 
-    /** A drop copy gets no refusals of amendments. What is known now may not hold once the reports ahead have gone. */
-    private List<Name> ordersToAskAbout(EventReader event, Delivery delivery, boolean isBehind) {
-        Action action = event.action;
-        Outcome outcome = event.result.outcome;
-        if (!action.hasRef()
-                || !(outcome.isRefusal() || outcome == Outcome.RESERVED)
-                || context.logon().dropCopy()) {
-            return List.of();
-        }
-        Name name = context.server().sharedCaches.name(action.account, action.instrument, action.refId.copy());
-        if (event.result.openQuantity > 0) {
-            return delivery == Delivery.FIRST ? List.of() : List.of(name);
-        }
-        Order known = orders.anyNamed(name);
-        List<Name> names = new ArrayList<>();
-        if (outcome == Outcome.REFUSED_NO_OPEN_ORDER && (isBehind || known == null || known.open > 0)) {
-            names.add(name);
-        }
-        // The session's reports don't show whether another session has ended it.
-        Order meant = known == null ? orders.elsewhere(action, action.refId) : null;
-        if (meant != null) {
-            names.add(meant.name);
-        }
-        return names;
+    private ArrayDeque<Held> lineOf(int instrument) {
+        return byShard.get(context.shardOf(instrument));
     }
 }

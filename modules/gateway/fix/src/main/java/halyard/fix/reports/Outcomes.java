@@ -24,7 +24,7 @@ public final class Outcomes {
             case CANCELLED_UNFILLED -> "the rest could not fill at once";
             case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
             case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
-            case RESERVED -> "no such order here, and a later one with this ID never trades";
+            case RESERVED -> "no such order, so none was cancelled; a later one never trades";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
             case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
             case REFUSED_HALTED -> "the instrument is halted";

@@ -23,6 +23,7 @@ public final class PackedEvent {
     private final EventKind kind;
     private final @Nullable EventReader bust;
     private final boolean isByVenue;
+    private final boolean predatesLevel7;
     private final int epoch;
     private final long timeMicros;
     private final long reportNumber;
@@ -34,6 +35,7 @@ public final class PackedEvent {
         stepKind = event.stepKind;
         isByVenue = event.action.isByVenue();
         bytes = EncodedLists.encode(kind == EventKind.BUST ? List.of() : List.of(event), PackedEvent::writeStep);
+        predatesLevel7 = event.predatesLevel7;
         instrument = event.action.instrument;
         position = event.position;
         epoch = event.epoch;
@@ -50,6 +52,7 @@ public final class PackedEvent {
         readStep(event);
         event.cancelCause = cancelCause;
         event.stepKind = stepKind;
+        event.predatesLevel7 = predatesLevel7;
         event.position = position;
         event.epoch = epoch;
         event.timeMicros = timeMicros;

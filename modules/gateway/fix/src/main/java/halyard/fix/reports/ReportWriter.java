@@ -58,8 +58,6 @@ public final class ReportWriter {
 
     /** How the next reports go out. */
     public enum Delivery {
-        /** The client has them, and they only rebuild the orders. */
-        NONE,
         FIRST,
         /** In the stream's order, but perhaps not for the first time. */
         REPLAY,
@@ -67,7 +65,7 @@ public final class ReportWriter {
         REPEAT
     }
 
-    public Delivery delivery = Delivery.NONE;
+    public Delivery delivery = Delivery.FIRST;
 
     private final SessionContext context;
     private final Sender sender;
@@ -90,11 +88,8 @@ public final class ReportWriter {
     }
 
     void ack(EventReader event, Order order, char type, @Nullable ClientId previousId) {
-        if (delivery == Delivery.NONE) {
-            return;
-        }
         ClientId id = event.action.isByVenue() ? order.latestId : event.action.clientId;
-        Draft out = execution(order, order, type, execId(event), id, "");
+        Draft out = execution(order, type, execId(event), id, "");
         if (previousId != null) {
             out.put(Tag.ORIG_CL_ORD_ID, previousId);
         }
@@ -112,12 +107,9 @@ public final class ReportWriter {
     }
 
     void fill(EventReader event, Order order, OwnFill own) {
-        if (delivery == Delivery.NONE) {
-            return;
-        }
         Instrument instrument = context.instrument(order.name.instrument);
         CharSequence execId = execId(event).append(own.maker ? "-M" : "-T").append(own.index);
-        Draft out = execution(order, order, TRADE, execId, order.latestId, "")
+        Draft out = execution(order, TRADE, execId, order.latestId, "")
                 .put(Tag.LAST_QTY, instrument.lot(), event.fill.quantity)
                 .put(Tag.LAST_PX, instrument.tick(), event.fill.price);
         // FIX 4.4 has no value for an auction.
@@ -130,34 +122,24 @@ public final class ReportWriter {
 
     /** It is no report of the venue's own, whose ack has said so already, and so has no number. */
     void restCancelled(EventReader event, Order order) {
-        if (delivery != Delivery.NONE) {
-            Draft out = execution(
-                            order,
-                            order,
-                            CANCELLED,
-                            execId(event).append("-C"),
-                            order.latestId,
-                            Outcomes.explain(event.result.outcome))
-                    .put(Tag.OUTCOME, event.result.outcome.name());
-            send(out, event, event.action.session, 0);
-        }
+        Draft out = execution(
+                        order,
+                        CANCELLED,
+                        execId(event).append("-C"),
+                        order.latestId,
+                        Outcomes.explain(event.result.outcome))
+                .put(Tag.OUTCOME, event.result.outcome.name());
+        send(out, event, event.action.session, 0);
     }
 
     /** An incoming order has lost a part to self-trade prevention, before the fill with this index. Like a cancelled rest, it has no number. */
     void decremented(EventReader event, Order order, int index) {
-        if (delivery != Delivery.NONE) {
-            Draft out =
-                    execution(order, order, RESTATED, execId(event).append("-D").append(index), order.latestId, "");
-            send(out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE), event, event.action.session, 0);
-        }
+        Draft out = execution(order, RESTATED, execId(event).append("-D").append(index), order.latestId, "");
+        send(out.put(Tag.EXEC_RESTATEMENT_REASON, PARTIAL_DECLINE), event, event.action.session, 0);
     }
 
     void cut(EventReader event, Order order) {
-        if (delivery == Delivery.NONE) {
-            return;
-        }
         Draft out = execution(
-                order,
                 order,
                 order.open > 0 ? RESTATED : CANCELLED,
                 execId(event).append("-X").append(order.id),
@@ -172,14 +154,11 @@ public final class ReportWriter {
     }
 
     void bust(EventReader event, Order order, OwnFill own) {
-        if (delivery == Delivery.NONE) {
-            return;
-        }
         MarketControl.Bust trade = event.bust();
         Instrument instrument = context.instrument(trade.instrument());
         String party = own.maker ? "-M" : "-T";
         String text = order.status == Order.CALCULATED ? "the order's quantities are unknown" : "";
-        Draft out = execution(order, order, TRADE_CANCEL, execId(event).append(party), order.latestId, text)
+        Draft out = execution(order, TRADE_CANCEL, execId(event).append(party), order.latestId, text)
                 .put(
                         Tag.EXEC_REF_ID,
                         execId(trade.instrument(), trade.epoch(), trade.sequence())
@@ -191,16 +170,14 @@ public final class ReportWriter {
     }
 
     void restatedByBust(EventReader event, Order order, OwnFill own) {
-        if (delivery != Delivery.NONE) {
-            CharSequence execId = execId(event).append(own.maker ? "-M-D" : "-T-D");
-            Draft out = execution(order, order, RESTATED, execId, order.latestId, "");
-            send(out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET), event, own.session, 0);
-        }
+        CharSequence execId = execId(event).append(own.maker ? "-M-D" : "-T-D");
+        Draft out = execution(order, RESTATED, execId, order.latestId, "");
+        send(out.put(Tag.EXEC_RESTATEMENT_REASON, BY_THE_MARKET), event, own.session, 0);
     }
 
     /** Follows the report of a side that protection has cancelled. */
     void quoteRemoved(Order side) {
-        if (delivery != Delivery.NONE && !context.logon().dropCopy()) {
+        if (!context.logon().dropCopy()) {
             begin(MsgType.MASS_QUOTE_ACK)
                     .put(Tag.QUOTE_ID, side.latestId)
                     .put(Tag.QUOTE_STATUS, REMOVED_FROM_MARKET)
@@ -212,38 +189,32 @@ public final class ReportWriter {
         }
     }
 
-    /** {@code meant} is an open order that has the ID under another account or symbol. */
-    void refusedAmendment(EventReader event, @Nullable Order known, @Nullable Order meant) {
-        if (delivery == Delivery.NONE || context.logon().dropCopy()) {
-            return;
-        }
+    /** {@code order} is the one that had ended by then or, if it stayed open, may give a later status. */
+    void refusedAmendment(EventReader event, @Nullable Order order) {
         Action action = event.action;
-        boolean stays = event.result.openQuantity > 0;
-        Order finished = known != null && known.open == 0 ? known : null;
-        long id = known != null && !stays ? known.id : event.result.orderId;
-        char status = known != null ? known.status : Order.REJECTED;
-        if (stays && known == null) {
-            status = event.result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
-        } else if (meant != null) {
-            status = meant.status;
-        }
-        boolean noOrder =
-                event.result.outcome == Outcome.RESERVED || event.result.outcome == Outcome.REFUSED_NO_OPEN_ORDER;
+        Result result = event.result;
+        boolean stays = result.openQuantity > 0;
+        long id = order == null ? result.orderId : order.id;
+        char status = order != null
+                ? order.status
+                : !stays ? Order.REJECTED : result.filledQuantity == 0 ? Order.NEW : Order.PARTLY_FILLED;
+        ClientId acceptedId = order != null && !stays
+                ? order.latestId
+                : result.trail.latestId.isEmpty() ? action.refId : result.trail.latestId;
+        int reason = !stays
+                ? (order == null ? UNKNOWN_ORDER : TOO_LATE_TO_CANCEL)
+                : result.outcome == Outcome.REFUSED_RISK ? BY_A_RULE : OTHER;
         Instrument instrument = context.instrument(action.instrument);
         Draft out = begin(MsgType.CANCEL_REJECT)
                 .put(Tag.ORDER_ID, orderId(action.instrument, id))
                 .put(Tag.CL_ORD_ID, action.clientId)
-                .put(Tag.ORIG_CL_ORD_ID, acceptedIdAt(event, finished))
+                .put(Tag.ORIG_CL_ORD_ID, acceptedId)
                 .putChar(Tag.ORD_STATUS, status)
                 .put(Tag.ACCOUNT, action.account)
                 .put(Tag.ORDER_SYMBOL, instrument.symbol())
                 .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
-                .put(
-                        Tag.CXL_REJ_REASON,
-                        noOrder
-                                ? (finished != null ? TOO_LATE_TO_CANCEL : UNKNOWN_ORDER)
-                                : event.result.outcome == Outcome.REFUSED_RISK ? BY_A_RULE : OTHER)
-                .put(Tag.TEXT, meant == null ? Outcomes.explain(event.result.outcome) : context.whereIs(meant))
+                .put(Tag.CXL_REJ_REASON, reason)
+                .put(Tag.TEXT, Outcomes.explain(result.outcome))
                 .put(Tag.FIRST_CL_ORD_ID, action.refId);
         if (stays) {
             out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
@@ -253,28 +224,9 @@ public final class ReportWriter {
         send(out, event, action.session, event.reportNumber);
     }
 
-    /** The ID that a refused amendment's order had then. Its event has that only if the order was open. */
-    private static ClientId acceptedIdAt(EventReader refusal, @Nullable Order finished) {
-        Result result = refusal.result;
-        if (result.openQuantity == 0
-                && finished != null
-                && finished.id < result.sequence
-                && finished.name.id.equals(refusal.action.refId)) {
-            return finished.latestId;
-        }
-        return result.trail.latestId.isEmpty() ? refusal.action.refId : result.trail.latestId;
-    }
-
-    /** {@code seen} is the order as the reports have shown it, which give its average price if the venue doesn't. */
-    public void status(Request request, Order order, @Nullable Order seen, long position) {
+    public void status(Request request, Order order, long position) {
         delivery = Delivery.FIRST;
-        Draft out = execution(
-                        order,
-                        seen == null || order.knowsValue() ? order : seen,
-                        STATUS,
-                        newStatusExecId(context),
-                        request.action.clientId,
-                        "")
+        Draft out = execution(order, STATUS, newStatusExecId(context), request.action.clientId, "")
                 .put(Tag.POSITION, position);
         if (order.id == 0) {
             out.put(Tag.ORD_REJ_REASON, Refusals.UNKNOWN_ORDER)
@@ -303,7 +255,7 @@ public final class ReportWriter {
         sender.send();
     }
 
-    private Draft execution(Order order, Order priced, char type, CharSequence execId, ClientId id, String text) {
+    private Draft execution(Order order, char type, CharSequence execId, ClientId id, String text) {
         Instrument instrument = context.instrument(order.name.instrument);
         Draft out = begin(MsgType.EXECUTION_REPORT)
                 .put(Tag.EXEC_ID, execId)
@@ -325,7 +277,7 @@ public final class ReportWriter {
                     .put(Tag.PRICE, instrument.tick(), order.price);
         }
         putTerms(out, order, instrument);
-        if (!priced.knowsValueOf(order.filled)) {
+        if (!order.hasAveragePrice()) {
             // FIX 4.4 requires the field, and an engine that validates would drop the report without it.
             out.put(Tag.TEXT, text.isEmpty() ? NO_AVERAGE : text + "; " + NO_AVERAGE);
         } else if (!text.isEmpty()) {
@@ -333,7 +285,7 @@ public final class ReportWriter {
         }
         return out.put(Tag.LEAVES_QTY, instrument.lot(), order.open)
                 .put(Tag.CUM_QTY, instrument.lot(), order.filled)
-                .put(Tag.AVG_PX, priced.averagePrice(order.filled, instrument.tick()))
+                .put(Tag.AVG_PX, order.averagePrice(instrument.tick()))
                 .put(Tag.FIRST_CL_ORD_ID, order.name.id);
     }
 

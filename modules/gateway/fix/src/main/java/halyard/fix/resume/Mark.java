@@ -7,8 +7,6 @@ import org.jspecify.annotations.Nullable;
  * How far a session has got on one shard. It is stored in the session's record, as text.
  *
  * @param position the client has confirmed every report up to here
- * @param rebuildFrom reading on from here shows what the session's open orders had become at {@code position}; it is
- *     earlier only in a mark of an earlier release, or one that was made during a replay
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
@@ -17,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record Mark(
         long position,
-        long rebuildFrom,
         long firstUnanswered,
         long ceiling,
         boolean changeUntold,
@@ -38,7 +35,7 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
+        return new Mark(position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
     }
 
     /** Null for a text that this release can't read. */
@@ -53,7 +50,6 @@ public record Mark(
         long ceiling = numbers.length > 3 ? Math.min(numbers[3], MAX_CEILING) * CEILING_STEP : 0;
         return new Mark(
                 numbers[0],
-                Math.max(0, numbers[0] - numbers[1]),
                 numbers[2],
                 ceiling,
                 text.startsWith(CHANGE_UNTOLD),
@@ -66,14 +62,13 @@ public record Mark(
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, rebuildFrom, firstUnanswered, number, changeUntold, replays, writer, answered);
+        return new Mark(position, firstUnanswered, number, changeUntold, replays, writer, answered);
     }
 
     /** It then confirms no more than {@code earlier} did. */
     Mark backTo(Mark earlier, boolean hasHistoryChanged) {
         return new Mark(
                 Math.min(position, earlier.position),
-                Math.min(rebuildFrom, earlier.rebuildFrom),
                 Math.min(firstUnanswered, earlier.firstUnanswered),
                 ceiling,
                 changeUntold || earlier.changeUntold || hasHistoryChanged,
@@ -87,7 +82,6 @@ public record Mark(
         long first = Math.min(position, start.position());
         return new Mark(
                 first,
-                Math.min(rebuildFrom, first),
                 Math.min(firstUnanswered, start.firstUnanswered()),
                 ceiling,
                 changeUntold || start.changeUntold(),
@@ -115,7 +109,7 @@ public record Mark(
                 ".",
                 changeUntold ? CHANGE_UNTOLD : PLAIN,
                 Long.toString(position, RADIX),
-                Long.toString(position - rebuildFrom, RADIX),
+                "0", // Earlier releases read the reports from so many positions further back.
                 Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
                 Long.toString(ceiling / CEILING_STEP, RADIX),
                 Long.toString(replays, RADIX));

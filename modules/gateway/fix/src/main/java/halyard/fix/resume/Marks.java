@@ -1,6 +1,5 @@
 package halyard.fix.resume;
 
-import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
@@ -57,12 +56,12 @@ public final class Marks {
     private boolean hasRejectedAReport;
     private long periodNs = PERIOD_NS;
 
-    public Marks(SessionContext context, Session session, Orders orders) {
+    public Marks(SessionContext context, Session session) {
         this.session = session;
         this.context = context;
         failedIds = new FailedIds(context);
         shards = IntStream.range(0, context.shardCount())
-                .mapToObj(shard -> new ShardCursor(context, session, orders, failedIds, shard))
+                .mapToObj(shard -> new ShardCursor(context, session, failedIds, shard))
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();

@@ -1,8 +1,6 @@
 package halyard.fix.resume;
 
-import halyard.fix.reports.Orders;
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.queries.SessionOrdersQuery;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.KnownCuts;
@@ -17,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * the last, and leaves a new session with one before its first order. The reports then start from that mark.
  */
 public final class ShardCursor {
-    /** The furthest back that a broken replay goes for the sake of open orders. Also how stale an idle session's mark gets. */
-    private static final long REBUILD_POSITIONS = 2_000_000;
+    /** How stale an idle session's mark gets. */
+    private static final long MAX_IDLE_POSITIONS = 2_000_000;
 
     private static final long REPLAY_WAIT_NS = 400_000_000;
     /** How often a connection with nothing to confirm looks whether it has been replaced. */
@@ -26,7 +24,6 @@ public final class ShardCursor {
 
     private final SessionContext context;
     private final Session session;
-    private final Orders orders;
     private final FailedIds failedIds;
     private final int shard;
     private final MarkStore store;
@@ -40,10 +37,7 @@ public final class ShardCursor {
     /** Without that, the next gateway would answer whatever it asked for again. */
     private boolean storesAnswered;
 
-    private boolean askedForOrders;
-    private boolean hasOrders;
     private boolean started;
-    /** Reports up to here only rebuild the orders. */
     private long confirmedAtLogon;
 
     private long caughtUpAt;
@@ -69,9 +63,8 @@ public final class ShardCursor {
     /** The first of the gateway's MsgSeqNums that the client has said it lacks. */
     private long firstLacked;
 
-    ShardCursor(SessionContext context, Session session, Orders orders, FailedIds failedIds, int shard) {
+    ShardCursor(SessionContext context, Session session, FailedIds failedIds, int shard) {
         this.failedIds = failedIds;
-        this.orders = orders;
         this.context = context;
         this.session = session;
         this.shard = shard;
@@ -170,9 +163,7 @@ public final class ShardCursor {
                 writeAgain(origin);
             }
         } else if (!started && loggedOn) {
-            if (!awaitsOrders(found)) {
-                start(found, store.writtenAt());
-            }
+            start(found, store.writtenAt());
         } else if (unwritten && earned != null) {
             writeEarned(earned, found);
         } else if (!store.isOwn()) {
@@ -229,10 +220,6 @@ public final class ShardCursor {
         return position <= maybeSentUpTo;
     }
 
-    public long maybeSentUpTo() {
-        return maybeSentUpTo;
-    }
-
     /** No connection of the session has been told of anything later. */
     public long toldUpTo() {
         return Math.max(maybeSentUpTo, lastReport);
@@ -261,12 +248,8 @@ public final class ShardCursor {
         if (!needsMark() || position < askedUpTo) {
             return false;
         }
-        // Only a replay can have events of earlier formats ahead of it, which don't describe their orders.
-        long oldestOpenOrder = isReplaying() ? orders.oldestPosition(shard) : Long.MAX_VALUE;
-        long rebuildFrom = Math.max(position - REBUILD_POSITIONS, Math.min(position, oldestOpenOrder - 1));
         asked = new Mark(
                 position,
-                rebuildFrom,
                 storesAnswered ? failedIds.firstWanted(firstUnanswered) : firstUnanswered,
                 0,
                 false,
@@ -286,7 +269,6 @@ public final class ShardCursor {
             Mark reports = coversReports ? asked : earned;
             earned = new Mark(
                     reports.position(),
-                    reports.rebuildFrom(),
                     asked.firstUnanswered(),
                     earned.ceiling(),
                     false,
@@ -334,7 +316,7 @@ public final class ShardCursor {
                 && (answered
                         || (earned != null && earned.changeUntold())
                         || lastReport > askedUpTo
-                        || session.reportPosition(shard) - askedUpTo > REBUILD_POSITIONS);
+                        || session.reportPosition(shard) - askedUpTo > MAX_IDLE_POSITIONS);
     }
 
     /** A session that may have been here is owed all its reports, but need not read a history that has none. */
@@ -386,7 +368,6 @@ public final class ShardCursor {
                 : new Writer(from.logonMicros(), ownStart, 0);
         atLogon = new Mark(
                 start.position(),
-                start.rebuildFrom(),
                 from.firstUnanswered(),
                 firstNumber + Marks.MIN_HEADROOM,
                 changed,
@@ -402,32 +383,10 @@ public final class ShardCursor {
         store.write(atLogon);
     }
 
-    /** A refusal must not pass for the end of one of the session's open orders. But a long list must not stop trading. */
-    private boolean awaitsOrders(Mark mark) {
-        if (!askedForOrders) {
-            askedForOrders = true;
-            startedNs = context.core().awakeNs();
-            hasOrders = context.logon().dropCopy() || store.record().reportNumber() == 0;
-            if (!hasOrders) {
-                SessionOrdersQuery.start(
-                        session,
-                        context.core().shards[shard],
-                        mark.position(),
-                        open -> orders.inherit(open, mark.position()),
-                        this::onOrdersRead);
-            }
-        }
-        return !hasOrders && context.core().awakeNs() - startedNs <= REPLAY_WAIT_NS;
-    }
-
-    private void onOrdersRead() {
-        hasOrders = true;
-        context.stir().run();
-    }
-
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */
     private void start(Mark mark, long writtenAt) {
-        long from = mark.rebuildFrom();
+        long from = mark.position();
+        startedNs = context.core().awakeNs();
         started = true;
         lookedNs = context.core().awakeNs();
         earned = mark;

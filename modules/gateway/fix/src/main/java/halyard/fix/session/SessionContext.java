@@ -1,7 +1,6 @@
 package halyard.fix.session;
 
 import halyard.fix.FixServer;
-import halyard.fix.reports.Order;
 import halyard.fix.wire.Sender;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
@@ -25,13 +24,6 @@ public record SessionContext(
 
     public int shardOf(int instrument) {
         return Sharding.shardOf(instrument, shardCount());
-    }
-
-    /** For the answer to a request that names an order's ID with the wrong account or symbol. */
-    public String whereIs(Order order) {
-        return "it is in account "
-                + order.name.account + " and "
-                + instrument(order.name.instrument).symbol();
     }
 
     /** One that left the venue file before the journal was seeded is named by its ID, in whole steps. */

@@ -1,6 +1,5 @@
 package halyard.fix.session;
 
-import halyard.fix.orders.OpenIds;
 import halyard.fix.reports.Order;
 import halyard.gateway.core.SharedLimits;
 import halyard.gateway.core.names.PortNotes;
@@ -28,8 +27,6 @@ public final class SharedCaches {
     public final FairPlaces heldReports;
 
     public final FairPlaces openOrders;
-    /** Of open orders. Each takes about a fifth of an order's memory. */
-    public final FairPlaces laterIds;
     /** Closed connections that wait for a shard, to store their failed IDs. */
     public final FairPlaces owingConnections;
 
@@ -52,14 +49,9 @@ public final class SharedCaches {
     public SharedCaches(SharedLimits limits, int workers, long seed) {
         heldReports = limits.placesOf("held FIX reports", (int) Math.min(1 << 16, MAX_OPEN_ORDERS / 4));
         openOrders = limits.placesOf("open FIX orders", PLACES_FOR_ANY_FIRM);
-        laterIds = limits.placesOf("later IDs of FIX orders", PLACES_FOR_ANY_FIRM);
         owingConnections = limits.placesOf("closed FIX connections", MAX_OWING_CONNECTIONS);
         mostRecentNames = MAX_RECENT_NAMES / Math.max(1, workers);
         this.seed = seed;
-    }
-
-    public <T> OpenIds<T> newOpenIds() {
-        return new OpenIds<>(seed);
     }
 
     public Name name(int account, int instrument, ClientId id) {
