@@ -19,7 +19,7 @@ class ChangedAccountsTest {
     private static final int KEPT_ACCOUNT = 101;
 
     @Test
-    void aDropCopyLeavesOutAnAccountThatItsFirmHasLost(@TempDir Path folder) throws IOException {
+    void aDropCopyKeepsItsFirmsOrdersOnAnAccountThatItHasLost(@TempDir Path folder) throws IOException {
         try (var venue = new TestVenue(folder);
                 var rival = venue.rival(NORTH);
                 var taker = venue.trader(NORTH)) {
@@ -33,6 +33,8 @@ class ChangedAccountsTest {
             rival.next().says("accounts have changed");
 
             try (var copy = copyOfRival(venue, NORTH)) {
+                copy.next().has("11=lost|150=0");
+                copy.next().has("11=lost|150=F");
                 copy.next().has("11=kept");
             }
         }

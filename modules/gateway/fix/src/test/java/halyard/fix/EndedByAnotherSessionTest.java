@@ -59,20 +59,6 @@ class EndedByAnotherSessionTest extends SharedVenue {
         }
     }
 
-    @Test
-    void aCancelUnderTheWrongSymbolDoesNotCallItLive() {
-        try (var owner = ownerOfCancelled("a", venue().newSymbol())) {
-            owner.ask(cancel("c", "a", venue().newSymbol())).has("35=9|39=4");
-        }
-    }
-
-    @Test
-    void norDoesAnInvalidReplace() {
-        try (var owner = ownerOfCancelled("a", venue().newSymbol())) {
-            owner.ask(replace("r", "a", venue().newSymbol(), "5.01")).has("35=9|39=4");
-        }
-    }
-
     private RawClient ownerOfCancelled(String id, String symbol) {
         var owner = venue().trader(NORTH);
         owner.ask(order(id, 1, symbol, "buy", "1", "5")).has("150=0");

@@ -4,8 +4,6 @@ import static halyard.fix.RawClient.order;
 import static halyard.orders.Site.NORTH;
 import static halyard.orders.Site.SOUTH;
 
-import halyard.orders.Site;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -59,20 +57,20 @@ class InvalidRequestTest extends SharedVenue {
                 "35=G|11=x%d|38=9|44=5|40=2",
                 "35=G|11=x%d|38=9|44=5.03|40=2"
             })
-    void anAmendmentUnderAnotherOfTheFirmsAccountsOrSymbolsDoesNotEndALiveOrder(String amendment) {
+    void anAmendmentUnderAnotherOfTheFirmsAccountsOrSymbolsNamesNoOrderAndLeavesTheLiveOne(String amendment) {
         String symbol = venue().newSymbol();
         String other = venue().newSymbol();
         try (var owner = venue().trader(NORTH);
                 var rival = venue().rival(NORTH)) {
             owner.ask(order("live", 1, symbol, "buy", "10", "5"));
-            owner.ask(amendment.formatted(1) + "|41=live|1=1|55=" + other).has("35=9|39=0|37=NONE");
+            owner.ask(amendment.formatted(1) + "|41=live|1=1|55=" + other).has("35=9|39=8|37=NONE");
             owner.ask("35=G|11=moved|41=live|38=8|44=5|40=2|1=1|55=" + symbol).has("150=5");
             rival.ask(order("s", 200, symbol, "sell", "1", "5"));
             rival.next().has("150=F");
             owner.next().has("150=F");
 
-            owner.ask(amendment.formatted(2) + "|41=moved|1=2|55=" + symbol).has("35=9|39=1");
-            owner.ask("35=H|11=live|54=1|1=1|55=" + other).has("35=j|380=0|39=").says("account 1 and " + symbol);
+            owner.ask(amendment.formatted(2) + "|41=moved|1=2|55=" + symbol).has("35=9|39=8|37=NONE");
+            owner.ask("35=H|11=live|54=1|1=1|55=" + other).has("150=I|39=8|37=NONE|103=5");
             rival.ask(amendment.formatted(3) + "|41=live|1=200|55=" + symbol).has("35=9|39=8");
 
             owner.ask("35=F|11=c|41=moved|1=1|55=" + symbol).has("150=4");
@@ -91,44 +89,6 @@ class InvalidRequestTest extends SharedVenue {
 
             client.ask(amendment + "|41=7" + scope).has("35=9|39=8|37=NONE");
             client.ask("35=H|11=7|54=1" + scope).has("35=8|37=NONE");
-        }
-    }
-
-    @Test
-    void anIdBeforeTheLatestUnderAnotherSymbolDoesNotEndALiveOrder() {
-        String symbol = venue().newSymbol();
-        try (var client = venue().trader(NORTH)) {
-            client.ask(order("a", 1, symbol, "buy", "10", "5"));
-            client.ask("35=G|11=b|41=a|38=8|44=5|40=2|1=1|55=" + symbol).has("150=5");
-            client.ask("35=G|11=c|41=b|38=7|44=5|40=2|1=1|55=" + symbol).has("150=5");
-
-            client.ask("35=F|11=x|41=b|1=1|55=" + venue().newSymbol()).has("35=9|39=0|37=NONE");
-        }
-    }
-
-    @Test
-    void anAmendmentUnderAnotherAccountWaitsForTheOrdersOwnAnswer() throws InterruptedException {
-        String symbol = venue().newSymbol();
-        Site leader;
-        try (var client = venue().trader(NORTH)) {
-            String execId =
-                    client.ask(order("probe", 1, symbol, "buy", "1", "5")).get(17);
-            leader = Site.owning(Integer.parseInt(execId.split("-", -1)[1]));
-        }
-        try (var client = venue().trader(leader)) {
-            client.ask(order("first", 1, symbol, "buy", "1", "5")).has("39=0");
-            CompletableFuture<Boolean> thaw = venue().freezeEnginesBut(leader);
-            try {
-                client.send(order("a", 1, symbol, "buy", "10", "5"));
-                client.send("35=G|11=x|41=a|38=9|44=5.03|40=2|1=2|55=" + symbol);
-                client.send("35=F|11=y|41=a|1=2|55=" + symbol);
-                RawClient.pause(100);
-            } finally {
-                thaw.complete(true);
-            }
-            client.next().has("11=a|39=0");
-            client.next().has("35=9|39=0|37=NONE");
-            client.next().has("35=9|39=0|37=NONE");
         }
     }
 

@@ -10,7 +10,6 @@ import static halyard.orders.Site.SOUTH;
 import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,13 +20,13 @@ class OrderStateTest extends SharedVenue {
     private static final int MANY_FILLS = 40_000;
 
     @Test
-    void anInvalidOrderThatIsAskedForAgainHasItsFirstExecIdOrNoStatus() {
+    void anInvalidOrderThatIsAskedForAgainHasNoStatus() {
         String symbol = venue().newSymbol();
         String dropped = order("dropped", 1, "NOSUCH", "buy", "1", "5");
         String mended = order("mended", 1, "NOSUCH", "buy", "1", "5");
         var first = venue().trader(NORTH);
         first.confirms = false;
-        String execId = first.ask(dropped).has("150=8").get(17);
+        first.ask(dropped).has("150=8");
         first.ask(mended).has("150=8");
         first.ask(order("mended", 1, symbol, "buy", "1", "5") + "|59=3").has("150=0");
         first.close();
@@ -39,7 +38,7 @@ class OrderStateTest extends SharedVenue {
             again.next().has("150=4|11=mended");
             again.number = 1;
             again.send("35=4|43=Y|123=Y|36=2");
-            again.ask(dropped + "|43=Y").has("150=8|97=Y|17=" + execId);
+            again.ask(dropped + "|43=Y").has("35=j|380=0|379=dropped");
             again.ask(mended + "|43=Y").has("35=j|380=0|379=mended");
         }
     }
@@ -123,65 +122,6 @@ class OrderStateTest extends SharedVenue {
     }
 
     @Test
-    void aNewConnectionKnowsTheSessionsOpenOrdersByTheirFirstAndLatestIds() {
-        String symbol = venue().newSymbol();
-        var first = venue().trader(NORTH);
-        first.ask(order("a", 1, symbol, "buy", "2", "5"));
-        first.ask(replace("b", "a", symbol, "6")).has("150=5");
-        first.logOut();
-
-        try (var again = RawClient.loggedOn(venue().address(SOUTH), TestVenue.ACME_KEY, first.session)) {
-            again.ask(cancel("c", "a", symbol).replace("|1=1|", "|1=2|")).has("35=9|39=0");
-            again.ask(cancel("d", "b", symbol).replace("|1=1|", "|1=2|")).has("35=9|39=0");
-            again.ask(cancel("e", "b", symbol)).has("150=4|41=b|44=6.00");
-        }
-    }
-
-    @Test
-    void underTheWrongSymbolAnyIdOfTheSessionsOpenOrderGetsItsStatus() {
-        String symbol = venue().newSymbol();
-        try (var client = venue().trader(NORTH)) {
-            client.ask(order("r0", 1, symbol, "buy", "1", "5"));
-            for (int i = 1; i <= 8; i++) {
-                client.ask(replace("r" + i, "r" + (i - 1), symbol, "5")).has("150=5");
-            }
-            client.ask(cancel("c", "r1", venue().newSymbol())).has("35=9|39=0");
-        }
-    }
-
-    @Test
-    void soDoesAMiddleIdFromBeforeTheLogon() {
-        String symbol = venue().newSymbol();
-        String wrong = venue().newSymbol();
-        var first = venue().trader(NORTH);
-        first.ask(order("r0", 1, symbol, "buy", "1", "5"));
-        for (int i = 1; i <= 5; i++) {
-            first.ask(replace("r" + i, "r" + (i - 1), symbol, "5")).has("150=5");
-        }
-        first.logOut();
-
-        try (var again = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, first.session)) {
-            again.ask("35=H|11=r0|1=1|54=1|55=" + symbol).has("150=I|39=0");
-            again.ask(cancel("c", "r1", wrong)).has("35=9|39=0");
-            again.ask(replace("d", "r2", wrong, "5")).has("35=9|39=0");
-            again.ask(replace("off-tick", "r3", wrong, "5.01")).has("35=9|39=0");
-            again.ask("35=H|11=r4|1=1|54=1|55=" + wrong).has("35=j").says(symbol);
-            again.ask(cancel("e", "never", wrong)).has("35=9|39=8");
-        }
-    }
-
-    @Test
-    @KnownBug("known-06-live-order-rejected")
-    void underTheWrongSymbolAnotherSessionsOrderIsNotCalledRejected() {
-        try (var owner = venue().trader(NORTH);
-                var other = venue().trader(SOUTH)) {
-            owner.ask(order("theirs", 1, venue().newSymbol(), "buy", "1", "5"));
-            assertThat(other.ask(cancel("c", "theirs", venue().newSymbol())).get(39))
-                    .isNotEqualTo("8");
-        }
-    }
-
-    @Test
     void aReplayedRefusalOfAnOrderThatAnotherSessionCancelledStillSaysSo() {
         String symbol = venue().newSymbol();
         var first = venue().trader(NORTH);
@@ -217,7 +157,7 @@ class OrderStateTest extends SharedVenue {
 
             Received cancelled = owner.ask(cancel("c", "a", symbol)).has("150=4|41=r");
 
-            assertThat(cancelled.get(44)).isIn("", "6.00");
+            assertThat(cancelled.get(44)).isEqualTo("6.00");
         }
     }
 

@@ -2,51 +2,58 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
+import halyard.venue.Service;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** A FIX session cancels its own live order under the wrong symbol, while its gateway doesn't follow that order. */
+/** An ID belongs to its account and symbol. Where those have no such order, a FIX refusal says so, whatever else is going on. */
 final class WrongSymbolTest extends FixScenario {
+    private static final String[] NO_ORDER = {"|35=9|", "|37=NONE|", "|39=8|", "|102=1|"};
+
     @Test
-    void anOrderThatTheGatewayHadNoRoomForIsNotCalledRejected() {
-        venue.gateway(Site.NORTH).limits().placesOf("open FIX orders", 1);
-        TextCaller client = logOnByFix(Site.NORTH, 1);
-        assertThat(ask(client, "D", "11=a" + TERMS)).contains("|150=0|");
-        assertThat(ask(client, "D", "11=b" + TERMS)).contains("|150=0|");
-        assertThat(ask(client, "G", "11=b1|41=b" + TERMS)).contains("|150=5|");
-        assertThat(ask(client, "G", "11=b2|41=b" + TERMS)).contains("|150=5|");
-        assertThat(ask(client, "D", "11=z" + TERMS)).contains("|150=0|");
+    void everyIdOfALiveOrderNamesNothingUnderAnotherSymbol() {
+        TextCaller owner = logOnByFix(Site.NORTH, 1);
+        assertThat(ask(owner, "D", "11=a" + TERMS)).contains("|150=0|");
+        assertThat(ask(owner, "G", "11=a1|41=a" + TERMS)).contains("|150=5|");
+        assertThat(ask(owner, "G", "11=a2|41=a1" + TERMS)).contains("|150=5|");
+        assertThat(cancelUnderTheWrongSymbol(owner, "a")).contains(NO_ORDER);
 
-        assertThat(cancelUnderTheWrongSymbol(client, "a")).contains("|35=9|", "|39=0|");
-        assertThat(cancelUnderTheWrongSymbol(client, "b1")).contains("|35=9|", "|39=0|");
-        assertThat(ask(client, "H", "11=z|1=1|55=I2|54=1")).contains("|35=j|");
+        TextCaller again = logOnByFix(Site.SOUTH, 1);
+        assertThat(cancelUnderTheWrongSymbol(again, "a1")).contains(NO_ORDER);
+        TextCaller colleague = logOnByFix(Site.NORTH, 2);
+        colleague.sendFix(2, "F", "11=theirs|41=a2|1=1|55=I2");
+        run(500);
+        assertThat(colleague.heard).contains(NO_ORDER);
 
-        logOnByFix(Site.SOUTH, 2).sendFix(2, "D", "11=lost" + TERMS);
-        run(100);
-        assertThat(cancelUnderTheWrongSymbol(client, "lost")).contains("|35=9|", "|39=8|");
+        assertThat(ask(again, "F", "11=right|41=a1|1=1|55=I1")).contains("|150=4|", "|41=a2|");
     }
 
     @Test
-    void norIsOneWhoseEarlierIdsItHadNoRoomFor() {
-        venue.gateway(Site.NORTH).limits().placesOf("later IDs of FIX orders", 1);
-        TextCaller client = logOnByFix(Site.NORTH, 1);
-        assertThat(ask(client, "D", "11=a" + TERMS)).contains("|150=0|");
-        for (int i = 1; i <= 8; i++) {
-            assertThat(ask(client, "G", "41=a|11=a" + i + TERMS)).contains("|150=5|");
-        }
-
-        assertThat(cancelUnderTheWrongSymbol(client, "a1")).contains("|35=9|", "|39=0|");
-    }
-
-    @Test
-    @KnownBug("own-live-order-called-rejected")
-    void norIsOneWhoseShardHasBeenAwaySinceTheLogon() {
+    void theAnswerNeedsNoOtherShard() {
         ask(logOnByFix(Site.NORTH, 1), "D", "11=a" + TERMS);
         List.of(Site.values()).forEach(site -> venue.replica(site, 0).kill());
 
-        assertThat(cancelUnderTheWrongSymbol(logOnByFix(Site.SOUTH, 1), "a")).doesNotContain("|39=8|");
+        assertThat(cancelUnderTheWrongSymbol(logOnByFix(Site.SOUTH, 1), "a")).contains(NO_ORDER);
+    }
+
+    @Test
+    void aReplayedRefusalIsNotAboutAnOrderThatTookItsIdLater() {
+        TextCaller client = logOnByFix(Site.NORTH, 1);
+        assertThat(cancelUnderTheWrongSymbol(client, "7")).contains(NO_ORDER);
+        assertThat(ask(client, "G", "11=early|41=7" + TERMS)).contains(NO_ORDER);
+        assertThat(ask(client, "D", "11=7" + TERMS)).contains("|150=0|");
+
+        serveFix(Site.SOUTH);
+        var again = new TextCaller(venue, Site.SOUTH, Service.FIX);
+        run(5);
+        again.sendFix(1, "A", "98=0|108=30|141=Y|20030=Y|554=" + SimulatedVenue.KEY);
+        run(1000);
+
+        assertThat(again.heard.toString().split("8=FIX"))
+                .filteredOn(message -> message.contains("|35=9|"))
+                .hasSize(2)
+                .allSatisfy(refusal -> assertThat(refusal).contains(NO_ORDER));
     }
 
     private String cancelUnderTheWrongSymbol(TextCaller client, String id) {
