@@ -9,17 +9,24 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** What 0.3.0 stored of every order type, auctions, busts and protection. See src/test/releases/store-market. */
+/** What releases stored of every order type, timer, guard and FIX mark. See src/test/releases/store-market. */
+@ParameterizedClass
+@ValueSource(strings = {"0.3.0", "0.4.0"})
 class ReleasedMarketTest {
     @TempDir
     Path folder = Path.of("");
 
+    @Parameter
+    String release = "";
+
     @BeforeEach
     void unzip() throws IOException {
-        ReleasedVenueTest.unzip(Path.of("src/test/releases/0.3.0-market.zip"), folder);
+        ReleasedVenueTest.unzip(Path.of("src/test/releases", release + "-market.zip"), folder);
     }
 
     /** Verifying matches the journal again, from its start or its checkpoint, and compares each block with the stored one. */

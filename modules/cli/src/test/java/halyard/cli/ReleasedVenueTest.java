@@ -43,7 +43,7 @@ class ReleasedVenueTest {
 
     /** The first release stored no operator's name. */
     @ParameterizedTest
-    @CsvSource({"0.1.0, ''", "7131027, operator", "0.2.0, operator", "0.3.0, operator"})
+    @CsvSource({"0.1.0, ''", "7131027, operator", "0.2.0, operator", "0.3.0, operator", "0.4.0, operator"})
     void aReleasesVenueOpensWhole(String release, String operator) throws IOException, InterruptedException {
         unzip(Path.of("src/test/releases", release + ".zip"), folder);
         moveToFreePorts();
