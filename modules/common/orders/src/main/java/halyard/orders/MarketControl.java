@@ -290,11 +290,10 @@ public sealed interface MarketControl extends Control {
 
     record EndRecount(long id) implements Recount {}
 
-    /** The shard's clock was set forward, so timers keep what they had left. It needs {@link FeatureLevel#SHIFTED_TIMERS}. */
+    /** The shard's clock was set, so timers keep what they had left. It ends its batch, and later stamps include it. */
     record ClockStep(long micros) implements ByPrimary {
-        public ClockStep {
-            require(micros > 0, "stamps show a step back");
-        }
+        /** It only journals the time. */
+        public static final ClockStep NONE = new ClockStep(0);
     }
 
     /** Lets time pass in a book: orders expire, and a call ends or publishes its indicative price. */

@@ -33,6 +33,7 @@ final class MarketControlCodec {
     private static final int ADD_TO_RECOUNT = 41;
     private static final int END_RECOUNT = 42;
     private static final int FINISH_COMMAND = 27;
+    private static final int CLOCK_SETBACK = 28;
 
     private MarketControlCodec() {}
 
@@ -40,7 +41,7 @@ final class MarketControlCodec {
         if (control instanceof MarketControl.Tick tick) {
             ControlCodec.write(out, TICK, tick.instrument());
         } else if (control instanceof MarketControl.ClockStep step) {
-            ControlCodec.write(out, CLOCK_STEP, step.micros());
+            ControlCodec.write(out, step.micros() < 0 ? CLOCK_SETBACK : CLOCK_STEP, Math.abs(step.micros()));
         } else if (control instanceof MarketControl.BeginRecount begin) {
             ControlCodec.write(out, BEGIN_RECOUNT, begin.id(), begin.dayStart(), begin.firm());
         } else if (control instanceof MarketControl.AddToRecount part) {
@@ -135,6 +136,7 @@ final class MarketControlCodec {
         int kind = in.readByte();
         return switch (kind) {
             case CLOCK_STEP -> new MarketControl.ClockStep(in.readVarLong());
+            case CLOCK_SETBACK -> new MarketControl.ClockStep(-in.readVarLong());
             case BEGIN_RECOUNT -> new MarketControl.BeginRecount(in.readVarLong(), in.readVarLong(), in.readVarInt());
             case ADD_TO_RECOUNT ->
                 new MarketControl.AddToRecount(

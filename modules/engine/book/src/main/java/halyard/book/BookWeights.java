@@ -47,6 +47,12 @@ public final class BookWeights {
         return byOwner[indexOf(account, instrument)];
     }
 
+    /** {@link OrderTerms#NEVER} if the book has no dated order. */
+    public long firstExpiryOf(int instrument) {
+        BookWeight weight = find(instrument);
+        return weight == null || weight.expiring == 0 ? OrderTerms.NEVER : weight.firstExpiryMicros;
+    }
+
     /** Any action first cancels its book's expired orders. This looks a span ahead, since its stamp comes later. */
     public int mostExpiredAt(int instrument, long nowMicros) {
         BookWeight weight = find(instrument);

@@ -9,7 +9,6 @@ import halyard.orders.ClientId;
 import halyard.orders.CommandStep;
 import halyard.orders.Control;
 import halyard.orders.EncodedLists;
-import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.MalformedDataException;
@@ -189,19 +188,18 @@ public final class Books {
         consequences.fences.position = position;
     }
 
-    /** Gives the stamp of the entries that follow. The books' time is the highest so far, unless that proves to be far ahead. */
+    /** Gives the stamp of the entries that follow. */
     public void setClock(long stampMicros) {
-        long shiftMicros = shiftAt(stampMicros);
-        if (shiftMicros != 0) {
-            desk.shiftClock(shiftMicros);
-        }
-        long earlierMicros = markets.nowMicros();
-        markets.setClock(stampMicros);
-        parts.protections().onClockMovedFrom(earlierMicros);
+        desk.clock.onStamp(stampMicros);
     }
 
-    private long shiftAt(long stampMicros) {
-        return rules().featureLevel() >= FeatureLevel.SHIFTED_TIMERS ? markets.shiftAt(stampMicros) : 0;
+    /** Gives the stamp of an epoch's start record. Timers go on from where the last entry left them. */
+    public void startEpoch(long stampMicros) {
+        desk.clock.onEpochStart(stampMicros);
+    }
+
+    public long nowMicros() {
+        return markets.nowMicros();
     }
 
     /** Each last price becomes the static reference, closing calls lapse, and bought and sold count from this position. */
@@ -227,9 +225,13 @@ public final class Books {
         return !markets.all().isEmpty();
     }
 
-    /** Some of what a primary should journal with this stamp. Ask again once they have been matched. */
-    public List<Control> dueEntries(long stampMicros, RandomGenerator random) {
-        List<Control> entries = dueEntries.next(stampMicros, random);
+    /**
+     * Some of what a primary should journal with this stamp. Ask again once they have been matched.
+     *
+     * @param doubtMicros how much later the time of day may be
+     */
+    public List<Control> dueEntries(long stampMicros, long doubtMicros, RandomGenerator random) {
+        List<Control> entries = dueEntries.next(stampMicros, doubtMicros, random);
         Reference.reachabilityFence(resting);
         return entries;
     }
@@ -242,8 +244,7 @@ public final class Books {
         return parts.refusals().isAccountBlocked(account);
     }
 
-    /** The books' own clock stands still in a quiet shard, so a freeze is judged by the time of day too. */
-    public AccountRisk riskOf(int firm, int account, int instrument, long position, long nowMicros) {
+    public AccountRisk riskOf(int firm, int account, int instrument, long position) {
         int session = SessionKey.of(firm, 0);
         var risk = new AccountRisk(
                 position,
@@ -252,9 +253,7 @@ public final class Books {
                 parts.refusals().restrictionOf(MarketControl.Authority.FIRM, firm, account, instrument),
                 parts.refusals().restrictionOf(MarketControl.Authority.OPERATOR, firm, account, instrument),
                 parts.protections().settingOf(instrument, account),
-                parts.protections()
-                        .isFrozenAt(
-                                instrument, account, Math.max(markets.nowMicros(), nowMicros - shiftAt(nowMicros))));
+                parts.protections().isFrozen(instrument, account));
         Reference.reachabilityFence(resting);
         return risk;
     }
@@ -493,7 +492,7 @@ public final class Books {
     }
 
     void readMarkets(ByteReader in) {
-        markets.setClock(in.readVarLong());
+        markets.setNow(in.readVarLong());
         for (int instrument = in.readVarInt(); instrument != 0; instrument = in.readVarInt()) {
             long book = resting.book(BooksLoader.checked(instrument));
             resting.setLastPrice(instrument, book, in.readVarLong());

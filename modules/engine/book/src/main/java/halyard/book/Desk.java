@@ -15,6 +15,8 @@ import java.util.function.LongUnaryOperator;
 
 /** Hands each control to the rule that it concerns. */
 final class Desk {
+    final BookClock clock;
+
     private final Parts parts;
     private final RestingOrders resting;
     private final Rules rules;
@@ -26,6 +28,7 @@ final class Desk {
 
     Desk(Parts parts, Consequences consequences, Auctions auctions, Busts busts) {
         this.parts = parts;
+        clock = new BookClock(parts);
         this.consequences = consequences;
         this.auctions = auctions;
         this.busts = busts;
@@ -48,7 +51,7 @@ final class Desk {
         } else if (control instanceof MarketControl.FinishCommand finish) {
             resting.markets().all().forEach(market -> market.unfinished.finish(finish.fingerprint()));
         } else if (control instanceof MarketControl.ClockStep step) {
-            shiftClock(step.micros());
+            clock.step(step.micros());
         } else if (control instanceof MarketControl.Recount step) {
             if (!resting.exposures().recount(step)) {
                 steps.decline(0, Notice.Reason.NO_RECOUNT);
@@ -83,12 +86,6 @@ final class Desk {
         if (!failedToUncross) {
             market.unfinished.add(step);
         }
-    }
-
-    /** Moves the books' clock with no time passing. */
-    void shiftClock(long micros) {
-        parts.protections().beforeShift(micros);
-        resting.markets().shift(micros);
     }
 
     /** Returns whether it changed anything. */

@@ -13,6 +13,9 @@ final class DueEntries {
     /** A call's random extra is up to a quarter of its minimum, and at most this. */
     private static final long MAX_EXTRA_MICROS = TimeUnit.SECONDS.toMicros(30);
 
+    /** A new epoch goes on from the last entry, so this is the most of a running timer that a takeover can lose. */
+    private static final long HEARTBEAT_MICROS = TimeUnit.SECONDS.toMicros(1);
+
     private static final int MAX_ENTRIES = 512;
 
     /** With their hidden peaks and stops, of books that may uncross or expire. When thousands open at once, other actions are matched in between. */
@@ -20,6 +23,7 @@ final class DueEntries {
 
     private final RestingOrders resting;
     private final Phases phases;
+    private final Protections protections;
 
     /** Where the last look stopped, so that every instrument gets its turn. */
     private int lastInstrument;
@@ -27,17 +31,19 @@ final class DueEntries {
     DueEntries(Parts parts) {
         resting = parts.resting();
         phases = parts.phases();
+        protections = parts.protections();
     }
 
     static long maxExtraMicros(Market market) {
         return Math.min(MAX_EXTRA_MICROS, market.minimumMicros / 4);
     }
 
-    List<Control> next(long stampMicros, RandomGenerator random) {
-        long nowMicros = resting.markets().timeAt(stampMicros);
+    List<Control> next(long stampMicros, long doubtMicros, RandomGenerator random) {
+        Markets markets = resting.markets();
+        long nowMicros = Math.max(markets.nowMicros(), stampMicros);
         var entries = new ArrayList<Control>();
         long orders = 0;
-        Markets markets = resting.markets();
+        long timerEndMicros = protections.nextEndMicros();
         for (int next = markets.watchedAfter(lastInstrument); next >= 0; next = markets.watchedAfter(next)) {
             Market market = markets.of(next);
             markets.setWatched(
@@ -57,11 +63,24 @@ final class DueEntries {
                 long extraMicros = random.nextLong(maxExtraMicros(market) + 1);
                 entries.add(new MarketControl.DrawEnd(market.instrument, market.draw, extraMicros));
             }
-            if (changesOrders || Auctions.isIndicativeDue(market, book, nowMicros)) {
+            // A tick may uncross the book, with orders that may have expired.
+            boolean mustWait = doubtMicros > 0
+                    && market.isInCall()
+                    && market.expiries.hasAnyBetween(nowMicros, nowMicros + doubtMicros);
+            if (market.isInCall() && market.endMicros > markets.nowMicros()) {
+                timerEndMicros = Math.min(timerEndMicros, market.endMicros);
+            }
+            if (!mustWait && (changesOrders || Auctions.isIndicativeDue(market, book, nowMicros))) {
                 entries.add(new MarketControl.Tick(market.instrument));
             }
         }
         lastInstrument = 0;
+        boolean isTimerRunning = timerEndMicros != Long.MAX_VALUE;
+        if (entries.isEmpty()
+                && isTimerRunning
+                && nowMicros >= Math.min(timerEndMicros, markets.nowMicros() + HEARTBEAT_MICROS)) {
+            entries.add(MarketControl.ClockStep.NONE);
+        }
         return entries;
     }
 }

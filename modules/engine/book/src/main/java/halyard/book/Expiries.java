@@ -21,6 +21,11 @@ final class Expiries {
         return size == 0 ? OrderTerms.NEVER : heap[TIME];
     }
 
+    /** Whether any expires after the one time, and by the other. */
+    boolean hasAnyBetween(long afterMicros, long byMicros) {
+        return hasAnyBelow(0, afterMicros, byMicros);
+    }
+
     int firstOrder() {
         return (int) (heap[RECORDS] >>> Integer.SIZE);
     }
@@ -58,6 +63,15 @@ final class Expiries {
             slot = move(child, slot, terms);
         }
         put(slot, micros, orderId, records, terms);
+    }
+
+    private boolean hasAnyBelow(int slot, long afterMicros, long byMicros) {
+        if (slot >= size || heap[slot * WORDS + TIME] > byMicros) {
+            return false;
+        }
+        return heap[slot * WORDS + TIME] > afterMicros
+                || hasAnyBelow(2 * slot + 1, afterMicros, byMicros)
+                || hasAnyBelow(2 * slot + 2, afterMicros, byMicros);
     }
 
     private boolean isBefore(int slot, long micros, long orderId) {

@@ -10,6 +10,8 @@ import halyard.orders.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.agrona.collections.IntArrayQueue;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.agrona.collections.LongArrayQueue;
@@ -56,6 +58,12 @@ final class Protections {
     /** By the step or the uncross under way. */
     private final List<Window> filled = new ArrayList<>();
 
+    /** How many freezes end at each time. Like the next, it only says when to journal the time, and is no part of the state. */
+    private final TreeMap<Long, Integer> freezeEnds = new TreeMap<>();
+
+    /** No fill counts in its window after this. */
+    private long lastFillEndMicros;
+
     private long hash;
 
     Protections(Markets markets) {
@@ -94,10 +102,18 @@ final class Protections {
     }
 
     /** Keeps each fill's age, and what is left of each freeze. */
-    void beforeShift(long micros) {
+    void shift(TimerShift shift, long micros) {
+        lastFillEndMicros = 0;
         for (Window old : List.copyOf(windows.values())) {
-            retime(old, markets.shiftedEnd(old.frozenUntilMicros, old.setting.freezeMicros(), micros), -micros);
+            retime(old, shift.endOf(old.frozenUntilMicros, old.setting.freezeMicros()), -micros);
         }
+    }
+
+    /** When the next freeze ends or the last fill leaves its window. {@link Long#MAX_VALUE} if neither is to come. */
+    long nextEndMicros() {
+        long nowMicros = markets.nowMicros();
+        long freezeEndMicros = Objects.requireNonNullElse(freezeEnds.higherKey(nowMicros), Long.MAX_VALUE);
+        return lastFillEndMicros > nowMicros ? Math.min(freezeEndMicros, lastFillEndMicros) : freezeEndMicros;
     }
 
     @Nullable
@@ -122,12 +138,9 @@ final class Protections {
     }
 
     boolean isFrozen(int instrument, int account) {
-        return isFrozenAt(instrument, account, markets.nowMicros());
-    }
 
-    boolean isFrozenAt(int instrument, int account, long micros) {
         Window window = windows.get(key(instrument, account));
-        return window != null && micros < window.frozenUntilMicros;
+        return window != null && markets.nowMicros() < window.frozenUntilMicros;
     }
 
     void onQuoteFill(int instrument, int account, Side side, long quantity) {
@@ -214,6 +227,9 @@ final class Protections {
     private void count(Window window, int change) {
         quota.count(SessionKey.of(window.firm, 0), change);
         hash += change * window.hash();
+        if (window.frozenUntilMicros != 0) {
+            freezeEnds.merge(window.frozenUntilMicros, change, (had, more) -> had + more == 0 ? null : had + more);
+        }
     }
 
     /** Returns whether there were any. */
@@ -231,6 +247,7 @@ final class Protections {
         window.fills.addLong(timeMicros);
         window.fills.addLong(bought);
         total(window, bought, 1);
+        lastFillEndMicros = Math.max(lastFillEndMicros, timeMicros + window.setting.windowMicros());
     }
 
     private void total(Window window, long bought, int sign) {

@@ -2,184 +2,161 @@ package halyard.book;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.CallKind;
-import halyard.orders.FeatureLevel;
+import halyard.orders.Control;
 import halyard.orders.MarketControl;
+import halyard.orders.OrderTerms;
 import halyard.orders.Result;
-import halyard.orders.TimeInForce;
+import halyard.orders.Side;
 import halyard.orders.TradingPhase;
 import halyard.orders.TradingState;
+import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The books' timers, after stamps that were ahead have come back. */
-class CorrectedClockTest {
-    private static final StepListener IGNORE = fill -> {};
-    private static final long SECOND = 1_000_000;
-    private static final long HOUR = 3600 * SECOND;
-    private static final long NOW = 1000 * HOUR;
-
-    private final Books books = new Books(1);
-    private int ids;
+/** Timers move by exactly the journal's steps, and by the gap before each epoch. */
+class CorrectedClockTest extends TimedBooks {
 
     @ParameterizedTest
-    @ValueSource(longs = {30 * SECOND, HOUR})
-    void aCallKeepsItsLength(long error) {
-        books.setClock(NOW + error);
-        startCall(2 * SECOND);
+    @ValueSource(longs = {-HOUR, -20 * SECOND, -1, 1, 20 * SECOND, HOUR})
+    void aStepChangesNoTimersLength(long step) {
+        startTimersOf32Seconds();
+        step(step, NOW + 21 * SECOND);
 
-        assertThat(phaseAt(NOW)).isEqualTo(TradingPhase.CALL);
-        assertThat(phaseAt(NOW + SECOND)).isEqualTo(TradingPhase.CALL);
-        assertThat(phaseAt(NOW + 2 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
-    }
-
-    @Test
-    void butNotInAnEarlierReleasesJournal() {
-        books.rules().setFeatureLevel(FeatureLevel.SHIFTED_TIMERS - 1);
-        books.setClock(NOW + HOUR);
-        startCall(2 * SECOND);
-        books.setClock(NOW);
-
-        assertThat(phaseAt(NOW + 2 * SECOND)).isEqualTo(TradingPhase.CALL);
-    }
-
-    @Test
-    void aSmallErrorThatThePrimarySawProlongsNothing() {
-        books.setClock(NOW);
-        protect(32 * SECOND);
-        fillAQuote(6);
-        startCall(32 * SECOND);
-
-        setForward(20 * SECOND, NOW + 21 * SECOND);
-        books.setClock(NOW + 21 * SECOND);
-
-        assertThat(isFrozenAt(NOW + 32 * SECOND - 1)).isTrue();
-        assertThat(phaseAt(NOW + 32 * SECOND - 1)).isEqualTo(TradingPhase.CALL);
-        assertThat(phaseAt(NOW + 32 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
-        assertThat(isFrozenAt(NOW + 32 * SECOND)).isFalse();
-    }
-
-    @Test
-    @KnownBug("small-clock-error-prolongs-calls")
-    void norDoesOneThatNoPrimarySaw() {
-        books.setClock(NOW + 20 * SECOND);
-        startCall(32 * SECOND);
-
-        books.setClock(NOW + 41 * SECOND);
-        books.setClock(NOW + 21 * SECOND);
-
-        assertThat(phaseAt(NOW + 32 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
-    }
-
-    @Test
-    void aCallFromBeforeTheErrorKeepsItsEnd() {
-        books.setClock(NOW);
-        startCall(2 * HOUR);
-        books.setClock(NOW + HOUR);
-        books.setClock(NOW + SECOND);
-
-        assertThat(phaseAt(NOW + 2 * HOUR - 1)).isEqualTo(TradingPhase.CALL);
-        assertThat(phaseAt(NOW + 2 * HOUR)).isEqualTo(TradingPhase.CONTINUOUS);
+        assertTimersEndAt(NOW + step + 32 * SECOND);
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, HOUR})
-    void aFreezeEndsOnTimeThoughNothingIsJournaled(long error) {
-        books.setClock(NOW + error);
-        protect(SECOND);
-        fillAQuote(6);
-        books.setClock(NOW);
+    @ValueSource(longs = {-HOUR, -20 * SECOND, 20 * SECOND, HOUR})
+    void norDoesTheGapBeforeAnEpoch(long gap) {
+        startTimersOf32Seconds();
+        books.setClock(NOW + 21 * SECOND);
+        books.startEpoch(NOW + 21 * SECOND + gap);
 
-        assertThat(isFrozenAt(NOW + SECOND - 1)).isTrue();
-        assertThat(isFrozenAt(NOW + SECOND)).isFalse();
+        assertTimersEndAt(NOW + gap + 32 * SECOND);
     }
 
     @Test
-    void aStepBackThatWasItselfTheErrorEndsNothing() {
+    void aCallsExtraTimeCountsThoughItIsDrawnAfterItsMinimumAndAStep() {
         books.setClock(NOW);
-        protect(600 * SECOND);
-        fillAQuote(6);
-        startCall(600 * SECOND);
+        books.apply(new MarketControl.StartCall(1, CallKind.OPENING, SECOND, TradingState.OPEN, true), 1, IGNORE);
+        step(HOUR, NOW + SECOND);
+        books.apply(new MarketControl.DrawEnd(1, 1, SECOND / 4), 2, IGNORE);
 
-        books.setClock(NOW - HOUR);
-        setForward(HOUR, NOW - HOUR + 6 * SECOND);
-
-        assertThat(isFrozenAt(NOW + 7 * SECOND)).isTrue();
-        assertThat(phaseAt(NOW + 7 * SECOND)).isEqualTo(TradingPhase.CALL);
-        assertThat(isFrozenAt(NOW + 599 * SECOND)).isTrue();
-        assertThat(phaseAt(NOW + 600 * SECOND)).isEqualTo(TradingPhase.CONTINUOUS);
-        assertThat(isFrozenAt(NOW + 600 * SECOND)).isFalse();
-    }
-
-    @Test
-    void aFreezeFromBeforeTheErrorKeepsItsEnd() {
-        books.setClock(NOW);
-        protect(600 * SECOND);
-        fillAQuote(6);
-
-        books.setClock(NOW + 300 * SECOND);
-        books.setClock(NOW + SECOND);
-
-        assertThat(isFrozenAt(NOW + 600 * SECOND - 1)).isTrue();
+        assertThat(phaseAt(NOW + HOUR + SECOND)).isEqualTo(TradingPhase.CALL);
     }
 
     @Test
     void anEndlessFreezeStays() {
-        books.setClock(NOW + HOUR);
+        books.setClock(NOW);
         protect(0);
         fillAQuote(6);
-        books.setClock(NOW);
+        step(HOUR, NOW);
 
-        assertThat(isFrozenAt(Long.MAX_VALUE - 1)).isTrue();
+        assertThat(isFrozenAt(NOW + 100 * HOUR)).isTrue();
+        assertThat(dueAt(NOW + 101 * HOUR)).isEmpty();
     }
 
     @ParameterizedTest
-    @ValueSource(longs = {30 * SECOND, HOUR})
-    void aWindowGoesOnSliding(long error) {
-        books.setClock(NOW + error);
+    @ValueSource(longs = {-HOUR, HOUR})
+    void aFillKeepsItsAge(long step) {
+        books.setClock(NOW);
         protect(0);
-        for (int second = 0; second < 5; second++) {
-            fillAQuote(2);
-            books.setClock(NOW + second * SECOND);
-        }
+        fillAQuote(3);
+        step(step, NOW + SECOND / 10);
+        books.setClock(NOW + step + SECOND / 5);
+        fillAQuote(3);
+        assertThat(isFrozenAt(NOW + step + SECOND / 5)).isFalse();
 
-        assertThat(isFrozenAt(NOW)).isFalse();
+        step(step, NOW + step + SECOND / 5);
+        fillAQuote(3);
+        assertThat(isFrozenAt(NOW + 2 * step + SECOND / 5)).isTrue();
     }
 
-    private void setForward(long micros, long fromMicros) {
-        books.setClock(fromMicros);
-        books.apply(new MarketControl.ClockStep(micros), 3, IGNORE);
+    @Test
+    void theTimeIsJournaledEachSecondOfACall() {
+        books.setClock(NOW);
+        startCall(32 * SECOND);
+        phaseAt(NOW);
+
+        assertThat(dueAt(NOW + SECOND - 1)).isEmpty();
+        assertThat(dueAt(NOW + SECOND)).containsExactly(MarketControl.ClockStep.NONE);
+        phaseAt(NOW + 32 * SECOND);
+        assertThat(dueAt(NOW + HOUR)).isEmpty();
     }
 
-    private void startCall(long micros) {
-        books.apply(new MarketControl.StartCall(1, CallKind.OPENING, micros, TradingState.OPEN, true), 1, IGNORE);
-        books.apply(new MarketControl.DrawEnd(1, 1, 0), 2, IGNORE);
+    @Test
+    void andOfAFreezeAndAtItsEnd() {
+        books.setClock(NOW);
+        protect(3 * SECOND / 2);
+        fillAQuote(6);
+        books.setClock(NOW + SECOND / 4);
+        assertThat(dueAt(NOW + 5 * SECOND / 4)).containsExactly(MarketControl.ClockStep.NONE);
+
+        books.setClock(NOW + 5 * SECOND / 4);
+        assertThat(dueAt(NOW + 3 * SECOND / 2 - 1)).isEmpty();
+        assertThat(dueAt(NOW + 3 * SECOND / 2)).containsExactly(MarketControl.ClockStep.NONE);
+        books.setClock(NOW + 3 * SECOND / 2);
+        assertThat(dueAt(NOW + HOUR)).isEmpty();
     }
 
-    private TradingPhase phaseAt(long micros) {
-        books.setClock(micros);
-        books.apply(new MarketControl.Tick(1), 3, IGNORE);
-        return books.statusOf(1).phase();
+    @Test
+    void andWhenAFillLeavesItsWindowSoThatNoLaterEpochCountsIt() {
+        books.setClock(NOW);
+        protect(0);
+        fillAQuote(3);
+
+        assertThat(dueAt(NOW + SECOND / 5)).containsExactly(MarketControl.ClockStep.NONE);
+        books.setClock(NOW + SECOND / 5);
+        assertThat(dueAt(NOW + HOUR)).isEmpty();
     }
 
-    private void protect(long freezeMicros) {
-        books.apply(new MarketControl.Protect(1, 1, SECOND / 5, 5, 5, freezeMicros), 1, IGNORE);
+    @Test
+    void aCallWaitsWhileOneOfItsOrdersMayHaveExpired() {
+        books.setClock(NOW);
+        startCall(SECOND);
+        restUntil("expired", NOW + SECOND);
+        restUntil("doubtful", NOW + 60 * SECOND);
+        books.setClock(NOW + 2 * SECOND);
+
+        assertThat(books.dueEntries(NOW + 2 * SECOND, 58 * SECOND, new SplittableRandom(1)))
+                .isEmpty();
+        assertThat(books.dueEntries(NOW + 2 * SECOND, 57 * SECOND, new SplittableRandom(1)))
+                .containsExactly(new MarketControl.Tick(1));
     }
 
-    private boolean isFrozenAt(long micros) {
-        return books.riskOf(1, 1, 1, 1, micros).isFrozen();
+    private void restUntil(String id, long expiresMicros) {
+        var order = new Action();
+        order.account = 1;
+        order.instrument = 1;
+        order.side = Side.BUY;
+        order.price = 100;
+        order.quantity = 1;
+        order.clientId.setText(id);
+        var terms = new OrderTerms();
+        terms.expiresMicros = expiresMicros;
+        order.setTerms(terms);
+        books.apply(order, new Result(), IGNORE);
     }
 
-    private void fillAQuote(long quantity) {
-        var quote = new Action();
-        quote.account = 1;
-        quote.instrument = 1;
-        quote.clientId.setText("quote-" + ids++);
-        quote.setQuote(90, 10, 100, 10);
-        books.apply(quote, new Result(), IGNORE);
-        new TestMarket(books).buy(2, "buy-" + ids++, 100, quantity, TimeInForce.IOC);
+    private void startTimersOf32Seconds() {
+        books.setClock(NOW);
+        protect(32 * SECOND);
+        fillAQuote(6);
+        startCall(32 * SECOND);
+    }
+
+    private void assertTimersEndAt(long micros) {
+        assertThat(isFrozenAt(micros - 1)).isTrue();
+        assertThat(phaseAt(micros - 1)).isEqualTo(TradingPhase.CALL);
+        assertThat(isFrozenAt(micros)).isFalse();
+        assertThat(phaseAt(micros)).isEqualTo(TradingPhase.CONTINUOUS);
+    }
+
+    private List<Control> dueAt(long micros) {
+        return books.dueEntries(micros, 0, new SplittableRandom(1));
     }
 }

@@ -75,7 +75,7 @@ class MarketBoundsTest {
     @Test
     void aClockThatWasFarAheadDoesNotHoldUpLaterCalls() {
         books.setClock(9000 * HOUR_MICROS);
-        books.setClock(HOUR_MICROS);
+        books.startEpoch(HOUR_MICROS);
         books.apply(new MarketControl.StartCall(1, CallKind.OPENING, HOUR_MICROS, TradingState.OPEN, true), 1, IGNORE);
         books.apply(new MarketControl.DrawEnd(1, 1, 0), 2, IGNORE);
         books.setClock(2 * HOUR_MICROS);
@@ -117,7 +117,7 @@ class MarketBoundsTest {
     }
 
     private List<Control> due(long stampMicros) {
-        return books.dueEntries(stampMicros, new SplittableRandom(1));
+        return books.dueEntries(stampMicros, 0, new SplittableRandom(1));
     }
 
     private Outcome order(int firm, int instrument, Side side) {

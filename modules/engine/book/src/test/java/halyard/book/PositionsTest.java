@@ -63,7 +63,7 @@ class PositionsTest {
 
         assertThat(market.buy(ACCOUNT, "plain", 5, 1, TimeInForce.GTC).outcome).isEqualTo(Outcome.RESTED);
         assertThat(IntStream.iterate(2, account -> account < 3_200_000, account -> account + 997))
-                .allMatch(account -> market.books.riskOf(FIRM, account, 1, 0, 0).longUse() == 1);
+                .allMatch(account -> market.books.riskOf(FIRM, account, 1, 0).longUse() == 1);
     }
 
     @ParameterizedTest
@@ -161,7 +161,7 @@ class PositionsTest {
         var limit = new MarketControl.RiskLimit(1, 1);
         market.books.apply(
                 new MarketControl.LimitRisk(MarketControl.Authority.OPERATOR, FIRM + 1, 0, 0, limit), 9, fill -> {});
-        return market.books.riskOf(FIRM + 1, Integer.MAX_VALUE, 1, 0, 0).shortUse();
+        return market.books.riskOf(FIRM + 1, Integer.MAX_VALUE, 1, 0).shortUse();
     }
 
     private void buy(int firstAccount, int accounts, long quantity) {
@@ -184,7 +184,7 @@ class PositionsTest {
     }
 
     private long longUse() {
-        return market.books.riskOf(FIRM, ACCOUNT, 1, 0, 0).longUse();
+        return market.books.riskOf(FIRM, ACCOUNT, 1, 0).longUse();
     }
 
     /** No order may be open. */

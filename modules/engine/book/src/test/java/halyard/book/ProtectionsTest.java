@@ -61,9 +61,9 @@ class ProtectionsTest {
     void aFirmsBlockShowsAsTheOperators() {
         books.apply(new Setting.Block(1, true), IGNORE);
 
-        assertThat(books.riskOf(1, 1, 1, 1, 0).byOperator().isBlocked()).isTrue();
-        assertThat(books.riskOf(1, 1, 1, 1, 0).byFirm().isBlocked()).isFalse();
-        assertThat(books.riskOf(2, OTHERS_ACCOUNT, 1, 1, 0).byOperator().isBlocked())
+        assertThat(books.riskOf(1, 1, 1, 1).byOperator().isBlocked()).isTrue();
+        assertThat(books.riskOf(1, 1, 1, 1).byFirm().isBlocked()).isFalse();
+        assertThat(books.riskOf(2, OTHERS_ACCOUNT, 1, 1).byOperator().isBlocked())
                 .isFalse();
     }
 
@@ -73,10 +73,10 @@ class ProtectionsTest {
         fillAQuote(6);
 
         protect(1, 1, UNLIMITED);
-        assertThat(books.riskOf(1, 1, 1, 1, 0).isFrozen()).isTrue();
+        assertThat(books.riskOf(1, 1, 1, 1).isFrozen()).isTrue();
 
         books.apply(new MarketControl.Unfreeze(1, 1), 1, IGNORE);
-        assertThat(books.riskOf(1, 1, 1, 1, 0).protection()).isNull();
+        assertThat(books.riskOf(1, 1, 1, 1).protection()).isNull();
     }
 
     @Test

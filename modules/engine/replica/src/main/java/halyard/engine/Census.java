@@ -16,7 +16,8 @@ public final class Census {
     private volatile SessionRows sessions;
     private volatile long openOrders;
     private volatile long offset;
-    private volatile int era;
+    private volatile long booksMicros;
+    private volatile int epoch;
     private volatile int featureLevel;
     private volatile boolean barsOrders;
 
@@ -33,7 +34,8 @@ public final class Census {
         sessions = state.books.sessionRows();
         openOrders = state.books.openOrderCount();
         barsOrders = state.books.rules().definitions().cuts().barring() != null;
-        era = Era.of(state.journalEpoch);
+        booksMicros = state.books.nowMicros();
+        epoch = state.journalEpoch;
         featureLevel = state.featureLevel();
         offset = state.journalOffset;
     }
@@ -44,7 +46,16 @@ public final class Census {
 
     /** {@link #barsOrders}, when read after this, covers that era's start. */
     public int era() {
-        return era;
+        return Era.of(epoch);
+    }
+
+    public int epoch() {
+        return epoch;
+    }
+
+    /** The time that the matched entries have brought the books to. */
+    public long booksMicros() {
+        return booksMicros;
     }
 
     public boolean barsOrders() {

@@ -151,7 +151,7 @@ public final class ShardReplica implements Duty {
                             history,
                             books,
                             sequencerView,
-                            replication.clock()),
+                            replication.stamps()),
                     crossing));
             return second.around(started.join());
         }));
@@ -162,7 +162,7 @@ public final class ShardReplica implements Duty {
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
         feed = new MatcherFeed(journal, crossing, pastStamps, new BatchTimes(loop, journal, replication));
-        room = new Room(journal, replication, census, settings.reservedDiskBytes());
+        room = new Room(loop, journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
         admission = new Admission(replication, sequencer, matcher, room, pulse, settings.maxWaiting());
@@ -212,6 +212,8 @@ public final class ShardReplica implements Duty {
         replication.setFollowsOnly(matcher.progress.missingBytes > 0);
         replication.setUnfit(!matcher.progress.hasWholeIndex);
         replication.onVenueWork(matcher.progress.venueWork, nowNs);
+        Census census = matcherParts.matcher().census();
+        replication.onBooksTime(census.epoch(), census.booksMicros(), nowNs);
         replication.decide(nowNs, matcher.offset());
         feedMatcher(nowNs);
         long deadline = replication.act(nowNs);

@@ -47,15 +47,6 @@ class PastStampsTest {
     }
 
     @Test
-    void aPrimaryEndsItsEpochWhenTheSitesClocksAreSetFarBack() {
-        shard.loops.forEach(loop -> loop.jumpWallClock(-5_000_000));
-        Stamp ahead = trade("ahead");
-        world.runFor(2000 * MS);
-
-        assertThat(trade("later").epoch()).isGreaterThan(ahead.epoch());
-    }
-
-    @Test
     void thoughEveryReplicaHasCrashedSince() {
         Stamp before = trade("before");
         Moment moment = nowInNorth();

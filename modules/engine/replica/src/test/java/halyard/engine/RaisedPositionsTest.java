@@ -155,6 +155,6 @@ class RaisedPositionsTest {
                 new MarketControl.LimitRisk(MarketControl.Authority.OPERATOR, FIRM, 0, 0, limit),
                 ++state.position,
                 fill -> {});
-        return state.books.riskOf(FIRM, FIRM, 1, 0, 0).longUse();
+        return state.books.riskOf(FIRM, FIRM, 1, 0).longUse();
     }
 }

@@ -91,6 +91,13 @@ class ReplicatedMarketTest {
         var told = new ArrayList<String>();
         var kinds = new HashSet<Object>();
         readHistory(event -> {
+            if (event.kind == EventKind.EPOCH_START) {
+                judge.reference.startEpoch(event.timeMicros);
+            }
+            judge.reference.setClock(event.timeMicros);
+            if (event.kind == EventKind.CONTROL && event.control instanceof MarketControl.ClockStep step) {
+                judge.reference.shift(step.micros());
+            }
             Input input = inputOf(event, inputs);
             if (input != null) {
                 judge.reference.apply(event.timeMicros, input).forEach(step -> expected.addAll(StepTexts.of(step)));
@@ -109,6 +116,8 @@ class ReplicatedMarketTest {
             assertThat(judge.reference.market(instrument).owedCancels()).isEmpty();
             assertThat(judge.reference.market(instrument).awaitedDraw()).isEmpty();
         }
+        shard.await(() ->
+                shard.replicas.stream().map(ShardReplica::position).distinct().count() == 1);
         shard.assertSameState();
     }
 
@@ -122,8 +131,16 @@ class ReplicatedMarketTest {
 
         var controls = new ArrayList<Control>();
         var times = new HashMap<Class<?>, Long>();
+        var gaps = new ArrayList<Long>();
+        var lastMicros = new long[1];
 
         readHistory(event -> {
+            if (event.kind == EventKind.EPOCH_START
+                    && times.containsKey(MarketControl.StartCall.class)
+                    && !times.containsKey(Notice.OfficialPrice.class)) {
+                gaps.add(event.timeMicros - lastMicros[0]);
+            }
+            lastMicros[0] = event.timeMicros;
             if (event.kind == EventKind.CONTROL && event.control != null) {
                 controls.add(event.control);
                 times.put(event.control.getClass(), event.timeMicros);
@@ -135,8 +152,10 @@ class ReplicatedMarketTest {
         assertThat(close.timeMicros()
                         - times.getOrDefault(MarketControl.StartCall.class, 0L)
                         - 4 * SECOND_MICROS
-                        - draw.extraMicros())
+                        - draw.extraMicros()
+                        - gaps.stream().mapToLong(Long::longValue).sum())
                 .isBetween(0L, 20_000L);
+        assertThat(gaps).isNotEmpty().allMatch(gap -> gap < 1_200_000);
         assertThat(controls)
                 .contains(new Notice.PhaseChange(
                         1, 3, TradingPhase.CONTINUOUS, CallKind.CLOSING, TradingState.CANCEL_ONLY));

@@ -120,7 +120,7 @@ class RulebookTest {
             assertThat(shard.engine
                             .state
                             .books
-                            .dueEntries(shard.reference.nowMicros(), new SplittableRandom(0))
+                            .dueEntries(shard.reference.nowMicros(), 0, new SplittableRandom(0))
                             .contains(new MarketControl.Tick(instrument)))
                     .isEqualTo(shard.reference.market(instrument).isTickDue());
         }

@@ -6,13 +6,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.OrderTerms;
+import halyard.orders.RejectCause;
 import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.sbe.Phase;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -85,6 +90,68 @@ class ShardTimeTest {
         assertThat(shard.connect(Site.SOUTH).openOrders()).isEmpty();
     }
 
+    @Test
+    void norDoesOneAfterTheShardHasLongBeenIdle() {
+        rest("dated", 312);
+        jump(-200 * SECOND_MICROS, Site.WEST);
+        runSeconds(300);
+        shard.loops.get(Site.NORTH.ordinal()).kill();
+        runSeconds(3);
+        shard.keepsClocks = true;
+        shard.restart(Site.SOUTH, disks.get(Site.SOUTH.ordinal()), ReplicaSettings.tiny());
+        runSeconds(10);
+
+        assertThat(shard.connect(Site.SOUTH).openOrders()).isEmpty();
+        assertThat(world.logs().toString()).doesNotContain("ALARM");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WEST, -600, 30", "SOUTH, -600, 30", "WEST, 600, 300", "SOUTH, 600, 300"})
+    void anOrderWhoseDateLiesBetweenTheOnlyTwoClocksNeitherTradesNorExpires(
+            Site wrong, int errorSeconds, int lifeSeconds) {
+        rest("dated", lifeSeconds);
+        stopForAMinuteAndLoseNorth(wrong, errorSeconds);
+        ShardLink link = shard.connect(primary());
+        link.follow();
+        Action elsewhere = TestShard.order(2, "elsewhere", Side.SELL, 1, 100);
+        elsewhere.instrument = 2;
+        Action doubtful = dated("doubtful", lifeSeconds - 70);
+        doubtful.instrument = 2;
+        Action reduce = TestShard.order(1, "reduce", Side.BUY, 1, 0);
+        reduce.kind = ActionKind.REDUCE;
+        reduce.refId.setText("dated");
+
+        List.of(TestShard.order(2, "taker", Side.SELL, 1, 100), doubtful, elsewhere, reduce)
+                .forEach(link::submit);
+        link.idle(1);
+
+        assertThat(link.causes).containsExactly(RejectCause.RECOVERING);
+        assertThat(link.matched).containsExactlyInAnyOrder("dated", "elsewhere", "reduce");
+        assertThat(openOrders()).hasSize(2);
+        assertThat(world.logs().toString()).contains("ALARM: its clock and its only peer's differ");
+
+        jump(-errorSeconds * SECOND_MICROS, wrong);
+        runSeconds(1);
+        assertThat(openOrders()).hasSize(errorSeconds < 0 ? 1 : 2);
+        ShardLink later = shard.connect(primary());
+        later.follow();
+        later.submit(dated("afterwards", 60));
+        shard.await(() -> later.matched.contains("afterwards"));
+    }
+
+    @Test
+    void settingClocksBackNeedsNoNewEpoch() {
+        int epoch = shard.replicas.get(0).epoch();
+        jump(-HOUR_MICROS, Site.values());
+        runSeconds(5);
+        rest("dated", 600 - 3600);
+        assertThat(openOrders()).hasSize(1);
+        runSeconds(601);
+
+        assertThat(openOrders()).isEmpty();
+        assertThat(shard.replicas.get(0).epoch()).isEqualTo(epoch);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {-HOUR_MICROS, HOUR_MICROS})
     void anOrderExpiresOnTimeUnderAWrongClock(long errorMicros) {
@@ -146,12 +213,29 @@ class ShardTimeTest {
         assertThat(link.stamps.values()).allMatch(stamp -> stamp.micros() <= deadlineMicros);
     }
 
+    /** No running replica then remembers an agreed time. */
+    private void stopForAMinuteAndLoseNorth(Site wrong, int errorSeconds) {
+        runSeconds(1);
+        shard.kill();
+        runSeconds(60);
+        shard.keepsClocks = true;
+        jump(errorSeconds * SECOND_MICROS, wrong);
+        for (Site site : List.of(Site.SOUTH, Site.WEST)) {
+            shard.restart(site, disks.get(site.ordinal()), ReplicaSettings.tiny());
+        }
+        runSeconds(5);
+    }
+
     private void rest(String id, int lifeSeconds) {
-        Action order = TestShard.order(1, id, Side.BUY, 1, 100);
+        shard.trade(List.of(dated(id, lifeSeconds)));
+    }
+
+    private Action dated(String id, int lifeSeconds) {
+        Action order = TestShard.order(1, id, Side.BUY, 2, 100);
         var terms = new OrderTerms();
         terms.expiresMicros = rightClock.wallMicros() + lifeSeconds * SECOND_MICROS;
         order.setTerms(terms);
-        shard.trade(List.of(order));
+        return order;
     }
 
     private void jump(long micros, Site... sites) {
@@ -165,6 +249,14 @@ class ShardTimeTest {
     }
 
     private List<String> openOrders() {
-        return shard.connect(shard.primary()).openOrders();
+        return shard.connect(primary()).openOrders();
+    }
+
+    private Site primary() {
+        return Arrays.stream(Site.values())
+                .filter(site -> shard.loops.get(site.ordinal()).isAlive()
+                        && shard.replicas.get(site.ordinal()).phase() == Phase.PRIMARY)
+                .findAny()
+                .orElseThrow();
     }
 }

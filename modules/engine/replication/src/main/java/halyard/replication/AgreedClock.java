@@ -1,37 +1,48 @@
 package halyard.replication;
 
 import halyard.runtime.Loop;
-import halyard.shardprotocol.StampTimeline;
 
 /**
- * The time of day as two sites have it, so that one machine's wrong clock changes nothing. While no two agree, it runs
- * on from when they last did. It waits for nobody.
+ * The time of day as two sites have it, so that one machine's wrong clock changes nothing. While no two agree, it runs on
+ * from when they last did, here or at a peer. If no running replica remembers that, it is the earlier of the two clocks
+ * that it hears, and the later is {@linkplain #doubtMicros as likely}. It waits for nobody.
  */
 public final class AgreedClock {
+
     /** Above a status's trip from West. */
-    private static final long AGREE_MICROS = 100_000;
+    static final long AGREE_MICROS = 100_000;
 
     /** Statuses that were held up look like clocks that are behind, but not for long. */
     private static final long SETBACK_PATIENCE_NS = 2_000_000_000;
 
-    /** Stamps that are further ahead than this end their epoch. */
-    private static final long MAX_BEHIND_STAMPS_MICROS = 1_000_000;
+    private static final long NO_OFFSET = Long.MIN_VALUE;
+
+    /** What the time rests on. It never returns to an earlier one. */
+    private enum Basis {
+        OWN_CLOCK,
+        TWO_THAT_DIFFER,
+        /** A peer's agreed time, or the middle one of three clocks. */
+        SECOND_HAND,
+        TWO_THAT_AGREE
+    }
 
     private final Loop loop;
-    private final Peer[] peers;
+    private final Peer first;
+    private final Peer second;
 
     /** The time of day less the monotonic clock, as is every offset here. */
     private volatile long offsetMicros;
 
-    private boolean wasAgreed;
-    /** Its own clock alone is no reason to leave a time that was chosen from two. */
-    private boolean wasCompared;
-
-    private long peersBehindSinceNs = Long.MAX_VALUE;
+    private volatile long doubtMicros;
+    private Basis basis = Basis.OWN_CLOCK;
+    private long behindSinceNs = Long.MAX_VALUE;
+    private long reachedMicros;
+    private long reachedOffsetMicros = NO_OFFSET;
 
     AgreedClock(Loop loop, Peer[] peers) {
         this.loop = loop;
-        this.peers = peers;
+        first = peers[0];
+        second = peers[1];
         offsetMicros = ownOffset();
     }
 
@@ -40,38 +51,93 @@ public final class AgreedClock {
         return offsetMicros + nowNs / 1000;
     }
 
+    /** How much later it may be, for all that the replicas know, or 0. For any thread of the process. */
+    public long doubtMicros() {
+        return doubtMicros;
+    }
+
+    /** Hears the time that another primary's entries have brought the books to. It has been that late since. */
+    public void onReached(long micros, long nowNs) {
+        if (micros != reachedMicros) {
+            reachedMicros = micros;
+            reachedOffsetMicros = micros - nowNs / 1000;
+        }
+    }
+
     /** What peers are told, so that each machine has one vote. */
     long ownMicros() {
         return loop.wallMicros();
     }
 
-    void compare(long nowNs, StampTimeline stamps) {
+    /** What a peer that has restarted may take, or 0. */
+    long agreedMicros() {
+        return basis.compareTo(Basis.SECOND_HAND) < 0 ? 0 : microsAt(loop.nanoTime());
+    }
+
+    void compare(long nowNs) {
         long own = ownOffset();
-        Peer first = peers[0];
-        Peer second = peers[1];
-        long behindSinceNs = Math.min(peersBehindSinceNs, nowNs);
-        peersBehindSinceNs = Long.MAX_VALUE;
-        boolean hearsAPeer = first.tellsTime() || second.tellsTime();
-        boolean isOwnShared = agrees(first, own) || agrees(second, own);
-        if (isOwnShared || (first.tellsTime() && agrees(second, first.clockOffsetMicros()))) {
-            long shared = isOwnShared ? own : Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
-            boolean isSetback = wasAgreed && shared < offsetMicros - AGREE_MICROS;
+        long wasBehindSinceNs = Math.min(behindSinceNs, nowNs);
+        behindSinceNs = Long.MAX_VALUE;
+        if (agrees(first, own) || agrees(second, own)) {
             boolean isProven = wasSetBackTo(first, own, nowNs) || wasSetBackTo(second, own, nowNs);
-            if (isSetback && !isProven && nowNs - behindSinceNs < SETBACK_PATIENCE_NS) {
-                peersBehindSinceNs = behindSinceNs;
-            } else {
-                wasAgreed = true;
-                offsetMicros = shared;
-            }
-        } else if (!wasAgreed && (hearsAPeer || !wasCompared)) {
-            wasCompared = hearsAPeer;
-            long reached = stamps.reachedBy(nowNs).micros() - nowNs / 1000;
-            offsetMicros = likelier(first, likelier(second, own, reached), reached);
+            follow(Basis.TWO_THAT_AGREE, own, isProven ? nowNs - SETBACK_PATIENCE_NS : wasBehindSinceNs, nowNs);
+        } else if (first.tellsTime() && agrees(second, first.clockOffsetMicros())) {
+            long later = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
+            follow(Basis.TWO_THAT_AGREE, later, wasBehindSinceNs, nowNs);
+        } else if (basis != Basis.TWO_THAT_AGREE) {
+            makeDo(own, wasBehindSinceNs, nowNs);
+        }
+    }
+
+    private void makeDo(long own, long wasBehindSinceNs, long nowNs) {
+        long borrowed = Math.max(agreedOffsetOf(first), agreedOffsetOf(second));
+        if (borrowed != NO_OFFSET) {
+            follow(Basis.SECOND_HAND, borrowed, wasBehindSinceNs, nowNs);
+        } else if (basis == Basis.SECOND_HAND) {
+            return;
+        } else if (first.tellsTime() && second.tellsTime()) {
+            long earlier = Math.min(first.clockOffsetMicros(), second.clockOffsetMicros());
+            long later = Math.max(first.clockOffsetMicros(), second.clockOffsetMicros());
+            follow(Basis.SECOND_HAND, between(earlier, own, later), wasBehindSinceNs, nowNs);
+        } else if (first.tellsTime() || second.tellsTime()) {
+            // An order that expires too soon can't be brought back.
+            long other = (first.tellsTime() ? first : second).clockOffsetMicros();
+            long later = Math.max(own, other);
+            long earliest = between(Math.min(own, other), reachedOffsetMicros, later);
+            follow(Basis.TWO_THAT_DIFFER, earliest, wasBehindSinceNs, nowNs);
+            doubtMicros = later - offsetMicros > AGREE_MICROS ? later - offsetMicros : 0;
+        } else if (basis == Basis.OWN_CLOCK) {
+            offsetMicros = own;
+        }
+    }
+
+    private void follow(Basis found, long foundOffset, long wasBehindSinceNs, long nowNs) {
+        boolean outranks = found != basis && basis != Basis.SECOND_HAND;
+        boolean isSetback = foundOffset < offsetMicros - AGREE_MICROS;
+        if (!outranks && isSetback && nowNs - wasBehindSinceNs < SETBACK_PATIENCE_NS) {
+            behindSinceNs = wasBehindSinceNs;
+            return;
+        }
+        // Each status loses its trip, so two replicas that follow each other's word would sink without end.
+        if (outranks || isSetback || found == Basis.TWO_THAT_AGREE || foundOffset > offsetMicros) {
+            offsetMicros = foundOffset;
+        }
+        basis = found;
+        if (found != Basis.TWO_THAT_DIFFER) {
+            doubtMicros = 0;
         }
     }
 
     private long ownOffset() {
         return loop.wallMicros() - loop.nanoTime() / 1000;
+    }
+
+    private static long between(long least, long offset, long most) {
+        return Math.max(least, Math.min(offset, most));
+    }
+
+    private static long agreedOffsetOf(Peer peer) {
+        return peer.tellsAgreedTime() ? peer.agreedOffsetMicros() : NO_OFFSET;
     }
 
     private static boolean agrees(Peer peer, long offset) {
@@ -80,17 +146,5 @@ public final class AgreedClock {
 
     private static boolean wasSetBackTo(Peer peer, long offset, long nowNs) {
         return agrees(peer, offset) && nowNs - peer.setBackNs < SETBACK_PATIENCE_NS;
-    }
-
-    /** The earlier, since an order that expires too soon can't be brought back, unless the shard has been past that. */
-    private static long likelier(Peer peer, long offset, long reached) {
-        if (!peer.tellsTime()) {
-            return offset;
-        }
-        long earlier = Math.min(peer.clockOffsetMicros(), offset);
-        long later = Math.max(peer.clockOffsetMicros(), offset);
-        long least = reached - MAX_BEHIND_STAMPS_MICROS;
-        boolean stampsAgree = Math.abs(later - reached) <= AGREE_MICROS;
-        return (stampsAgree || (earlier < least && later >= least)) ? later : earlier;
     }
 }

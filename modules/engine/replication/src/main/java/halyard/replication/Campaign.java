@@ -296,7 +296,7 @@ final class Campaign {
         int level = self.levelOfStartRecord(peers);
         MutableDirectBuffer record =
                 Batch.newStartRecord(level, positionsInDoubt, self.waived != Standing.NO_SITE && self.waiverBarsOrders);
-        journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.next(self.epoch, loop.nanoTime()));
+        journal.stampAndAppend(record, record.capacity(), self.epoch, self.stamps.beginEpoch(loop.nanoTime()));
         self.startRecordEnd = journal.end();
     }
 

@@ -145,8 +145,7 @@ final class Leadership {
         if (!self.diskLow || lacksTwoDisksWithRoom(nowNs)) {
             hadRoomNs = nowNs;
         }
-        boolean mustLeave =
-                isUnfit(nowNs) || isStuck(nowNs) || isOnlyLowDisk(nowNs) || self.stamps.isFarAheadIn(self.epoch, nowNs);
+        boolean mustLeave = isUnfit(nowNs) || isStuck(nowNs) || isOnlyLowDisk(nowNs);
         return mustLeave ? fittest(nowNs) : betterPlaced(nowNs);
     }
 
@@ -158,9 +157,7 @@ final class Leadership {
         if (isStuck(nowNs)) {
             return "its disk or matcher is stuck, or too slow";
         }
-        if (self.stamps.isFarAheadIn(self.epoch, nowNs)) {
-            return "its clock was set back";
-        }
+
         return isOnlyLowDisk(nowNs) ? "its peers have more room on disk" : successor.site + " is better placed";
     }
 

@@ -85,6 +85,15 @@ final class Peer {
         return said.wallMicros() - saidNs / 1000;
     }
 
+    boolean tellsAgreedTime() {
+        return said.agreedMicros() != 0;
+    }
+
+    /** The same of its {@link AgreedClock}. */
+    long agreedOffsetMicros() {
+        return said.agreedMicros() - saidNs / 1000;
+    }
+
     /** This replica's latest run on its disk. An earlier release says only what it is about to write. */
     int runStored() {
         return level < StatusDecoder.runStoredSinceVersion() ? said.runHeard() : said.runStored();

@@ -192,18 +192,16 @@ public final class Replication {
         return caughtUp && !self.isDisputed() && !hasTakenSides;
     }
 
-    /** The time for the next batch of the epoch that it leads. */
-    public long nextStampMicros(long atNs) {
-        return self.stamps.next(self.epoch, atNs);
+    /** For the batches of the epoch that it leads. */
+    public StampClock stamps() {
+        return self.stamps;
     }
 
-    /** How far the clock has been set forward, which the stamps follow only after {@link #takeClockStep}. */
-    public long clockStepMicros(long atNs) {
-        return self.stamps.withheldMicros(self.epoch, atNs);
-    }
-
-    public void takeClockStep(long micros) {
-        self.stamps.take(micros);
+    /** Hears how far the matched entries have brought the books' time. Its own stamps tell it nothing new. */
+    public void onBooksTime(int matchedEpoch, long micros, long nowNs) {
+        if (!isPrimary() || matchedEpoch < self.epoch) {
+            self.clock.onReached(micros, nowNs);
+        }
     }
 
     public AgreedClock clock() {
@@ -388,8 +386,7 @@ public final class Replication {
         }
         excuseOwnPause(nowNs);
         lastTurnNs = nowNs;
-        self.clock.compare(nowNs, sightings.timeline);
-        self.stamps.watch(nowNs);
+        self.clock.compare(nowNs);
         self.disk.watch(nowNs, self.proposedTo != null);
         if (standsAside()) {
             journal.deferNotes(false);

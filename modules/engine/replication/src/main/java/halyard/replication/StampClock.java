@@ -1,64 +1,63 @@
 package halyard.replication;
 
 /**
- * The times that a primary gives its batches. They are the {@link AgreedClock}'s, except that within an epoch they never
- * advance slower than time does, even if that clock is set back. Where a session's reports start depends on it.
+ * The times that a primary gives its batches. An epoch begins at the {@link AgreedClock}'s time. From there they follow the
+ * monotonic clock alone, except for the steps that the primary has journaled. So the books can tell time that has passed
+ * from a clock that was set.
  */
-final class StampClock {
-    /** Stamps that are ahead lose one part in this many. That is half of what their readers allow for drift. */
-    private static final long SLEW_PARTS = 2000;
+public final class StampClock {
 
-    private static final long FAR_AHEAD_MICROS = 1_000_000;
+    private static final long TOLERANCE_MICROS = 1000;
 
-    /** Clocks that were set by mistake may be set right again. */
+    /** The agreed time jitters with the trips of statuses, so a small error must last to be worth an entry. */
     private static final long PATIENCE_NS = 2_000_000_000;
 
     private final AgreedClock clock;
-    private int epoch;
-    // The last stamp that was the time of day, and when it was made.
-    private long baseMicros;
-    private long baseNs;
-    private long farAheadSinceNs = Long.MAX_VALUE;
+
+    /** The stamps less the monotonic clock. */
+    private volatile long offsetMicros;
+
+    private int errorSign;
+    private long errorSinceNs;
 
     StampClock(AgreedClock clock) {
         this.clock = clock;
     }
 
-    long next(int batchEpoch, long atNs) {
-        long micros = clock.microsAt(atNs) - withheldMicros(batchEpoch, atNs);
-        long aheadMicros = batchEpoch == epoch ? aheadMicros(atNs) : 0;
-        if (aheadMicros == 0) {
-            epoch = batchEpoch;
-            baseMicros = micros;
-            baseNs = atNs;
-            farAheadSinceNs = Long.MAX_VALUE;
+    /** Returns the start record's stamp. */
+    long beginEpoch(long nowNs) {
+        take(errorMicros(nowNs));
+        return microsAt(nowNs);
+    }
+
+    /** For any thread of the primary's process. */
+    public long microsAt(long atNs) {
+        return offsetMicros + atNs / 1000;
+    }
+
+    /** See {@link AgreedClock#doubtMicros}. */
+    public long doubtMicros() {
+        return clock.doubtMicros();
+    }
+
+    /** For every turn: a correction to journal and then {@link #take}, or 0. */
+    public long dueStepMicros(long nowNs) {
+        long errorMicros = errorMicros(nowNs);
+        int sign = Math.abs(errorMicros) > TOLERANCE_MICROS ? Long.signum(errorMicros) : 0;
+        if (sign != errorSign) {
+            errorSign = sign;
+            errorSinceNs = nowNs;
         }
-        return micros + aheadMicros;
+        boolean hasLasted = sign != 0 && nowNs - errorSinceNs > PATIENCE_NS;
+        return hasLasted || Math.abs(errorMicros) > AgreedClock.AGREE_MICROS ? errorMicros : 0;
     }
 
-    /** A step forward that the stamps don't follow until it is {@linkplain #take taken}, or 0. */
-    long withheldMicros(int batchEpoch, long atNs) {
-        long stepMicros = clock.microsAt(atNs) - baseMicros - (atNs - baseNs) / 1000;
-        return batchEpoch == epoch && stepMicros > FAR_AHEAD_MICROS ? stepMicros : 0;
+    public void take(long stepMicros) {
+        offsetMicros = microsAt(0) + stepMicros;
+        errorSign = 0;
     }
 
-    void take(long stepMicros) {
-        baseMicros += stepMicros;
-    }
-
-    /** For every turn, since a quiet shard stamps nothing. */
-    void watch(long nowNs) {
-        farAheadSinceNs = aheadMicros(nowNs) > FAR_AHEAD_MICROS ? Math.min(farAheadSinceNs, nowNs) : Long.MAX_VALUE;
-    }
-
-    /** Whether only a new epoch would soon bring the stamps back to the time of day. */
-    boolean isFarAheadIn(int ledEpoch, long nowNs) {
-        return ledEpoch == epoch && nowNs - farAheadSinceNs > PATIENCE_NS;
-    }
-
-    private long aheadMicros(long atNs) {
-        long passedNs = atNs - baseNs;
-        long leastMicros = baseMicros + (passedNs - passedNs / SLEW_PARTS) / 1000;
-        return Math.max(0, leastMicros - clock.microsAt(atNs));
+    private long errorMicros(long nowNs) {
+        return clock.microsAt(nowNs) - microsAt(nowNs);
     }
 }

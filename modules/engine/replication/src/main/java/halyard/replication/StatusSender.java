@@ -116,7 +116,7 @@ final class StatusSender {
 
     private void write(Link link) {
         hasSpoken = true;
-        rest.wallMicros(self.clock.ownMicros());
+        rest.wallMicros(self.clock.ownMicros()).agreedMicros(self.clock.agreedMicros());
         link.claim(LENGTH).putBytes(0, whole, 0, LENGTH);
         link.commit(LENGTH);
     }

@@ -5,8 +5,7 @@ public enum Allowance {
     RISK_LIMITS,
     DESK_CANCELS,
     DELISTINGS,
-    /** The venue's clock was set back, so the books' clock may be up to a minute ahead of a stamp. */
-    CLOCK_STEPS,
+
     /** Sessions outside the record amended its parked stops, of which neither the feed nor the owner is told. */
     SHARED_STOPS,
     /** An end of day, a block or another client's mass cancel was about to take a quote that was then renewed. */

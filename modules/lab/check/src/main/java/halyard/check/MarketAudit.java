@@ -15,16 +15,11 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one instrument's phase, and checks the steps that the venue takes by itself: uncrosses, triggers, expiries and busts. */
 final class MarketAudit {
-    /** How far the books' clock may be ahead of a stamp after a takeover, and after a clock was set back. */
-    private static final long SKEW_MICROS = TimeUnit.SECONDS.toMicros(1);
-
-    private static final long CLOCK_STEP_MICROS = TimeUnit.MINUTES.toMicros(1);
 
     private final Evidence evidence;
     private final MarketNews news;
@@ -247,9 +242,7 @@ final class MarketAudit {
             return isNext || (wasDue && !book.isWhole) ? null : "is not the next stop that a trade has reached";
         }
         boolean fits = switch (ack.cancelCause) {
-            case EXPIRY ->
-                order.instructions().expiresMicros() - ack.stamp.timeMicros
-                        <= (evidence.settings.allows(Allowance.CLOCK_STEPS) ? CLOCK_STEP_MICROS : SKEW_MICROS);
+            case EXPIRY -> order.instructions().expiresMicros() <= ack.stamp.timeMicros;
             case END_OF_AUCTION -> order.instructions().auctionOnly();
             case PROTECTION -> order.instructions().quote();
             default -> true;

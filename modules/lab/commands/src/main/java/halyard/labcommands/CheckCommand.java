@@ -49,7 +49,7 @@ public final class CheckCommand implements Callable<Integer> {
             split = ",",
             paramLabel = "WHAT",
             description = "What the venue had that no record shows: risk_limits, desk_cancels, delistings,"
-                    + " clock_steps, shared_stops or swept_quotes.")
+                    + " shared_stops or swept_quotes.")
     Set<Allowance> allowances = EnumSet.noneOf(Allowance.class);
 
     @Spec

@@ -32,8 +32,8 @@ final class CallTimer {
         }
     }
 
-    void onClockSet(ClockShift shift) {
-        endMicros = shift.endOf(endMicros, minimumMicros + Math.min(minimumMicros / 4, 30_000_000));
+    void onClockSet(long stepMicros) {
+        endMicros += stepMicros;
     }
 
     boolean isUp(long nowMicros) {

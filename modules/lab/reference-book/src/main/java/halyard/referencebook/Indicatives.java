@@ -21,8 +21,8 @@ final class Indicatives {
         atSequence = UNPUBLISHED;
     }
 
-    void onClockSet(ClockShift shift) {
-        notBeforeMicros = shift.endOf(notBeforeMicros, 0);
+    void onClockSet(long stepMicros) {
+        notBeforeMicros += stepMicros;
     }
 
     boolean isDue() {

@@ -64,13 +64,12 @@ final class Protection {
         frozenUntilMicros.remove(account);
     }
 
-    void onClockSet(ClockShift shift) {
-        windows.forEach((account, window) -> frozenUntilMicros.computeIfPresent(
-                account, (same, until) -> shift.endOf(until, window.setting.freezeMicros())));
+    void onClockSet(long stepMicros) {
+        frozenUntilMicros.replaceAll((account, until) -> until == Long.MAX_VALUE ? until : until + stepMicros);
         for (Window window : windows.values()) {
             for (int left = window.fills.size(); left > 0; left--) {
                 QuoteFill fill = window.fills.remove();
-                window.fills.add(new QuoteFill(fill.timeMicros + shift.micros(), fill.quantity));
+                window.fills.add(new QuoteFill(fill.timeMicros + stepMicros, fill.quantity));
             }
         }
     }

@@ -12,7 +12,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -21,7 +20,6 @@ public final class ReferenceBooks {
     private final OrderTerms noTerms = new OrderTerms();
     private final ShardState shard = new ShardState();
     private final Map<Integer, Market> markets = new HashMap<>();
-    private long clockGainMicros;
 
     /** Takes the journal's next entry with its stamp, and gives all that it makes happen, in order. */
     public List<Step> apply(long timeMicros, Input input) {
@@ -58,24 +56,23 @@ public final class ReferenceBooks {
         shard.latestTrips.put(account, new ShardState.Trip(0, shard.position));
     }
 
-    /** A stamp over a second behind shows that the clock was set. */
     public void setClock(long stampMicros) {
-        long stepMicros = stampMicros - shard.nowMicros;
-        if (stepMicros < -TimeUnit.SECONDS.toMicros(1)) {
-            shift(stepMicros);
-        }
         shard.nowMicros = Math.max(shard.nowMicros, stampMicros);
+    }
+
+    /** No time counts as having passed since the last entry. */
+    public void startEpoch(long stampMicros) {
+        shift(stampMicros - shard.nowMicros);
     }
 
     /** The clock was set, and no time passed. */
     public void shift(long micros) {
-        var shift = new ClockShift(shard.nowMicros, micros, clockGainMicros);
-        clockGainMicros = Math.max(0, clockGainMicros + micros);
+
         shard.nowMicros += micros;
         for (Market market : markets.values()) {
-            market.calls.timer.onClockSet(shift);
-            market.indicatives.onClockSet(shift);
-            market.protection.onClockSet(shift);
+            market.calls.timer.onClockSet(micros);
+            market.indicatives.onClockSet(micros);
+            market.protection.onClockSet(micros);
         }
     }
 
@@ -137,7 +134,7 @@ public final class ReferenceBooks {
     }
 
     private void endDay() {
-        clockGainMicros = 0;
+
         for (Market market : markets.values()) {
             market.trades.endDay(market.sequence());
             market.prices.endDay();

@@ -1,6 +1,7 @@
 package halyard.simulator;
 
 import halyard.engine.ShardReplica;
+import halyard.fakeruntime.FakeWorld;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
@@ -31,6 +32,7 @@ final class Ledger {
     private final Map<Long, Node> syncedByLife = new HashMap<>();
 
     private final Tally tally;
+
     private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
 
@@ -41,8 +43,8 @@ final class Ledger {
     }
 
     /** The look to take at a replica after each of its turns. */
-    Runnable watch(Site site, ShardReplica replica) {
-        return closed ? () -> {} : new Watcher(site, replica);
+    Runnable watch(Site site, ShardReplica replica, FakeWorld world) {
+        return closed ? () -> {} : new Watcher(site, replica, world);
     }
 
     /** Stops watching, because final batches are about to be lost on purpose. */
@@ -50,7 +52,7 @@ final class Ledger {
         closed = true;
     }
 
-    private void add(DirectBuffer buffer, int batch, long offset) {
+    private void add(DirectBuffer buffer, int batch, long offset, long nowNs) {
         long end = offset + Batch.length(buffer, batch);
         long key = key(end, Batch.checksum(buffer, batch));
         if (!nodes.containsKey(key)) {
@@ -59,6 +61,13 @@ final class Ledger {
             Node parent = Objects.requireNonNull(nodes.get(key(offset, previous)));
             var node = new Node(parent, end, Batch.epoch(buffer, batch));
             nodes.put(key, node);
+            // Until its epoch is confirmed, a primary may hold batches back, and they are seen late.
+            if (node.epoch == lastFinal.epoch) {
+                node.stamp = StampAudit.of(buffer, batch, nowNs);
+                if (parent.stamp != null && parent.epoch == node.epoch) {
+                    node.stamp.requireToFollow(parent.stamp);
+                }
+            }
             if (node.epoch != parent.epoch) {
                 laterStarts.add(node);
                 requireLaterEpochsToKeepAllThatIsFinal();
@@ -107,6 +116,10 @@ final class Ledger {
         final int epoch;
         int syncedSites;
         boolean isFinal;
+
+        @Nullable
+        StampAudit stamp;
+
         private final @Nullable Node parent;
 
         Node(@Nullable Node parent, long end, int epoch) {
@@ -135,6 +148,7 @@ final class Ledger {
     }
 
     private final class Watcher implements Runnable {
+        private final FakeWorld world;
         private final Site site;
         private final ShardReplica replica;
         private final Journal journal;
@@ -147,7 +161,8 @@ final class Ledger {
         private long calledFinal = -1;
         private long position;
 
-        Watcher(Site site, ShardReplica replica) {
+        Watcher(Site site, ShardReplica replica, FakeWorld world) {
+            this.world = world;
             this.site = site;
             this.replica = replica;
             journal = replica.journal();
@@ -193,7 +208,7 @@ final class Ledger {
             long key = key(journal.tip().offset(), journal.tip().checksum());
             for (long offset = journal.knownFinal(); !nodes.containsKey(key); ) {
                 int batch = reader.find(offset);
-                add(reader.buffer(), batch, offset);
+                add(reader.buffer(), batch, offset, world.nowNs());
                 offset += Batch.length(reader.buffer(), batch);
             }
             return Objects.requireNonNull(nodes.get(key));

@@ -22,12 +22,8 @@ import org.agrona.collections.MutableInteger;
 /** An operator's calls, corridors, risk limits, protection, cancels and busts, all among the faults. */
 final class RandomMarket {
     /** {@link StepAudit} judges these, from the history. */
-    static final Set<Allowance> UNRECORDED = Set.of(
-            Allowance.RISK_LIMITS,
-            Allowance.DESK_CANCELS,
-            Allowance.DELISTINGS,
-            Allowance.CLOCK_STEPS,
-            Allowance.SWEPT_QUOTES);
+    static final Set<Allowance> UNRECORDED =
+            Set.of(Allowance.RISK_LIMITS, Allowance.DESK_CANCELS, Allowance.DELISTINGS, Allowance.SWEPT_QUOTES);
 
     private static final int FIRM = 1;
     private static final long MS_MICROS = 1000;

@@ -171,7 +171,7 @@ final class SimulatedReplica {
 
     /** What to do after each turn of the present process. */
     Runnable watch() {
-        Runnable look = ledger.watch(site, replica());
+        Runnable look = ledger.watch(site, replica(), venue.world);
         return () -> {
             if (!mayDiverge) {
                 look.run();

@@ -53,7 +53,10 @@ final class StepAudit {
 
     /** Returns whether it is a sweep's cancel. */
     boolean onEvent(EventReader event) {
-        books.setClock(event.timeMicros); // An entry that no rule takes may still be the one that corrects the clock.
+        if (event.kind == EventKind.EPOCH_START) {
+            books.startEpoch(event.timeMicros);
+        }
+        books.setClock(event.timeMicros); // An entry that no rule takes still lets time pass.
         if (event.kind == EventKind.CONTROL && event.control instanceof MarketControl.ClockStep step) {
             books.shift(step.micros());
         }

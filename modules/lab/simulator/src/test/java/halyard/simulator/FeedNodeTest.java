@@ -160,7 +160,7 @@ final class FeedNodeTest {
     }
 
     @Test
-    void inACutItIsAnsweredAndStartsAtThatAnswer() {
+    void inACutItIsRejectedAndStartsAtTheAnswerToTheNextOne() {
         var subscriber = new Onlooker();
         Session session = logOnInWest(0, subscriber);
         var answered = new ArrayList<Long>();
@@ -170,11 +170,16 @@ final class FeedNodeTest {
 
         session.subscribe(1, new int[] {2}, List.of(), false);
         session.subscribe(2, new int[] {1}, List.of(), false);
-        world.runFor(400 * MS);
-        assertThat(answered).containsExactly(1L, 2L);
-        sell(1, 1);
+        world.runFor(1100 * MS);
+        assertThat(answered).containsExactly(1L);
+        assertThat(subscriber.heard).containsExactly("reject UNREACHABLE");
+        subscriber.heard.clear();
         world.network().heal();
         world.runFor(5000 * MS);
+        session.subscribe(3, new int[] {1}, List.of(), false);
+        subscriber.awaitSubscribed(world);
+        sell(1, 1);
+        world.runFor(1000 * MS);
 
         assertThat(subscriber.heard).isEqualTo(updates(3, 3));
     }

@@ -5,7 +5,6 @@ import static halyard.simulator.SimulatedVenue.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.ClientCore;
-import halyard.client.Cursors;
 import halyard.fakeruntime.FakeWorld;
 import halyard.fix.wire.Tag;
 import halyard.orders.Sharding;
@@ -20,7 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class GuardedLogonAtStartTest {
     private static final long GRACE_MS = 500;
     private static final String LOGON = "'type': 'logon', 'key': '" + SimulatedVenue.KEY
-            + "', 'session': 1, 'cancel_on_disconnect_ms': " + GRACE_MS;
+            + "', 'session': 1, 'cursors': [{'shard': 0, 'position': 0}, {'shard': 1, 'position': 0}],"
+            + " 'cancel_on_disconnect_ms': " + GRACE_MS;
 
     private final FakeWorld world = new FakeWorld(7);
     private final SimulatedVenue venue = new SimulatedVenue(world, 2, line -> {});
@@ -55,8 +55,8 @@ final class GuardedLogonAtStartTest {
 
     @Test
     void soDoesAJavaProgramThatHasJustStarted() {
-        assertOrderOutlives(
-                () -> venue.newClient(Site.SOUTH, 1, Cursors.NONE).core().cancelOnDisconnect(GRACE_MS));
+        assertOrderOutlives(() ->
+                venue.newClient(Site.SOUTH, 1, venue.firstCursors()).core().cancelOnDisconnect(GRACE_MS));
     }
 
     @Test
@@ -86,13 +86,16 @@ final class GuardedLogonAtStartTest {
     }
 
     @Test
-    void aPythonLibraryThatWouldCutThatShardsReportsByTimeIsSentAway() {
+    void oneWithoutACursorForThatShardIsSentAway() {
         restartGatewayWithout(0);
         TextCaller caller = openWebSocket();
-        caller.sendMessage(LOGON + ", 'started_micros': 1");
-        world.runFor(SECOND);
 
-        assertThat(caller.heard).contains("unavailable").doesNotContain("logon_accepted");
+        caller.sendMessage("'type': 'logon', 'key': '" + SimulatedVenue.KEY + "', 'session': 1");
+        world.runFor(2 * SECOND);
+
+        assertThat(caller.heard)
+                .contains("unavailable", "shard 0 gives no position")
+                .doesNotContain("logon_accepted");
     }
 
     private void assertOrderOutlives(Runnable lastMomentLogon) {
@@ -136,7 +139,7 @@ final class GuardedLogonAtStartTest {
         long startNs = world.nowNs();
         world.runFor(MS);
 
-        ClientCore client = venue.newClient(Site.SOUTH, 1, Cursors.NONE).core();
+        ClientCore client = venue.newClient(Site.SOUTH, 1, venue.firstCursors()).core();
         client.cancelOnDisconnect(GRACE_MS);
         venue.await("the logon", 2 * SECOND, () -> client.gateway() != null);
 

@@ -123,8 +123,7 @@ final class MarketCheckTest extends MarketScenario {
     @ParameterizedTest
     @EnumSource
     void whatNoRecordShowsPassesOnlyIfItsOwnKindIsAllowed(Allowance kind) {
-        long expiry = nowMicros() + MINUTE_MICROS / 2;
-        ReportLog session = recorded(expiry, nowMicros() + MINUTE_MICROS / 100);
+        ReportLog session = recorded(0, 0);
         Action stop = with(buy(3, "stop", 1, 900), terms -> terms.stopPrice = 1003);
         session.send(stop);
         switch (kind) {
@@ -135,7 +134,7 @@ final class MarketCheckTest extends MarketScenario {
             }
             case DESK_CANCELS -> command(new MarketControl.Cancel(1, 3, stop.clientId, 0));
             case DELISTINGS -> command(new MarketControl.Delist(1));
-            case CLOCK_STEPS -> session.send(with(buy(2, "early", 1, 900), terms -> terms.expiresMicros = expiry));
+
             case SWEPT_QUOTES -> renewAQuoteBehindAMassCancel(session, unrecorded());
             case SHARED_STOPS -> {
                 Action cancel = buy(3, "cancel", 0, 0);
@@ -151,6 +150,15 @@ final class MarketCheckTest extends MarketScenario {
         assertThat(Checker.check(record, AMONG_OTHERS.allowing(EnumSet.complementOf(EnumSet.of(kind))))
                         .violations())
                 .hasSize(1);
+    }
+
+    @Test
+    void noAllowanceExplainsAnOrderThatExpiresBeforeItsTime() {
+        long expiry = nowMicros() + MINUTE_MICROS / 50;
+        recorded(expiry, expiry - MINUTE_MICROS / 100)
+                .send(with(buy(2, "early", 1, 900), terms -> terms.expiresMicros = expiry));
+
+        assertFinds("has a cause that doesn't suit", AMONG_OTHERS.allowing(EnumSet.allOf(Allowance.class)));
     }
 
     @Test

@@ -74,6 +74,7 @@ final class PlainClient implements LinkHandler {
                     .wantsGeneration(Bool.NO)
                     .ageMicros(0)
                     .defersStart(Bool.NO)
+                    .startsLate(Bool.YES)
                     .session(session);
             LogonEncoder.CursorsEncoder cursors = logon.cursorsCount(cursor.isPresent() ? 1 : 0);
             cursor.ifPresent(position -> cursors.next()

@@ -90,6 +90,7 @@ public final class MatchedState {
     /** Moves past a start record's position. */
     void startEpoch(DirectBuffer buffer, int batch) {
         raiseFeatureLevel(Batch.featureLevel(buffer, batch));
+        books.startEpoch(Batch.timeMicros(buffer, batch));
         int era = Era.of(Batch.epoch(buffer, batch));
         if (era > Era.of(journalEpoch) && featureLevel >= FeatureLevel.CUTS) {
             books.rules()

@@ -4,7 +4,7 @@ import halyard.book.BookMemory;
 import halyard.engine.ReplicaSettings;
 import halyard.history.History;
 import halyard.orders.Site;
-import halyard.replication.AgreedClock;
+import halyard.replication.StampClock;
 import halyard.replication.Timeouts;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
@@ -22,7 +22,7 @@ public record MatcherParts(
         History history,
         ShardMatcher matcher,
         SequencerView sequencer,
-        AgreedClock clock) {
+        StampClock stamps) {
 
     public Timeouts timeouts() {
         return new Timeouts(venue.tuning().takeoverTimeoutNs());

@@ -166,12 +166,7 @@ final class Queries {
         if (parts.isServing()) {
             replies.risk(
                     query.request(),
-                    state.books.riskOf(
-                            query.firm(),
-                            query.account(),
-                            query.instrument(),
-                            state.position,
-                            parts.clock().microsAt(parts.loop().nanoTime())));
+                    state.books.riskOf(query.firm(), query.account(), query.instrument(), state.position));
         } else {
             replies.queryFailed(query.request());
         }

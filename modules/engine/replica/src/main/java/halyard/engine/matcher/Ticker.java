@@ -1,7 +1,7 @@
 package halyard.engine.matcher;
 
 import halyard.orders.Control;
-import halyard.replication.AgreedClock;
+import halyard.replication.StampClock;
 import halyard.runtime.Loop;
 import java.util.List;
 
@@ -11,7 +11,7 @@ final class Ticker {
 
     private final Loop loop;
     private final ShardMatcher matcher;
-    private final AgreedClock clock;
+    private final StampClock stamps;
     private final Sweeper sweeper;
     private int epoch;
 
@@ -20,7 +20,7 @@ final class Ticker {
     Ticker(MatcherParts parts, Sweeper sweeper) {
         loop = parts.loop();
         matcher = parts.matcher();
-        clock = parts.clock();
+        stamps = parts.stamps();
         this.sweeper = sweeper;
     }
 
@@ -43,7 +43,7 @@ final class Ticker {
         if (nowNs < nextLookNs) {
             return nextLookNs;
         }
-        List<Control> due = state.books.dueEntries(clock.microsAt(nowNs), loop.random());
+        List<Control> due = state.books.dueEntries(stamps.microsAt(nowNs), stamps.doubtMicros(), loop.random());
         if (due.isEmpty()) {
             nextLookNs = nowNs + LOOK_EVERY_NS;
             return nextLookNs;

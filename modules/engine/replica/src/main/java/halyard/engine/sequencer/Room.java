@@ -8,31 +8,36 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.replication.Replication;
+import halyard.runtime.Loop;
 import org.jspecify.annotations.Nullable;
 
 /**
- * On the primary: refuses what the replicas' memory or disks have no room for, and orders that a recovery has barred. It
+ * On the primary: refuses what the replicas' memory or disks have no room for, and orders that a recovery or a doubtful clock has barred. It
  * knows the books only by their {@link Census}.
  */
 public final class Room {
+    private final Loop loop;
     private final Journal journal;
     private final Replication replication;
     private final Census census;
     private final BookRoom books;
     private final CancelRoom cancels;
     private final WorkRoom work;
+    private final DoubtfulDates dates;
     private final long bytesBeyondCancels;
     private boolean disksAreLow;
     private long cancelRoomBytes;
     private @Nullable RejectCause barToOrders;
 
-    public Room(Journal journal, Replication replication, Census census, long reservedDiskBytes) {
+    public Room(Loop loop, Journal journal, Replication replication, Census census, long reservedDiskBytes) {
+        this.loop = loop;
         this.journal = journal;
         this.replication = replication;
         this.census = census;
         books = new BookRoom(census);
         cancels = new CancelRoom(census);
         work = new WorkRoom(census);
+        dates = new DoubtfulDates(replication.stamps(), census);
         bytesBeyondCancels = DiskSpace.bytesBeyondCancels(reservedDiskBytes);
     }
 
@@ -40,6 +45,7 @@ public final class Room {
     void restart() {
         books.restart(journal.end());
         work.restart(journal.end());
+        dates.restart(journal.end());
     }
 
     Census census() {
@@ -65,6 +71,9 @@ public final class Room {
         replication.capacities().setOpenOrders(census.openOrders());
         books.refresh(journal.end(), replication.capacities().ordersOfShard());
         work.refresh(journal.end());
+        if (dates.refresh(replication.isPrimary(), loop.recentNanoTime())) {
+            loop.log("ALARM: " + dates.alarm());
+        }
         disksAreLow = replication.lacksTwoDisksWithRoom();
         if (disksAreLow) {
             cancelRoomBytes = replication.capacities().cancelRoomOfTwoDisks();
@@ -82,6 +91,10 @@ public final class Room {
     RejectCause refusal(Action action, boolean targetIsKnown) {
         if (barToOrders != null && !action.kind.isUrgent()) {
             return barToOrders;
+        }
+        RejectCause byDates = dates.refusal(action);
+        if (byDates != null) {
+            return byDates;
         }
         int firm = SessionKey.firm(action.session);
         if (disksAreLow) {
@@ -108,7 +121,7 @@ public final class Room {
             return "rejecting resting orders of the firms that have most: the books nearly fill the memory in "
                     + replication.capacities().smallestSite();
         }
-        return "";
+        return dates.alarm();
     }
 
     /** A FIX logon must write one, and without it the firm could neither cancel nor hear its reports. */

@@ -316,7 +316,8 @@ public final class Sequencer {
 
     private void sealAsOfClock() {
         if (out.offset() > Batch.HEADER_LENGTH && leadsStill()) {
-            journal.stampAndAppend(batch, out.offset(), epoch, replication.nextStampMicros(clockNs));
+            journal.stampAndAppend(
+                    batch, out.offset(), epoch, replication.stamps().microsAt(clockNs));
             long nowNs = loop.nanoTime();
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), nowNs);
             timeline.note(position, nowNs);
@@ -383,19 +384,16 @@ public final class Sequencer {
 
     /** The books must hear of a step before any stamp has it, or they would take it for time that has passed. */
     private void followClock() {
-        long stepMicros = replication.clockStepMicros(loop.nanoTime());
-        if (stepMicros == 0 || !hasRoom(true)) {
-            return;
-        }
-        if (replication.levels().inForce() >= FeatureLevel.SHIFTED_TIMERS) {
+        long stepMicros = replication.stamps().dueStepMicros(loop.nanoTime());
+        if (stepMicros != 0 && hasRoom(true)) {
             append(new MarketControl.ClockStep(stepMicros));
             seal();
+            replication.stamps().take(stepMicros);
         }
-        replication.takeClockStep(stepMicros);
     }
 
     private void followMatcher() {
-        room.work().setClock(replication.clock().microsAt(loop.nanoTime()));
+        room.work().setClock(replication.stamps().microsAt(loop.nanoTime()));
         unmatched.advance(journal.knownFinal(), matcher.offset());
         ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
     }
