@@ -31,9 +31,4 @@ public enum CancelCause {
     public static CancelCause of(int code) {
         return ByteReader.constant(ALL, code);
     }
-
-    /** The nearest cause that a client of release 0.2.0 knows. */
-    public CancelCause inRelease02() {
-        return this == EXPIRY || this == END_OF_AUCTION ? END_OF_DAY : compareTo(END_OF_DAY) > 0 ? MASS_CANCEL : this;
-    }
 }

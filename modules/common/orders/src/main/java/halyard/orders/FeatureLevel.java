@@ -64,7 +64,7 @@ public final class FeatureLevel {
     /** The ID index has the end of an order that was amended or has expired, even if it never traded. */
     public static final int UNTRADED_ENDINGS = 7;
 
-    /** A session gets no reports of an account that its firm has lost, and its disconnect spares that account's orders. */
+    /** A disconnect spares the orders of an account that the firm has lost. Until {@link #WHOLE_REPORTS} they have no reports. */
     public static final int SEALED_ACCOUNTS = 7;
 
     /** A snapshot has the phase that the feed last told, and any notice of a phase stands for one that is owed. */
@@ -75,6 +75,9 @@ public final class FeatureLevel {
 
     /** A list of an order's names says which IDs of its chain it leaves out. */
     public static final int LEFT_OUT_NAMES = 7;
+
+    /** A session gets every report of its orders, even on an account that its firm has lost. */
+    public static final int WHOLE_REPORTS = 8;
 
     /** A closing call that lapses withdraws the closing price, and a corrected official price keeps its time. */
     public static final int DATED_PRICES = 8;

@@ -12,9 +12,4 @@ public enum OrderStatus {
     RESERVED,
     /** A quote has had this ID, which names two orders and so neither. */
     QUOTE;
-
-    /** The nearest status that a client of release 0.2.0 knows. */
-    public OrderStatus inRelease02() {
-        return this == QUOTE ? UNKNOWN : this;
-    }
 }

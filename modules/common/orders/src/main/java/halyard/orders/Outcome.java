@@ -54,16 +54,4 @@ public enum Outcome {
     public boolean isByRule() {
         return compareTo(REFUSED_HALTED) >= 0 && compareTo(REFUSED_PRICE_BAND) <= 0;
     }
-
-    /** The nearest outcome that a client of release 0.2.0 knows. */
-    public Outcome inRelease02() {
-        return switch (this) {
-            case PARKED -> RESTED;
-            case REFUSED_PHASE, REFUSED_EXPIRED -> REFUSED_CANCEL_ONLY;
-            case REFUSED_STOP_PRICE -> REFUSED_PRICE_BAND;
-            case REFUSED_FROZEN -> REFUSED_BLOCKED;
-            case REFUSED_RISK, REFUSED_TOO_MANY -> REFUSED_TOO_LARGE;
-            default -> this;
-        };
-    }
 }

@@ -18,9 +18,4 @@ public enum RejectCause {
     BOOK_FULL,
     /** The shard has been recovered from one site, and its operator has yet to open it. Cancels are taken. */
     RECOVERING;
-
-    /** The nearest cause that a client of release 0.2.0 knows. */
-    public RejectCause inRelease02() {
-        return this == RECOVERING ? OVERLOAD : this;
-    }
 }

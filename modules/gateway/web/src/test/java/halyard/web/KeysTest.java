@@ -57,7 +57,7 @@ class KeysTest extends VenueTest {
     }
 
     @Test
-    void aFirmNeitherReadsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack() throws IOException {
+    void aFirmNeitherListsNorCancelsOnAccountsThatItLostAndItsClientsMayComeBack() throws IOException {
         rival.place(201, "I3", "kept", "buy", "5", "1");
         rival.place(290, "I3", "lost", "buy", "5", "2");
         venue.caller(Site.NORTH, 3).place(301, "I3", "taker", "sell", "1", "2");
@@ -69,7 +69,7 @@ class KeysTest extends VenueTest {
         }
 
         assertThat(outdated.get("/v1/orders").ok().get("orders")).hasSize(1);
-        assertThat(outdated.get("/v1/fills").ok().get("fills")).isEmpty();
+        assertThat(outdated.get("/v1/fills").ok().get("fills")).hasSize(1);
         assertHas(
                 outdated.post("/v1/orders/mass_cancel", "{'client_id':'m','scope':'firm'}")
                         .ok(),

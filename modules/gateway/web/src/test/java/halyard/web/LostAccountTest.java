@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class LostAccountTest extends VenueTest {
     @Test
-    void theSessionThatSentItsOrdersHearsNoMoreOfThem() throws IOException {
+    void theSessionThatSentItsOrdersHearsWhatBecomesOfThem() throws IOException {
         Caller third = venue.caller(Site.NORTH, 3);
         long first;
         try (Stream stream = third.session(65535)) {
@@ -30,7 +30,7 @@ class LostAccountTest extends VenueTest {
 
         try (Stream stream = third.session(65535)) {
             north.place(101, "I5", "as-maker", "sell", "1", "2");
-            new MarketDesk(operator).bust(5, 3, 0); // Nor of the bust of a fill that it didn't hear.
+            new MarketDesk(operator).bust(5, 3, 0);
             operator.journal(
                     List.of(new MarketControl.StartCall(5, CallKind.OPENING, 600_000_000, TradingState.OPEN, false)));
             north.place(101, "I5", "as-taker", "sell", "1", "2");
@@ -39,13 +39,12 @@ class LostAccountTest extends VenueTest {
             new MarketDesk(operator).bust(5, 6, 0);
             third.place(301, "I5", "kept", "buy", "5", "1");
 
-            assertHas(stream.next(), "{'client_id':'kept','report_number':'" + (first + 2) + "'}");
+            long number = first + 2;
+            for (String type : List.of("fill", "bust", "fill", "ack", "bust", "ack")) {
+                assertHas(stream.next(), "{'type':'" + type + "','report_number':'" + number++ + "'}");
+            }
         }
         assertThat(north.get("/v1/fills").ok().get("fills")).isNotEmpty();
-        assertThat(third.get("/v1/fills").ok().get("fills")).isEmpty();
-
-        venue.edit("last_account = 350", "last_account = 399");
-        TestVenue.await(() -> third.get("/v1/orders?account=390").status() == 200);
         assertThat(third.get("/v1/fills").ok().get("fills"))
                 .hasSameSizeAs(north.get("/v1/fills").ok().get("fills"));
     }

@@ -3,16 +3,11 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
-import halyard.fakeruntime.KnownBug;
 import halyard.fix.session.Logon;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
-import halyard.orders.ClientId;
 import halyard.orders.DirectoryChange;
-import halyard.orders.MarketControl;
-import halyard.orders.SessionKey;
 import halyard.orders.Setting;
-import halyard.orders.Side;
 import halyard.orders.Site;
 import halyard.venue.Service;
 import java.util.List;
@@ -20,8 +15,10 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Which fills and busts drop copies and pages of fills have. Account 1 buys, and is the one that is withdrawn. */
+/** A firm hears what becomes of the orders that its sessions sent. Account 1 buys, and is the one that is withdrawn. */
 final class WithdrawnAccountTest extends MarketScenario {
     private static final DirectoryChange.Edit WITHDRAW = new DirectoryChange.Withdraw(1, new AccountRanges.Range(1, 1));
     private static final DirectoryChange.Edit GIVE_BACK =
@@ -39,118 +36,50 @@ final class WithdrawnAccountTest extends MarketScenario {
     }
 
     @Test
+    void aSessionHasTheFillsFromAWithdrawalThatWasUndone() {
+        TextCaller session = logOn("HALYARD", "");
+        changeDirectory(WITHDRAW);
+        trade("s");
+        changeDirectory(GIVE_BACK);
+        trade("t");
+
+        assertThat(buysHeardBy(session))
+                .as("of the connection that the change ended")
+                .isEmpty();
+        assertThat(buysHeardBy(logOn("HALYARD", ""))).containsExactly("fill", "fill");
+    }
+
+    /** The account is Withdrawn or Given back around a Trade, a reader's first Look and the Bust. */
+    @ParameterizedTest
+    @ValueSource(strings = {"TLWB", "WTLB", "TWLB", "TWBL", "WTLGB", "WTGLWB"})
+    void everyReaderHasBothAFillAndItsBust(String story) {
+        String first = "";
+        for (char step : story.toCharArray()) {
+            switch (step) {
+                case 'W' -> changeDirectory(WITHDRAW);
+                case 'G' -> changeDirectory(GIVE_BACK);
+                case 'T' -> trade("s");
+                case 'L' -> first = page("");
+                default -> command(trades().get(0));
+            }
+        }
+
+        assertThat(buysIn(first + page(cursorOf(first)))).containsExactly("fill", "bust");
+        assertThat(buysHeardBy(logOn(Logon.DROP_COPY, "|20030=Y"))).containsExactly("fill", "bust");
+        assertThat(buysHeardBy(logOn("HALYARD", "|20030=Y"))).containsExactly("fill", "bust");
+    }
+
+    @Test
     void aDropCopyThatHadAFillHasItsBust() {
-        TextCaller before = copy("");
+        TextCaller before = logOn(Logon.DROP_COPY, "");
         trade("s");
         changeDirectory(WITHDRAW);
-        TextCaller after = copy("");
+        TextCaller after = logOn(Logon.DROP_COPY, "");
 
         command(trades().get(0));
 
         assertThat(buysHeardBy(before)).containsExactly("fill");
-        assertThat(buysHeardBy(after)).containsExactly("bust");
-    }
-
-    @Test
-    void pagesThatHadAFillHaveItsBust() {
-        trade("s");
-        String first = page("");
-        changeDirectory(WITHDRAW);
-
-        command(trades().get(0));
-
-        assertThat(buysIn(first)).containsExactly("fill");
-        assertThat(buysIn(page(cursorOf(first)))).containsExactly("bust");
-    }
-
-    @Test
-    void neitherHasALaterFillOrItsBust() {
-        changeDirectory(WITHDRAW);
-        trade("s");
-        String cursor = cursorOf(page(""));
-
-        command(trades().get(0));
-
-        assertThat(buysHeardBy(copy("|20030=Y"))).isEmpty();
-        assertThat(buysIn(page(cursor))).isEmpty();
-    }
-
-    @Test
-    void aPageThatPassesAnEarlierFillPassesItsBust() {
-        trade("s");
-        changeDirectory(WITHDRAW);
-
-        command(trades().get(0));
-
-        assertThat(buysIn(page(""))).isEmpty();
-    }
-
-    @Test
-    @KnownBug("withdrawn-account-hides-bust")
-    void soDoesTheNextPage() {
-        trade("s");
-        changeDirectory(WITHDRAW);
-        String first = page("");
-
-        command(trades().get(0));
-
-        assertThat(buysIn(page(cursorOf(first)))).hasSameSizeAs(buysIn(first));
-    }
-
-    @Test
-    @KnownBug("withdrawn-account-hides-bust")
-    void andADropCopy() {
-        trade("s");
-        changeDirectory(WITHDRAW);
-
-        command(trades().get(0));
-
-        assertThat(buysHeardBy(copy("|20030=Y"))).isEmpty();
-    }
-
-    @Test
-    @KnownBug("withdrawn-account-hides-bust")
-    void pagesThatPassedALaterFillLackItsBustOnceTheAccountIsBack() {
-        changeDirectory(WITHDRAW);
-        trade("s");
-        String cursor = cursorOf(page(""));
-        changeDirectory(GIVE_BACK);
-
-        command(trades().get(0));
-
-        assertThat(buysIn(page(cursor))).isEmpty();
-    }
-
-    @Test
-    @KnownBug("withdrawn-account-hides-bust")
-    void pagesThatHadItThenHaveItsBustAfterAnotherWithdrawal() {
-        changeDirectory(WITHDRAW);
-        trade("s");
-        changeDirectory(GIVE_BACK);
-        String first = page("");
-        changeDirectory(WITHDRAW);
-
-        command(trades().get(0));
-
-        assertThat(buysIn(page(cursorOf(first)))).hasSameSizeAs(buysIn(first));
-    }
-
-    /** Its order would be from before the directory, when an account could pass to another firm. */
-    @Test
-    void neitherHasAnotherFirmsAccount() {
-        changeDirectory(new DirectoryChange.Grant(new Setting.Accounts(2, "rival", 100, 100)));
-        trade("s");
-        String cursor = cursorOf(page(""));
-        var trade = (MarketControl.Bust) trades().get(0);
-        var buyer = new MarketControl.Party(100, SessionKey.of(1, 1), ClientId.of("old"), 1);
-
-        command(new MarketControl.Bust(
-                1, trade.sequence(), 0, trade.position(), trade.epoch(), 90, 1, Side.SELL, buyer, trade.seller(), 0));
-
-        TextCaller copy = copy("|20030=Y");
-        assertThat(copy.heard).as("the seller's").contains("|150=H|");
-        assertThat(buysHeardBy(copy)).containsExactly("fill");
-        assertThat(buysIn(page(cursor))).isEmpty();
+        assertThat(buysHeardBy(after)).as("the fill was never confirmed").containsExactly("fill", "bust");
     }
 
     private void trade(String id) {
@@ -164,11 +93,11 @@ final class WithdrawnAccountTest extends MarketScenario {
         run(300);
     }
 
-    private TextCaller copy(String more) {
+    private TextCaller logOn(String target, String more) {
         var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
-        caller.fixTarget = Logon.DROP_COPY;
+        caller.fixTarget = target;
         run(5);
-        caller.sendFix(1, "A", "98=0|108=30|141=Y|20037=Y|554=" + SimulatedVenue.KEY + more);
+        caller.sendFix(1, "A", "98=0|108=30|141=Y|554=" + SimulatedVenue.KEY + more);
         run(1000);
         return caller;
     }

@@ -9,10 +9,12 @@ import halyard.orders.ByteReader;
 import halyard.orders.CancelCause;
 import halyard.orders.Control;
 import halyard.orders.Cut;
+import halyard.orders.FeatureLevel;
 import halyard.orders.Fill;
 import halyard.orders.MarketControl;
 import halyard.orders.Notice;
 import halyard.orders.Result;
+import halyard.orders.Rules;
 import halyard.orders.SessionKey;
 import halyard.orders.StepKind;
 import java.util.Objects;
@@ -148,7 +150,8 @@ final class GroupWriter implements StepListener {
     }
 
     private long reportFor(int session, int account) {
-        return Objects.requireNonNull(current).books.rules().isSealedOff(SessionKey.firm(session), account)
+        Rules rules = Objects.requireNonNull(current).books.rules();
+        return rules.featureLevel() < FeatureLevel.WHOLE_REPORTS && rules.isSealedOff(SessionKey.firm(session), account)
                 ? withhold(session)
                 : nextReportNumber(session);
     }

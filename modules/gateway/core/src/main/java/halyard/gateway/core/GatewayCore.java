@@ -1,6 +1,5 @@
 package halyard.gateway.core;
 
-import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.directory.DirectoryCopies;
@@ -353,18 +352,6 @@ public final class GatewayCore implements Duty {
     /** Whether the account is the firm's, or may be for all that a cut-off gateway knows. Only the first lets it act. */
     public boolean belongsTo(Firm firm, int account) {
         return directory.mayBeOf(firm, account);
-    }
-
-    /**
-     * Whether a reader of all a firm's reports gets this one. Of an account that the firm has lost, it gets only the bust of a
-     * fill that it may have had: one that was reported, at a position up to {@code mayHaveRead}.
-     */
-    public boolean isCopiedTo(Firm firm, int account, EventReader event, long reportNumber, long mayHaveRead) {
-        return firm.owns(account)
-                || (event.kind == EventKind.BUST
-                        && reportNumber != EventReader.NO_REPORT
-                        && event.bust().position() <= mayHaveRead
-                        && directory.hasEverHad(firm, account));
     }
 
     public boolean isDelisted(int instrument) {

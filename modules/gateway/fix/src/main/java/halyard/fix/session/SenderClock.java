@@ -77,7 +77,9 @@ final class SenderClock {
 
     /** Until when an order in that message may be sequenced. A duplicate is as old as its first sending. */
     long expiryNs(FIXMessage message) {
-        FIXValue original = message.valueOf(Tag.ORIG_SENDING_TIME);
+        FIXValue isDuplicate = message.valueOf(Tag.POSS_DUP_FLAG);
+        FIXValue original =
+                isDuplicate != null && isDuplicate.contentEquals("Y") ? message.valueOf(Tag.ORIG_SENDING_TIME) : null;
         Instant firstSent = original == null || !isTelling() ? null : Header.instantOf(original);
         return !isTelling() ? NEVER : expiryOf(firstSent == null ? sentNs : Math.min(sentNs, sinceFirst(firstSent)));
     }

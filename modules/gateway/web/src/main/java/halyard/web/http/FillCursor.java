@@ -36,10 +36,6 @@ record FillCursor(int era, long position, int fills) {
         return cursors;
     }
 
-    long lastBegun() {
-        return fills == 0 ? position : position + 1;
-    }
-
     static String format(FillCursor[] cursors) {
         return Arrays.stream(cursors)
                 .map(cursor -> cursor.era + "." + cursor.position + "." + cursor.fills)

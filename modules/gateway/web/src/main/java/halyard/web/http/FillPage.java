@@ -63,8 +63,6 @@ final class FillPage extends QuietClient {
     private final FillCursor[] cursors;
     /** By shard: how many of the fills that come first were on the page before. */
     private final int[] toSkip;
-    /** By shard: the last position that earlier pages may have had a fill of. */
-    private final long[] readBefore;
     /** By shard: the position that covers all that was acked before the request. */
     private final long[] freshPositions;
     /** By shard: where the reading stood at the request, or {@link #HAS_MOVED} once it has met a fill. */
@@ -92,7 +90,6 @@ final class FillPage extends QuietClient {
         limit = question.limit;
         cursors = question.from.toArray(FillCursor[]::new);
         toSkip = Arrays.stream(cursors).mapToInt(FillCursor::fills).toArray();
-        readBefore = Arrays.stream(cursors).mapToLong(FillCursor::lastBegun).toArray();
         freshPositions = new long[cursors.length];
         askedAt = new long[cursors.length];
         session = core.open(question.login, 0, List.of(), this);
@@ -157,8 +154,7 @@ final class FillPage extends QuietClient {
         toSkip[shard] = 0;
         // Not the event's own era, whose last positions may be in doubt.
         cursors[shard] = new FillCursor(core.era(shard), event.position - 1, samePosition ? before.fills() + 1 : 1);
-        if (core.isCopiedTo(firm, own.account, event, own.reportNumber, readBefore[shard])
-                && (scope.account() == 0 || scope.account() == own.account)
+        if ((scope.account() == 0 || scope.account() == own.account)
                 && (scope.instrument() == 0 || scope.instrument() == event.action.instrument)) {
             add(event, own, shard);
         }

@@ -126,11 +126,6 @@ public final class DirectoryCopies {
         return (!isInTouch || hasJustPaused()) && account > 0 && (owner == 0 || owner == firm.id());
     }
 
-    /** Before there was a directory, an account could pass to another firm with its orders open. */
-    public boolean hasEverHad(Firm firm, int account) {
-        return longest.firmOf(account) == firm.id();
-    }
-
     public void work() {
         boolean hearsAny = false;
         for (Shard shard : shards) {
