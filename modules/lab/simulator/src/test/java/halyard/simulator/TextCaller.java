@@ -20,8 +20,13 @@ final class TextCaller implements LinkHandler {
     }
 
     TextCaller(SimulatedVenue venue, Site site, Service service) {
+        this(venue, site, service, site.ordinal());
+    }
+
+    /** From a zone of its own, it can be cut off alone. */
+    TextCaller(SimulatedVenue venue, Site site, Service service, int zone) {
         link = venue.world
-                .newLoop("caller", site.ordinal())
+                .newLoop("caller", zone)
                 .connect(venue.gateway(site).port(service).address(), Integer.MAX_VALUE, this);
     }
 

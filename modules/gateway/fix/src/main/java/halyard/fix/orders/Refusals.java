@@ -133,6 +133,10 @@ public final class Refusals {
     }
 
     void retry(Request request, RejectCause cause, int afterMs, @Nullable Site trySite) {
+        if (request.reportAt != 0) {
+            inDoubt(request); // Only the fetching of its first outcome has failed.
+            return;
+        }
         Draft out = business(request, NOT_AVAILABLE);
         putReject(out, request.number, request.type, cause, afterMs, "this attempt was not sequenced");
         if (trySite != null) {

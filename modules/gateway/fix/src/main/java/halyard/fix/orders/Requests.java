@@ -351,7 +351,8 @@ public final class Requests {
     private void repeatWhatTheReplayPassed() {
         for (Request request = leftToReplay.peek(); request != null; request = leftToReplay.peek()) {
             boolean unanswered = isUnanswered(request);
-            if (unanswered && !marks.of(request.action.instrument).hasPassed(request.reportAt)) {
+            ShardCursor shard = marks.of(request.action.instrument);
+            if (unanswered && (!shard.hasPassed(request.reportAt) || shard.owesUpTo(request.reportAt))) {
                 return;
             }
             leftToReplay.remove();

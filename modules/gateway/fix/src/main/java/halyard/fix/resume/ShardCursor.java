@@ -215,6 +215,11 @@ public final class ShardCursor {
         return position <= Math.max(Math.max(confirmedAtLogon, lastReport), session.reportPosition(shard));
     }
 
+    /** Whether that report, or an earlier one, is still held back. */
+    public boolean owesUpTo(long position) {
+        return !owed.isEmpty() && owed.element() <= position;
+    }
+
     /** Whether a report at this position may have been sent before. */
     public boolean mayRepeat(long position) {
         return position <= maybeSentUpTo;
