@@ -1,7 +1,9 @@
 package halyard.check;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -9,7 +11,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** Gathers violations and verdicts from all threads. */
 final class Findings {
-    private final Map<Promise, Violation> firsts = new EnumMap<>(Promise.class);
+    /** Each place in the checker that reports a violation is a kind of its own. */
+    private final Map<Promise, Map<StackTraceElement, Violation.Kind>> kinds = new EnumMap<>(Promise.class);
+
     private final Map<Verdict, LongAdder> verdicts = new EnumMap<>(Verdict.class);
     private boolean hasActivity;
 
@@ -19,11 +23,16 @@ final class Findings {
         }
     }
 
-    synchronized void report(Promise promise, long atMicros, String detail) {
-        firsts.merge(promise, new Violation(promise, atMicros, detail, 1), (old, added) -> {
-            Violation first = added.atMicros() < old.atMicros() ? added : old;
-            return new Violation(promise, first.atMicros(), first.detail(), old.count() + 1);
-        });
+    void report(Promise promise, long atMicros, String detail) {
+        StackTraceElement place = StackWalker.getInstance()
+                .walk(frames -> frames.dropWhile(frame -> frame.getClassName().equals(Findings.class.getName()))
+                        .findFirst())
+                .orElseThrow()
+                .toStackTraceElement();
+        synchronized (this) {
+            kinds.computeIfAbsent(promise, unused -> new LinkedHashMap<>())
+                    .merge(place, new Violation.Kind(atMicros, detail, 1), Violation.Kind::plus);
+        }
     }
 
     /** Reports a message, followed by what is wrong with it. */
@@ -42,6 +51,13 @@ final class Findings {
     synchronized CheckResult result() {
         Map<Verdict, Long> counts = new EnumMap<>(Verdict.class);
         verdicts.forEach((verdict, count) -> counts.put(verdict, count.sum()));
-        return new CheckResult(List.copyOf(firsts.values()), Collections.unmodifiableMap(counts), hasActivity);
+        List<Violation> violations = kinds.entrySet().stream()
+                .map(broken -> new Violation(
+                        broken.getKey(),
+                        broken.getValue().values().stream()
+                                .sorted(Comparator.comparingLong(Violation.Kind::atMicros))
+                                .toList()))
+                .toList();
+        return new CheckResult(violations, Collections.unmodifiableMap(counts), hasActivity);
     }
 }

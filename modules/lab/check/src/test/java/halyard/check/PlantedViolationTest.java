@@ -338,6 +338,23 @@ class PlantedViolationTest {
     }
 
     @Test
+    void aFalseRejectAmongLateAnswers() {
+        for (String id : new String[] {"a1", "a2"}) {
+            alice.attempt(order(1, id, Side.SELL, 100, 10));
+            venue.nowMicros += 2_010_000;
+            alice.reject();
+        }
+        Action order = order(1, "a3", Side.SELL, 100, 10);
+        alice.attempt(order);
+        alice.reject();
+        venue.sequence(alice.session, order);
+
+        assertThat(venue.check(false).toString())
+                .containsPattern("BROKEN \\(2 found\\).*had no answer")
+                .containsPattern("another way \\(1 found\\).*although it was rejected");
+    }
+
+    @Test
     void aFalseRejectThatOnlyTheFeedOfAWholeHistoryShows() {
         venue.subscribe(true);
         Action order = order(1, "a1", Side.SELL, 100, 10);

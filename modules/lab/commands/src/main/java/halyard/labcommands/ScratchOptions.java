@@ -39,7 +39,7 @@ final class ScratchOptions {
         return problems.isEmpty() ? 0 : 1;
     }
 
-    /** Returns the exit status. A run that fails leaves its logs behind. */
+    /** Returns the exit status. A run that fails leaves its logs and records behind. */
     int run(String name, PrintWriter out, Trial trial) throws IOException {
         return run(name, plan.plan(), out, trial);
     }
@@ -57,8 +57,8 @@ final class ScratchOptions {
             } finally {
                 if (keep) {
                     out.println("The data, the logs and the record are in " + scratch.path());
-                } else if (!passed && scratch.keep(ScratchCluster.Kept.LOGS)) {
-                    out.println("The nodes' logs are in " + scratch.path());
+                } else if (!passed && scratch.keep(ScratchCluster.Kept.EVIDENCE)) {
+                    out.println("The nodes' logs and any record are in " + scratch.path());
                 }
             }
         }

@@ -48,8 +48,8 @@ final class BenchRig {
                 return taken;
             });
             problems.addAll(trial.problems());
-            if (!trial.problems().isEmpty() && scratch.keep(ScratchCluster.Kept.LOGS)) {
-                narrator.accept("The nodes' logs are in " + scratch.path());
+            if (!trial.problems().isEmpty() && scratch.keep(ScratchCluster.Kept.EVIDENCE)) {
+                narrator.accept("The nodes' logs and any record are in " + scratch.path());
             }
             if (trial.diskRanLow()) {
                 throw new ClusterException("the load ended early: the disk ran low");

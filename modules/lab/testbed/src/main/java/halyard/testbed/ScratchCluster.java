@@ -10,6 +10,9 @@ import java.nio.file.Path;
 
 /** A cluster for one run, in a new folder. Closing it, or Ctrl-C, stops its nodes and deletes the folder. */
 public final class ScratchCluster implements AutoCloseable {
+    /** Every record's name starts so. */
+    private static final String RECORD = "record";
+
     private final Path path;
     private final LocalCluster cluster;
     private final Thread onExit = new Thread(this::cleanUp, "clean-up");
@@ -18,7 +21,8 @@ public final class ScratchCluster implements AutoCloseable {
     /** What stays in the folder at the end. */
     public enum Kept {
         NOTHING,
-        LOGS,
+        /** The nodes' logs and the clients' records. */
+        EVIDENCE,
         EVERYTHING
     }
 
@@ -59,7 +63,7 @@ public final class ScratchCluster implements AutoCloseable {
     }
 
     Path recordFile() {
-        return path.resolve("record");
+        return path.resolve(RECORD);
     }
 
     void stopNodes() {
@@ -85,9 +89,10 @@ public final class ScratchCluster implements AutoCloseable {
         paths.locked(() -> {
             stopNodes();
             MachineMemory.OF_THIS_MACHINE.forget(path);
-            if (kept == Kept.LOGS && Files.exists(paths.logs())) {
+            if (kept == Kept.EVIDENCE && Files.exists(paths.logs())) {
                 Folders.walk(path).stream()
                         .filter(entry -> path.equals(entry.getParent()) && !entry.equals(paths.logs()))
+                        .filter(entry -> !entry.getFileName().toString().startsWith(RECORD))
                         .forEach(Folders::delete);
             } else if (kept != Kept.EVERYTHING) {
                 Folders.delete(path);
