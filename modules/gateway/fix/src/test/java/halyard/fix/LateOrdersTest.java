@@ -112,6 +112,21 @@ class LateOrdersTest {
     }
 
     @Test
+    void anOrderThatIsNoDuplicateIsAsOldAsItsSendingTime(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder);
+                var client = venue.trader(NORTH)) {
+            String symbol = venue.newSymbol();
+            client.clock = () -> timeAt(Duration.ofHours(5));
+            client.ask(order("first", 1, symbol, "buy", "1", "5")).has("150=0");
+            String longAgo = "|122=" + timeAt(Duration.ofHours(4));
+
+            client.ask(order("a", 1, symbol, "buy", "1", "5") + longAgo).has("150=0");
+            client.ask(order("b", 1, symbol, "buy", "1", "5") + "|43=N|97=Y" + longAgo)
+                    .has("150=0");
+        }
+    }
+
+    @Test
     void aDuplicateIsAsOldAsItsFirstSending(@TempDir Path folder) throws Exception {
         try (var venue = new TestVenue(folder);
                 var client = venue.trader(NORTH)) {

@@ -71,6 +71,7 @@ public enum Milestone {
     FIX_WITHDRAWAL("cut-off FIX ports that stopped listening", "refuses FIX connections"),
     TEXT_REPORT_FROM_NOW("text reports of streams that started from now", null),
     TEXT_REPORT_REPLAYED("text reports of streams that started from the beginning", null),
+    TEXT_REPORT_COMPARED("reports compared with another copy", null),
     TEXT_REPEAT("HTTP and WebSocket answers that were called repeats", null),
     CHAIN_WITH_FAILED_ID("amendments that reached their order by an ID that was never sequenced", null),
     CHAIN_WITH_REUSED_ID("amendments that reached their order though an ID was used twice", null);

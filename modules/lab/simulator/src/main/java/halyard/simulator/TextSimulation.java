@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run of FIX, WebSocket and HTTP clients against the production adapters, under the faults of a
- * {@link Simulation} and some of the ports' own. All that they hear is then held against the history.
+ * {@link Simulation} and some of the ports' own. All that they hear is then held against the history, and against its replay.
  */
 final class TextSimulation {
     private static final long RECOVERY_LIMIT_NS = 20 * SECOND;
@@ -70,6 +70,10 @@ final class TextSimulation {
         venue.settle();
         TrueHistory history = readHistory();
         runUntil(() -> clients.haveCaughtUp(history));
+        clients.audit(history);
+
+        clients.replayElsewhere();
+        runUntil(() -> clients.areSettled() && clients.haveCaughtUp(history));
         clients.audit(history);
         return venue.tally;
     }

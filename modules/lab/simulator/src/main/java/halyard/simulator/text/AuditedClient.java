@@ -7,6 +7,9 @@ interface AuditedClient {
     /** From now on it breaks no connection, and doesn't start its reports afresh. */
     void calmDown();
 
+    /** If it can, it asks another gateway for all its reports again. */
+    default void replayElsewhere() {}
+
     /** Whether it is connected, and has all its answers. */
     boolean isSettled();
 

@@ -17,6 +17,7 @@ final class Findings {
         CHAINS_ARE_FOLLOWED,
         TRUE_REPORTS,
         TRUE_FIX_REPORTS,
+        SAME_REPORTS,
         NOTHING_PASSES_A_REPLAY,
         REPORTS_IN_ORDER,
         NO_REPORT_LOST,

@@ -57,6 +57,12 @@ final class FixClient extends TextClient {
         return new FixConnection(this, store, logon);
     }
 
+    @Override
+    public void replayElsewhere() {
+        wantsReplay = true;
+        moveToAnotherGateway();
+    }
+
     /** Returns the session's number. */
     int onLogon(FixMessage answer) {
         if (wantsReplay) {
@@ -101,8 +107,9 @@ final class FixClient extends TextClient {
 
     @Override
     public boolean hasCaughtUp(TrueHistory history) {
-        return IntStream.range(0, venue.shardCount)
-                .allMatch(shard -> life.shards.get(shard).hasTheLastOf(history.fixReportsOf(session, shard)));
+        return !wantsReplay
+                && IntStream.range(0, venue.shardCount)
+                        .allMatch(shard -> life.shards.get(shard).hasTheLastOf(history.fixReportsOf(session, shard)));
     }
 
     @Override

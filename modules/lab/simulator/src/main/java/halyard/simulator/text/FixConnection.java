@@ -35,7 +35,7 @@ final class FixConnection extends Connection {
     private boolean hasAskedForGap;
 
     FixConnection(FixClient client, FixStore store, FixMessage logon) {
-        super(client.venue, client.name, 0, client.venue.anyPort(Service.FIX));
+        super(client.venue, client.name, 0, client.nextPort(Service.FIX));
         this.client = client;
         this.store = store;
         this.logon = logon;

@@ -6,6 +6,7 @@ import halyard.fix.wire.Tag;
 import halyard.simulator.SimulationFailure;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A FIX message without groups. It shares no parsing with the gateway. */
@@ -54,6 +55,10 @@ final class FixMessage {
     FixMessage putAll(FixMessage other) {
         fields.putAll(other.fields);
         return this;
+    }
+
+    void forEach(BiConsumer<Integer, String> field) {
+        fields.forEach(field);
     }
 
     char type() {

@@ -48,6 +48,7 @@ final class FixReportAudit {
             contradict(heard, "no such report");
             return;
         }
+        venue.firstForms.compare(client, heard);
         Sequenced cause = truth.cause();
         expect(heard, Tag.MSG_TYPE, cause.isRefusedAmendment() ? MsgType.CANCEL_REJECT : MsgType.EXECUTION_REPORT);
         expect(heard, Tag.POSITION, cause.position());
@@ -141,13 +142,17 @@ final class FixReportAudit {
             expect(heard, Tag.ORDER_ID, order == null ? "NONE" : publicIdOf(order));
             expectStatus(heard, order);
         }
+        if (!staysOpen) {
+            expect(heard, Tag.CXL_REJ_REASON, order == null ? 1 : 0);
+        }
     }
 
-    /** With PossResend a refusal has its order's present status. So has one whose order came only after it. */
+    /** With PossResend, the refusal of an order that stayed open has its present status. */
     private boolean isOfALaterStep(FixMessage heard, TrueReport.Ack ack) {
-        return (heard.flag(Tag.POSS_RESEND) || ack.order() == null)
+        return heard.flag(Tag.POSS_RESEND)
+                && heard.has(Tag.ORDER_LEAVES_QTY)
                 && history.stepsOf(history.endOfChain(ack.cause().firstId())).stream()
-                        .dropWhile(step -> ack.order() != null && !step.equals(ack.order()))
+                        .dropWhile(step -> !step.equals(ack.order()))
                         .anyMatch(step -> hasStatusOf(heard, step)
                                 && heard.text(Tag.ORDER_ID).equals(publicIdOf(step)));
     }

@@ -35,11 +35,6 @@ final class Json {
         return constant.name().toLowerCase(Locale.ROOT);
     }
 
-    /** A field's text, or nothing if it is null. */
-    static String exact(JsonNode message, String field) {
-        return message.path(field).asText("");
-    }
-
     static ObjectNode of(Request request) {
         Action action = request.action;
         ObjectNode fields = object().put("account", action.account)

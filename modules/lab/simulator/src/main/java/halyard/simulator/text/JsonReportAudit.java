@@ -22,7 +22,9 @@ final class JsonReportAudit {
                 TextVenue.instrumentOf(report.path("instrument").asText()),
                 report.path("epoch").asInt(),
                 report.path("sequence").asLong());
-        if (Json.exact(report, report.has("reason") ? "reason" : "cancel_cause").matches("self_trade|requote")) {
+        if (report.path(report.has("reason") ? "reason" : "cancel_cause")
+                .asText("")
+                .matches("self_trade|requote")) {
             return ofAction + "-X" + report.path("order_id").asText();
         }
         if (report.has("trade_sequence")) {
@@ -37,6 +39,7 @@ final class JsonReportAudit {
     }
 
     void check(JsonNode heard) {
+        venue.firstForms.compare(client, heard);
         TrueReport truth = history.report(nameOf(heard));
         expect(
                 heard,
@@ -97,7 +100,7 @@ final class JsonReportAudit {
     }
 
     private void expect(JsonNode heard, String field, Object value) {
-        String said = Json.exact(heard, field);
+        String said = heard.path(field).asText("");
         venue.findings.require(
                 said.equals(value.toString()),
                 Promise.TRUE_REPORTS,

@@ -2,6 +2,7 @@ package halyard.simulator.text;
 
 import static halyard.simulator.text.TextVenue.MS;
 
+import halyard.venue.Service;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ abstract class TextClient implements AuditedClient {
 
     private final int meanTicksToLive;
     private @Nullable Connection connection;
+    private @Nullable Port avoided;
     private boolean restless = true;
     private long redialNs;
     private int ticks;
@@ -42,6 +44,17 @@ abstract class TextClient implements AuditedClient {
         if (connection != null) {
             connection.breakAfter(Integer.MAX_VALUE);
         }
+    }
+
+    final void moveToAnotherGateway() {
+        if (connection != null) {
+            avoided = connection.port;
+            connection.close();
+        }
+    }
+
+    final Port nextPort(Service service) {
+        return venue.anyPortBut(service, avoided);
     }
 
     final @Nullable Connection readyConnection() {

@@ -39,6 +39,10 @@ public final class TextClients {
         clients.forEach(AuditedClient::calmDown);
     }
 
+    public void replayElsewhere() {
+        clients.forEach(AuditedClient::replayElsewhere);
+    }
+
     /** Whether each is connected, and has all its answers. */
     public boolean areSettled() {
         return clients.stream().allMatch(AuditedClient::isSettled);

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** What the text clients of one run share: the way to the venue, and how far any of them has heard it get. */
 public final class TextVenue {
@@ -22,6 +23,7 @@ public final class TextVenue {
     final String key;
     final Tally tally;
     final Findings findings = new Findings();
+    final FirstForms firstForms;
     final SentRequests sent = new SentRequests();
     final Set<Port> portsThatHaveAcked = new HashSet<>();
 
@@ -43,6 +45,7 @@ public final class TextVenue {
 
         this.tally = tally;
         this.log = log;
+        firstForms = new FirstForms(findings, tally);
         random = world.random();
         heardThrough = new long[shardCount];
     }
@@ -61,6 +64,12 @@ public final class TextVenue {
 
     Port anyPort(Service service) {
         return pick(ports.apply(service));
+    }
+
+    Port anyPortBut(Service service, @Nullable Port avoided) {
+        return pick(ports.apply(service).stream()
+                .filter(port -> !port.equals(avoided))
+                .toList());
     }
 
     <T> T pick(List<T> choices) {

@@ -50,11 +50,8 @@ final class WebSocketClient extends TextClient {
     Connection dial(boolean mayStartAfresh) {
         boolean forgets = mayStartAfresh && venue.oneIn(3);
         Start start = forgets && venue.oneIn(3) ? Start.FIRST_REPORT : Start.NOW;
-        ObjectNode logon = Json.object()
-                .put("type", "logon")
-                .put("key", venue.key)
-                .put("session", session)
-                .put("restatements", true);
+        ObjectNode logon =
+                Json.object().put("type", "logon").put("key", venue.key).put("session", session);
         if (forgets || (firstLogon.isEmpty() && lacksACursor())) {
             firstLogon = "";
             startsLate = ++starts % 3 == 0;
@@ -79,6 +76,13 @@ final class WebSocketClient extends TextClient {
             }
         }
         return new WebSocketConnection(this, session, logon);
+    }
+
+    @Override
+    public void replayElsewhere() {
+        moveToAnotherGateway();
+        abandoned.addAll(cursors);
+        cursors.replaceAll(cursor -> newCursor(cursor.shard, Start.FIRST_REPORT));
     }
 
     @Override

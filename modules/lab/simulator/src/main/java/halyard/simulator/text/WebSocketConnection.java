@@ -32,7 +32,7 @@ final class WebSocketConnection extends Connection {
     private boolean upgraded;
 
     WebSocketConnection(WebSocketClient client, int session, JsonNode logon) {
-        super(client.venue, client.name, session, client.venue.anyPort(Service.HTTP));
+        super(client.venue, client.name, session, client.nextPort(Service.HTTP));
         this.client = client;
         this.logon = logon;
     }
