@@ -102,7 +102,7 @@ class ShardTimeTest {
         runSeconds(10);
 
         assertThat(shard.connect(Site.SOUTH).openOrders()).isEmpty();
-        assertThat(world.logs().toString()).doesNotContain("ALARM");
+        assertThat(world.logs().toString()).doesNotContain("only peer's differ");
     }
 
     @ParameterizedTest
@@ -128,7 +128,7 @@ class ShardTimeTest {
         assertThat(link.causes).containsExactly(RejectCause.RECOVERING);
         assertThat(link.matched).containsExactlyInAnyOrder("dated", "elsewhere", "reduce");
         assertThat(openOrders()).hasSize(2);
-        assertThat(world.logs().toString()).contains("ALARM: its clock and its only peer's differ");
+        assertThat(world.logs().toString()).contains("its clock and its only peer's differ");
 
         jump(-errorSeconds * SECOND_MICROS, wrong);
         runSeconds(1);

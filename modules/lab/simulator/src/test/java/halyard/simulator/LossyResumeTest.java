@@ -75,6 +75,22 @@ final class LossyResumeTest extends Scenario {
     }
 
     @Test
+    void aFirstLogonAtALostPositionStartsAtTheCut() {
+        SimulatedClient sender = venue.newClient(Site.SOUTH, SOUTHS_SESSION, Cursors.NONE);
+        long position = ack(sender, order()).position();
+        sender.core().close();
+        var unheard = new Cursors(venue.venue.id(), List.of(), "from.0_" + position);
+
+        var reader = new ReportLog(venue, Site.SOUTH, SOUTHS_SESSION, unheard);
+        world.runFor(300 * MS);
+        reader.core.close();
+
+        assertThat(reader.reports)
+                .filteredOn(report -> report.contains(" ACTION "))
+                .hasSize(1);
+    }
+
+    @Test
     void aConnectedClientIsToldThatWhatItSawIsLost() {
         assertThat(clientAt(south).refusals).isNotEmpty().allMatch(reason -> reason.contains(LOST));
         assertThat(clientAt(south).core().isClosed()).isTrue();

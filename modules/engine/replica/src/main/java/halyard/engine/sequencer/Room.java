@@ -72,7 +72,7 @@ public final class Room {
         books.refresh(journal.end(), replication.capacities().ordersOfShard());
         work.refresh(journal.end());
         if (dates.refresh(replication.isPrimary(), loop.recentNanoTime())) {
-            loop.log("ALARM: " + dates.alarm());
+            loop.log(dates.alarm());
         }
         disksAreLow = replication.lacksTwoDisksWithRoom();
         if (disksAreLow) {
