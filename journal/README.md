@@ -62,6 +62,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [events](events.md) | Storing events against making them again from the journal. |
 | [baseline](baseline.md) | The commit and figures that later versions are timed against. |
 | [earlier-figures](earlier-figures.md) | Runs on 0.1.0 and before it, with their methods. |
+| [clocks](clocks.md) | Starting reports at a position, timers that ignore the time of day, and dates that need two clocks. |
 | [room](room.md) | Refusing before memory or disks run out, and each firm's share. |
 | [contradictions](contradictions.md) | Where two pages of the manual disagreed, and which one the system keeps. |
 | [caveats](caveats.md) | Where the manual promised less than was required, and what became of each place. |

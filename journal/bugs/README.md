@@ -672,7 +672,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Lookups of hosts ran on a pinned thread's core](lookups-run-on-pinned-core.md)
 - [One matcher's exception would stop every shard](matcher-exception-stops-venue.md)
 - [An engine would take its own fault for a malformed request](own-fault-blamed-on-caller.md)
-- [Open: after reboots, reports "from now" can start before the logon](reports-start-early-after-reboots.md)
+- [After reboots, reports "from now" can start before the logon](reports-start-early-after-reboots.md)
 - [Open: acks once stopped for 7.5 s in a rolling upgrade](acks-stop-in-rolling-upgrade.md)
 - [A starved replica's link to West kept closing](busy-replica-closes-links.md)
 - [`check` trusted a quote that lost its place, and raised two false alarms](check-misjudges-among-others.md)

@@ -11,7 +11,8 @@ A time of 0 would also lose nothing, but the program would take its whole histor
 
 **Cost.** Such a client can't start without cursors at a gateway that has not heard some shard since its own start.
 
-**No fix exists** if two sites' clocks are set back while the shard is out of reach. The library holds its time by then, and a later logon doesn't change it. Libraries from 0.3.0 on compare no clocks.
+**No fix existed** if two sites' clocks are set back while the shard is out of reach. The library holds its time by then, and a later logon doesn't change it. Libraries from 0.3.0 on compare no clocks.
 
-**Test.** `FromNowTest.aReleasedLibraryIsSentAwayUntilTheGatewayHasHeardTheClocksThatWillStampItsReports`, and a case of `GuardedLogonAtStartTest` for the WebSocket.
-`FromNowTest.evenIfTwoSitesClocksWereSetBackMeanwhile` is expected to fail. It compares a scripted shard's stamp with the logon's time, as that library does.
+**Fixed** in 0.5.0, which refuses that library. [A start is now a position](../clocks.md#a-start-is-a-position), and the fix above is gone.
+
+**Test.** `FromNowTest`.

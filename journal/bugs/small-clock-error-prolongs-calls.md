@@ -8,8 +8,10 @@
 
 **Fix.** The books keep how far the day's journaled steps have left the clock ahead, and a step back always takes that much from every timer.
 
-**Still open.** If no primary saw two sites' clocks go ahead, a timer that began under them and is older than their error ends late by that error. A quiet shard's journal is then the same as if the clocks had jumped after the timer began, while the engines were down. Moving it in that case would uncross before the announced time.
+**Left open at first.** If no primary saw two sites' clocks go ahead, a timer that began under them and is older than their error ends late by that error. A quiet shard's journal is then the same as if the clocks had jumped after the timer began, while the engines were down. Moving it in that case would uncross before the announced time.
 
 **Cost.** One more record in a checkpoint, on a day with such a step.
 
-**Test.** `CorrectedClockTest.aSmallErrorThatThePrimarySawProlongsNothing`. `norDoesOneThatNoPrimarySaw` is expected to fail.
+**Fixed** from level 8, where [every step is journaled](../clocks.md#timers-count-only-what-one-primary-saw-pass) and nothing is guessed.
+
+**Test.** `CorrectedClockTest` and `WrongClocksTest`. `GuessedStepsTest` keeps the replay of level 7.
