@@ -9,7 +9,7 @@
 **Fix.** A protocol may ask `ReadGate` to tell it of that end, behind all the input. Both HTTP servers do, and close once they have answered. A socket that is closing gently also sends its last words first.
 
 The first attempt still cut long answers short. Netty 4.2.21 and 4.2.22 take a socket that waits for no event out of epoll, and later try to modify that entry, which fails and closes it.
-`Transport.keepWatchingOutput` keeps one flag set, by reflection, since Netty has no public way. With five such clients that read nothing, the gateway used no more CPU than when idle.
+`LastingEpoll` keeps one flag set. At first that was done by reflection, until [a public way](../true-prices.md#netty) was found. With five such clients that read nothing, the gateway used no more CPU than when idle.
 
 FIX, WebSocket and the binary protocol still take the end of input for a disconnect. It can't be told from a client's death, which must start the grace period and the fence at once, and their reports come again at the next logon.
 

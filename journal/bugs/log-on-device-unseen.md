@@ -15,6 +15,6 @@ An engine that started without a shard's folder also wrote over that shard's las
 
 **What no fix can do.** If all three sites lose their data folders, logs and archives, nothing is left to tell that from a first start.
 
-**Cost.** 16 MB for each such start, which later starts read until an operator deletes it. An empty folder's start waits up to a second for each shard's archive. A new venue halts beside a written log of 0.3.0, and names it.
+**Cost.** 16 MB for each such start, which later starts read until an operator deletes it. An empty folder's start waits up to a second for each shard's archive. A new venue halted beside a written log of 0.3.0, until [its ID told them apart](../true-prices.md#a-new-venue-beside-an-old-log).
 
 **Tests.** `EmptiedDataFolderTest` and `LossTest.aFolderThatStartsWereMadeWithoutFindsItsLastBatchWhenItIsBack`.

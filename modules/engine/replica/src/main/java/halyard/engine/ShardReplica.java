@@ -350,7 +350,8 @@ public final class ShardReplica implements Duty {
         return replication.hearsPrimary(nowNs) ? Phase.BACKUP : Phase.SEEKING;
     }
 
-    private String note() {
+    /** What it is waiting for, for operators, or empty. */
+    public String note() {
         long nowNs = loop.nanoTime();
         if (space.isFull() && !replication.isDiverged()) {
             return "stopped serving until its disk has room";

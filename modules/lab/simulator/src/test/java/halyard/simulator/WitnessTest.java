@@ -208,6 +208,19 @@ final class WitnessTest extends Scenario {
     }
 
     @Test
+    void norWithoutOneThatHasHadNoTimeToBeHeard() {
+        west.losePower();
+        world.runFor(SECOND);
+        restartWith(south, FakeDisk::wipe);
+
+        world.runFor(200 * MS);
+        assertThat(south.replica().note()).isEqualTo("has yet to hear west");
+        world.runFor(SECOND);
+        assertThat(south.replica().note()).contains("resume --without west");
+        west.startIfDown();
+    }
+
+    @Test
     void aPowerCutLeavesNoWitness() {
         isolate(west);
 
