@@ -23,6 +23,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [market-engine](market-engine.md) | How the engine holds those rules at no cost to plain orders, and how a group became a list of steps. |
 | [order-terms](order-terms.md) | How terms, quotes, cuts and busts reach new and released clients, and how they are checked. |
 | [market-interfaces](market-interfaces.md) | How a firm's risk control survives a late copy, and how the text protocols tell of quotes, triggers and busts. |
+| [true-prices](true-prices.md) | Candles after a bust, a missed close, and readers and tools that pass over nothing in silence. |
 | [gateway](gateway.md) | Slow readers, and attempts in doubt. |
 | [fences](fences.md) | Keeping a session's order across links, connections and resent mass cancels. |
 | [fresh-queries](fresh-queries.md) | Queries that reflect every ack, with no lease and no primary. |
