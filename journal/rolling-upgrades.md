@@ -44,3 +44,23 @@ Each run had 13 steps, 2 shards and 40,000 actions a second with no warm-up. The
 
 In the third, both shards kept a primary through the gap, and engines and gateways of both builds took 0.7 to 1.7 s over single turns. So starvation is the likely cause, but that is [not shown](bugs/acks-stop-in-rolling-upgrade.md).
 All three runs ended with equal histories. A run before them stuck because the made-up release refused its own new message.
+
+## One stop for level 8
+
+Level 8 deletes fences, ages, lists of names and past stamps from the shard protocol. To roll onto it from 0.4.0, an engine would have had to keep all four for the old gateways, and a shard would have had to trade at level 7 by the very rules that were wrong.
+The last rolling upgrade also showed what two levels cost: a trip on a shard at level 7 never reached one at level 6.
+
+| option | verdict |
+| --- | --- |
+| Engines first, with a shim that ignores the old fields. | The design's. It keeps two shard protocols alive, and gives 0.4.0's gateways weaker answers than they promise. |
+| Stop all nodes, start at the stored level, and raise it with `upgrade --finish`. | Every live rule would still need its level 7 twin, until the operator remembers the command. |
+| **Stop all nodes, and begin every epoch at level 8.** | Chosen. Only the matcher knows earlier levels, for replay. The shards can't trade at two levels, since each is raised by the record that lets it trade. |
+
+0.4.0 takes a hello of any later version, and would have linked to this release. So both hellos have new message IDs, which it refuses.
+
+A folder's format rises at its first promise of an epoch, and not at the start. An engine that is started among peers of 0.4.0 makes no promise, and so can go back.
+
+A shard that `resume` began again empty used to start at the lowest level, unless another shard knew better. Demanding `--level` would have ended that, but it asks an operator in a disaster for a number that has one possible value today.
+It now starts at the level that its two engines know, as a new shard does. If both are on the next release in the middle of a rolling upgrade, that shard refuses the older nodes early. Nothing is answered wrongly.
+
+Tests of old histories need a shard that matches as an earlier release did. `Replication.writeAtLevel` names that level in its start records. What the real releases wrote is replayed by `ReleasedMarketTest`, `ReleasedVenueTest` and `StoredFormatsTest`.
