@@ -174,12 +174,12 @@
   <!-- From a client. -->
   <sbe:message name="Logon" id="1" description="The first frame.">
     <field name="session" id="1" type="uint16" description="The session's durable name within the firm. With 0 there are no actions and no reports."/>
-    <field name="startedMicros" id="9" type="int64" description="When this client started, by its own clock, or 0. Of two clients of one session, the one that started later keeps it. A block of 2 bytes leaves it out."/>
+    <field name="startedMicros" id="9" type="int64" description="Any value but 0 asks for Earlier. A block of 2 bytes leaves it out."/>
     <field name="defersStart" id="10" type="Bool" sinceVersion="4" description="The shards that have no cursor wait for a StartFrom."/>
     <field name="listingDigest" id="25" type="int64" sinceVersion="4" description="Of the Listing frames of an earlier logon, or 0. If they still hold, none is sent."/>
-    <field name="lastGeneration" id="26" type="int64" sinceVersion="4" description="That of this client's last connection, or 0. Between two clients that have one, it counts in place of startedMicros."/>
+    <field name="lastGeneration" id="26" type="int64" sinceVersion="4" description="That of this program's last connection, or 0. A Generation must then follow."/>
     <field name="wantsGeneration" id="27" type="Bool" sinceVersion="4" description="The client has none yet, and asks for a GenerationOffer."/>
-    <field name="ageMicros" id="160" type="int64" sinceVersion="4" description="As in Generation."/>
+    <field name="ageMicros" id="160" type="int64" sinceVersion="4" description="Ignored."/>
     <field name="sharesSession" id="161" type="Bool" sinceVersion="5" description="This connection acts beside the session's others, with no order between them."/>
     <field name="startsLate" id="162" type="Bool" sinceVersion="5" description="A shard that is away and has no cursor starts when it is back."/>
     <group name="cursors" id="2" description="Where to resume the reports. A shard that is left out starts from now.">
@@ -193,7 +193,7 @@
   </sbe:message>
   <sbe:message name="Generation" id="15" sinceVersion="4" description="Follows Logon, before any order. It has no answer.">
     <field name="generation" id="1" type="int64" description="1 to 2^62, and above that of each connection that the session has left."/>
-    <field name="ageMicros" id="2" type="int64" description="How long ago this client started, or 0. A client that started later then goes before a greater generation. A block of 8 bytes leaves it out."/>
+    <field name="ageMicros" id="2" type="int64" description="Ignored."/>
   </sbe:message>
   <sbe:message name="Ping" id="2" description="Sent at least once a second.">
   </sbe:message>
@@ -281,7 +281,7 @@
     <field name="target" id="2" type="int32" description="The account, the session's number, or 0 for the firm."/>
     <field name="instrument" id="3" type="int32" description="0 means all."/>
     <field name="scope" id="4" type="ScopeCode"/>
-    <field name="attemptTag" id="6" type="int32" sinceVersion="5" description="As in Submit."/>
+    <field name="attemptTag" id="6" type="int32" sinceVersion="5" description="Drawn at random, as in Submit. A resend with the same tag is no repeat."/>
     <data name="clientId" id="5" type="Id"/>
   </sbe:message>
   <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
@@ -334,15 +334,15 @@
     <field name="shard" id="6" type="uint16"/>
     <field name="toldMicros" id="7" type="int64" description="The shard's acks with an earlier time were made before this message."/>
   </sbe:message>
-  <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a greater one has acted on a shard, or a client that started later has a lower one. Close follows.">
+  <sbe:message name="LaterGeneration" id="55" sinceVersion="4" description="Only after a Generation: a shard has journaled a greater one. Close follows.">
     <field name="generation" id="1" type="int64"/>
     <field name="shard" id="2" type="uint16"/>
-    <field name="isConnected" id="3" type="Bool" description="Whether that one's client is known to be logged on, or to have started later."/>
-    <field name="startedEarlier" id="4" type="Bool" description="That client is known to have started before this one, which should ask for a new offer."/>
+    <field name="isConnected" id="3" type="Bool" description="Always YES."/>
+    <field name="startedEarlier" id="4" type="Bool" description="Always NO."/>
   </sbe:message>
-  <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if no shard had answered by then, once one has. It counts when it is sent back in a Generation.">
+  <sbe:message name="GenerationOffer" id="56" sinceVersion="4" description="Answers wantsGeneration: just before LogonAccepted or, if shard 0 had not answered by then, once it has. It counts when it is sent back in a Generation.">
     <field name="generation" id="1" type="int64" description="Add 1 for each further connection."/>
-    <field name="fromEveryShard" id="2" type="Bool" description="If so, it is above those of all earlier clients of the session."/>
+    <field name="fromEveryShard" id="2" type="Bool" description="Always YES."/>
   </sbe:message>
   <sbe:message name="BarrierPassed" id="57" sinceVersion="5" description="Final. From here on the shard takes only cancels from earlier connections.">
     <field name="request" id="1" type="int64"/>
@@ -365,7 +365,7 @@
       <field name="feedPosition" id="5" type="int64" description="All updates up to here have been sent, or -1."/>
       <field name="reachable" id="6" type="Bool" description="Whether this gateway can send to the shard's primary."/>
       <field name="era" id="8" type="uint16" description="Of the history that these positions are in."/>
-      <field name="guarded" id="10" type="Bool" sinceVersion="5" description="Whether the shard has journaled this connection's cancel-on-disconnect."/>
+      <field name="guarded" id="10" type="Bool" sinceVersion="5" description="Whether the shard has journaled this connection's cancel-on-disconnect, and is reachable."/>
     </group>
   </sbe:message>
   <sbe:message name="Ack" id="24" description="Final. Its fillCount fills follow it, before any other ack from the shard of the same kind (repeat or not) but a CUT.">
@@ -387,7 +387,7 @@
     <field name="request" id="18" type="int64" sinceVersion="4" description="Of the Submit that this answers, or the lowest int64."/>
     <field name="shard" id="19" type="uint16" sinceVersion="4"/>
     <field name="attemptTag" id="20" type="int32" sinceVersion="4" description="Of the attempt that was sequenced, or 0."/>
-    <field name="shared" id="21" type="Bool" sinceVersion="5" description="A connection that shares the session sent that attempt."/>
+    <field name="shared" id="21" type="Bool" sinceVersion="5" description="That attempt was not from the program that held this session then."/>
     <data name="clientId" id="15" type="Id"/>
     <data name="refId" id="16" type="Id"/>
   </sbe:message>
@@ -543,7 +543,6 @@
   <sbe:message name="MassCancelled" id="35" description="Final. None of the orders that it covered is open any more.">
     <field name="request" id="1" type="int64"/>
     <field name="repeat" id="2" type="Bool"/>
-    <field name="attemptTag" id="20" type="int32" sinceVersion="5" description="Of the attempt that was sequenced, or 0."/>
     <group name="shards" id="3">
       <field name="start" id="4" type="int64" description="Its position. It covers the orders sequenced before that."/>
       <field name="end" id="5" type="int64" description="The position by which they were all gone."/>
@@ -606,13 +605,12 @@
     <field name="account" id="8" type="int32" description="For a limit, 0 is the firm's default."/>
     <field name="instrument" id="9" type="int32" description="0 means all."/>
     <field name="change" id="10" type="RiskChangeCode"/>
-    <field name="attemptTag" id="12" type="int32" sinceVersion="5" description="As in Submit."/>
+    <field name="attemptTag" id="12" type="int32" sinceVersion="5" description="Drawn at random, as in Submit. A resend with the same tag is no repeat."/>
     <data name="clientId" id="11" type="Id"/>
   </sbe:message>
   <sbe:message name="RiskChanged" id="141" sinceVersion="4" description="From the gateway. Final on every shard that it concerns.">
     <field name="request" id="1" type="int64"/>
     <field name="repeat" id="2" type="Bool" description="They all had it already, so nothing was changed now."/>
-    <field name="attemptTag" id="20" type="int32" sinceVersion="5" description="Of the attempt that was sequenced, or 0."/>
   </sbe:message>
   <sbe:message name="RiskRequest" id="142" sinceVersion="4" description="Answered by RiskReply, or by a Reject or Invalid.">
     <field name="request" id="1" type="int64"/>

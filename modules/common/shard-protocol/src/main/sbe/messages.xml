@@ -56,7 +56,6 @@
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
     <field name="sentNs" id="2" type="int64" description="The gateway's own clock, so that time spent in socket buffers shows."/>
-    <field name="fencesSeen" id="4" type="int64" description="The highest number of a Fence that the gateway had read on this link."/>
     <data name="attempts" id="3" type="Bytes" description="SubmitEntry.write and Action.write, repeated"/>
   </sbe:message>
   <sbe:message name="Follow" id="4" description="Starts the live Events on this link, in place of any earlier Follow.">
@@ -131,14 +130,11 @@
     <field name="sentNs" id="2" type="int64"/>
     <field name="attempt" id="3" type="int64"/>
     <field name="session" id="4" type="int32"/>
-    <field name="fencesSeen" id="6" type="int64" description="As in Submits."/>
-    <field name="connection" id="7" type="int64" description="As in SubmitEntry."/>
     <field name="generation" id="9" type="int64" description="As in SubmitEntry."/>
     <field name="followsMassCancel" id="8" type="Bool" description="As in SubmitEntry."/>
     <data name="request" id="5" type="Bytes" description="MassCancel.write"/>
   </sbe:message>
-  <sbe:message name="Presence" id="16" description="To the primary: the sessions that have come, changed or gone, ahead of their attempts. It renews the lease of all the others, for which it is sent every 40 ms.">
-    <field name="fencesSeen" id="2" type="int64" description="As in Submits."/>
+  <sbe:message name="Presence" id="16" description="To the primary: the connections that have come, changed or gone. It renews the lease of all the others, for which it is sent every 40 ms.">
     <field name="startsAnew" id="3" type="Bool" description="Voids the earlier ones. It is set on the first for each link and epoch."/>
     <field name="asOfNs" id="4" type="int64" sinceVersion="7" description="When it became true, by the sender's clock. A departure's grace period counts from then."/>
     <data name="changes" id="1" type="Bytes" description="PresenceEntry.write, up to 1,024 times"/>
@@ -210,6 +206,10 @@
   <sbe:message name="QuerySessions" id="53" description="Answered by Sessions.">
     <field name="request" id="1" type="int64"/>
     <data name="sessions" id="2" type="Bytes" description="Up to 2,048 keys, as varints"/>
+  </sbe:message>
+  <sbe:message name="AskRanks" id="177" description="To shard 0: ranks for new programs. Answered by Ranks, or by QueryFailed.">
+    <field name="request" id="1" type="int64"/>
+    <data name="rankings" id="2" type="Bytes" description="Ranking.write, up to 1,024 times"/>
   </sbe:message>
   <sbe:message name="ChangeSessions" id="54" description="Answered by Sessions once the values are matched. Those that the disks have no room for are left out.">
     <field name="request" id="1" type="int64"/>
@@ -340,36 +340,26 @@
     <field name="request" id="1" type="int64"/>
     <data name="stamps" id="2" type="Bytes" description="For each moment, an epoch and a time. No batch up to those was sequenced after it."/>
   </sbe:message>
-  <sbe:message name="Fence" id="81" description="From the primary to each gateway that has a session, about the time since its logon there: a connection has begun to act for it. Other gateways' attempts for it are refused until they have seen this.">
-    <field name="epoch" id="1" type="int32"/>
-    <field name="session" id="2" type="int32"/>
-    <field name="number" id="3" type="int64" description="Counts this link's."/>
-    <field name="connection" id="4" type="int64"/>
-    <field name="hasGeneration" id="6" type="Bool" description="It then doesn't concern connections that have one too."/>
-    <field name="raisedNs" id="5" type="int64" description="On the gateway's clock, at the latest."/>
-  </sbe:message>
-  <sbe:message name="FencesTold" id="82" description="Comes before a gateway's first PRIMARY status of an epoch.">
-    <field name="ageNs" id="2" type="int64" description="Whatever was sequenced since so long ago has raised its Fence here."/>
-    <field name="openForNs" id="1" type="int64" description="How long the epoch has taken attempts."/>
-    <field name="position" id="3" type="int64" description="A stream that has come this far, and into the epoch, has shown what was sequenced earlier."/>
-  </sbe:message>
-  <sbe:message name="LaterGeneration" id="176" description="A connection has been passed by another. It comes before the Reject of such an attempt, and when one is present with a grace period.">
+  <sbe:message name="LaterGeneration" id="176" description="The session's connections with a lower generation are over. It comes before the Reject of such an attempt, and whenever one of them has been named.">
     <field name="session" id="1" type="int32"/>
     <field name="generation" id="2" type="int64"/>
-    <field name="isConnected" id="3" type="Bool" description="Some gateway has that connection's program, or another that passes this one. It is also set if that program is known to have started later."/>
-    <field name="startedEarlier" id="4" type="Bool" description="That program is known to have started before this one."/>
-    <field name="passed" id="5" type="int64" description="The generation that is over."/>
   </sbe:message>
-  <sbe:message name="Unguarded" id="175" description="The journal lacks the grace period or the rank that a Presence gave the session. The gateway may ask again.">
-    <field name="session" id="1" type="int32"/>
+  <sbe:message name="Guarded" id="174" description="The grace period that a connection has asked for is final.">
+    <field name="connection" id="1" type="int64"/>
+    <field name="graceMs" id="2" type="int32"/>
+  </sbe:message>
+  <sbe:message name="Unguarded" id="175" description="The journal lacks a connection's grace period, or its Presence could not be judged. The gateway may name it again.">
+    <field name="connection" id="1" type="int64"/>
+    <field name="disconnect" id="2" type="int64" description="The position that its request must name, or 0."/>
+  </sbe:message>
+  <sbe:message name="Ranks" id="178" description="Final.">
+    <field name="request" id="1" type="int64"/>
+    <data name="rankings" id="2" type="Bytes" description="Ranking.write, for each of the request"/>
   </sbe:message>
   <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">
     <field name="attempt" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Undecided" id="196" description="In place of a Reject, for a resubmission whose lookup was given up. Its ID may have an outcome.">
-    <field name="attempt" id="1" type="int64"/>
-  </sbe:message>
-  <sbe:message name="Fenced" id="84" description="In place of a Reject, for a reduce that was sent in ignorance of its session's last Fence. It has not been looked up.">
     <field name="attempt" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Define" id="60" description="A gateway offers the primary what its shard lacks of the directory. There is no answer but ShardRules.">

@@ -58,11 +58,13 @@ public sealed interface Control
     record SetSessionValues(List<SessionValue> values) implements Control {
         public static final int MAX_ENCODED_LENGTH = 384;
 
-        /** Takes as many as fit one entry. */
+        /** Takes as many as fit one entry, up to a generation, which the primary must judge. */
         public static SetSessionValues takeFrom(Queue<SessionValue> waiting) {
             var taken = new ArrayList<SessionValue>();
             int room = MAX_ENCODED_LENGTH - 2;
-            while (!waiting.isEmpty() && waiting.element().maxEncodedLength() <= room) {
+            while (!waiting.isEmpty()
+                    && waiting.element().maxEncodedLength() <= room
+                    && (taken.isEmpty() || waiting.element().slot() != SessionValue.Slot.GENERATION)) {
                 room -= waiting.element().maxEncodedLength();
                 taken.add(waiting.remove());
             }

@@ -82,6 +82,12 @@ public final class FeatureLevel {
     /** A closing call that lapses withdraws the closing price, and a corrected official price keeps its time. */
     public static final int DATED_PRICES = 8;
 
+    /** A session's record has the position of its last disconnect, in place of a date for its guard. */
+    public static final int NAMED_DISCONNECTS = 8;
+
+    /** Every step of the clock is journaled, and timers move by exactly those. */
+    public static final int JOURNALED_STEPS = 8;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

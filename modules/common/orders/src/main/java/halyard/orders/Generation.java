@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a session's connections. Once one has acted on a shard, that shard takes only cancels from lower ones. Its upper
- * half is its program's <em>rank</em>, which the shards count. The program counts its own connections in the lower half.
+ * half is its program's <em>rank</em>, which shard 0 gives. The program counts its own connections in the lower half.
  */
 public final class Generation {
     public static final long NONE = 0;
@@ -24,7 +24,7 @@ public final class Generation {
         return generation >>> CONNECTION_BITS == other >>> CONNECTION_BITS;
     }
 
-    /** Programs that start at once may get the same rank, so chance orders them. */
+    /** Chance tells two programs apart if shard 0 has lost history, and gives a rank again. */
     public static long firstOf(long rank, RandomGenerator random) {
         return rank << Integer.SIZE | random.nextLong(1L << (Integer.SIZE - CONNECTION_BITS)) << CONNECTION_BITS;
     }

@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param reportNumber of its last report, or 0
  * @param lastReportPosition none of its reports lies past this. For session 0, none of its firm's.
  * @param firmHasFormerNotes whether a release before 0.3.0 kept any of the firm's marks or names among the shard's actions
- * @param guardMicros when it last asked for cancel-on-disconnect, entered an order or was disconnected. It is 0 before {@link
- *     FeatureLevel#SESSION_HOLDERS}.
+ * @param guardMark from {@link FeatureLevel#NAMED_DISCONNECTS}, the position of its last disconnect since its generation rose, or 0.
+ *     Level 7 kept a date here.
  * @param namesHolders whether the shard has {@link FeatureLevel#SESSION_HOLDERS}. Only an answer to a gateway says so.
  */
 public record SessionRecord(
@@ -20,7 +20,7 @@ public record SessionRecord(
         long lastReportPosition,
         boolean firmHasFormerNotes,
         List<Stored> values,
-        long guardMicros,
+        long guardMark,
         boolean namesHolders) {
     /** The most records that one message may read or write. */
     public static final int MAX_IN_A_MESSAGE = 2048;
@@ -30,7 +30,7 @@ public record SessionRecord(
 
     private static final int HAS_FORMER_NOTES = 1;
     private static final int NAMES_HOLDERS = 2;
-    private static final int HAS_GUARD_DATE = 4;
+    private static final int HAS_GUARD_MARK = 4;
 
     /** A value, with the position, epoch and time of the entry that set it. */
     public record Stored(SessionValue value, long position, int epoch, long timeMicros) {
@@ -66,7 +66,7 @@ public record SessionRecord(
                 lastReportPosition,
                 (flags & HAS_FORMER_NOTES) != 0,
                 EncodedLists.readCounted(in, Stored::read),
-                (flags & HAS_GUARD_DATE) != 0 ? in.readWord(Long.BYTES) : 0,
+                (flags & HAS_GUARD_MARK) != 0 ? in.readWord(Long.BYTES) : 0,
                 (flags & NAMES_HOLDERS) != 0);
     }
 
@@ -77,7 +77,7 @@ public record SessionRecord(
                 lastReportPosition,
                 firmHasFormerNotes,
                 values,
-                guardMicros,
+                guardMark,
                 featureLevel >= FeatureLevel.SESSION_HOLDERS);
     }
 
@@ -87,10 +87,10 @@ public record SessionRecord(
         out.writeVarLong(lastReportPosition);
         out.writeByte((firmHasFormerNotes ? HAS_FORMER_NOTES : 0)
                 | (namesHolders ? NAMES_HOLDERS : 0)
-                | (guardMicros != 0 ? HAS_GUARD_DATE : 0));
+                | (guardMark != 0 ? HAS_GUARD_MARK : 0));
         EncodedLists.writeCounted(values, Stored::write, out);
-        if (guardMicros != 0) {
-            out.writeWord(guardMicros, Long.BYTES);
+        if (guardMark != 0) {
+            out.writeWord(guardMark, Long.BYTES);
         }
     }
 

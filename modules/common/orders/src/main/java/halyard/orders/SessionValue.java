@@ -15,11 +15,11 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         OWNER,
         FIX_MARK,
         DROP_COPY_MARK,
-        /** Its version is the greatest {@link Generation} that has acted, and its text any {@link #holderStart}. */
+        /** Its version is the holder's {@link Generation}. At feature level 7, its text said when that program had started. */
         GENERATION,
-        /** Its version is the greatest {@linkplain Generation#rankOf rank} that has logged on, and it has no text. */
+        /** Its version is the greatest {@linkplain Generation#rankOf rank} that has been given, and it has no text. */
         RANK,
-        /** Its version becomes {@link SessionRecord#guardMicros}, and the value itself is not kept. */
+        /** Only of feature level 7. Its version becomes {@link SessionRecord#guardMark}, and the value itself is not kept. */
         GUARD_DATE,
         /** The IDs of FIX amendments that got no ack, from feature level 7. The latest {@link #MAX_KEPT} values are kept. */
         FAILED_IDS,
@@ -32,7 +32,12 @@ public record SessionValue(int session, Slot slot, long version, String text) {
     public static final int MAX_TEXT_LENGTH =
             255; // Release 0.3.0 reads 96, so gateways write more only from feature level 7.
     private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
+    // Level 7's text of a generation: a start in milliseconds, above these bits of a later rank that had been compared
+    // with it.
     private static final Pattern START = Pattern.compile("[0-9a-z]{1,12}");
+    private static final int CLEARED_RANK_BITS = 20;
+    private static final int START_BITS = 42;
+
     private static final Slot[] SLOTS = Slot.values();
 
     public SessionValue {
@@ -48,17 +53,8 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         return new SessionValue(session, Slot.GENERATION, generation, "");
     }
 
-    public static SessionValue generation(int session, long generation, HolderStart start) {
-        String text = start.packed() == 0 ? "" : Long.toString(start.packed(), Character.MAX_RADIX);
-        return new SessionValue(session, Slot.GENERATION, generation, text);
-    }
-
-    /** Only a generation has one, and only from feature level 7. */
-    public HolderStart holderStart() {
-        return HolderStart.unpack(
-                slot == Slot.GENERATION && START.matcher(text).matches()
-                        ? Long.parseLong(text, Character.MAX_RADIX)
-                        : 0);
+    public static SessionValue program(int session, long firstGeneration) {
+        return new SessionValue(session, Slot.PROGRAM, firstGeneration, "");
     }
 
     /** Raises the session's rank by one, or to {@code least} if that is more. */
@@ -66,7 +62,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         return new SessionValue(session, Slot.RANK, least, "");
     }
 
-    public static SessionValue guardDate(int session, long micros) {
+    private static SessionValue guardDate(int session, long micros) {
         return new SessionValue(session, Slot.GUARD_DATE, Math.max(1, micros), "");
     }
 
@@ -89,15 +85,18 @@ public record SessionValue(int session, Slot slot, long version, String text) {
     public @Nullable SessionValue after(long lastVersion) {
         return switch (slot) {
             case RANK -> rank(session, Math.max(version, lastVersion + 1));
-            case GENERATION ->
-                (version > lastVersion
-                                || (version == lastVersion && holderStart().clearedRank() > 0))
-                        ? this
-                        : null;
+            case GENERATION -> (version > lastVersion || (version == lastVersion && clearsARank())) ? this : null;
             case PROGRAM -> version > lastVersion ? this : null;
             case GUARD_DATE -> null;
             default -> version == lastVersion + 1 ? this : null;
         };
+    }
+
+    /** Level 7 wrote such a generation again at the same version, and that must replay alike. */
+    private boolean clearsARank() {
+        long packed = START.matcher(text).matches() ? Long.parseLong(text, Character.MAX_RADIX) : 0;
+        long startMillis = packed >>> CLEARED_RANK_BITS;
+        return startMillis > 0 && startMillis < 1L << START_BITS && packed != startMillis << CLEARED_RANK_BITS;
     }
 
     public static SessionValue read(ByteReader in) {

@@ -2,98 +2,83 @@ package halyard.shardprotocol;
 
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
-import halyard.orders.FeatureLevel;
+import halyard.orders.Generation;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a Presence message says of one session. It replaces what the same gateway core said before.
+ * What a Presence message says of one connection. It replaces what the same gateway core said of that one before.
  *
- * @param graceMs for cancel-on-disconnect; 0 unless the session is connected, responsive and has asked for it
- * @param logonNs on the gateway's clock; earlier fences don't concern it
+ * @param connection the core's own number for it
+ * @param graceMs that it wants for cancel-on-disconnect, or 0
+ * @param request null unless that period is to be put in force
  * @param leftNs only of {@link Kind#LEFT}, on the gateway's clock
- * @param dates of its request for cancel-on-disconnect. Only for a replica that knows {@link FeatureLevel#SESSION_HOLDERS}.
  */
 public record PresenceEntry(
-        int session,
         Kind kind,
-        int graceMs,
-        long logonNs,
-        long leftNs,
+        int session,
+        long connection,
         long generation,
-        ProgramStart start,
-        @Nullable Dates dates) {
+        int graceMs,
+        @Nullable Request request,
+        long leftNs) {
     public static final int MAX_IN_A_MESSAGE = 1024;
 
     public enum Kind {
-        GONE,
-        /** It hears of the session's fences. A grace period keeps the guard from running out. */
-        HERE,
-        /** The same, and the grace period is put in force: the session has not gone on elsewhere. */
-        ARMS,
-        /** Only the request of a connection that has since closed or fallen silent. It has dates, and replaces nothing. */
-        ASKED,
-        /** It was here with a grace period until {@code leftNs}. That holds whatever the primary has been told or has missed. */
+        CLOSED,
+        /** It is open, but doesn't keep a guard from running out: it has no grace period, or is silent. */
+        OPEN,
+        /** It keeps its session's guard from running out. */
+        PRESENT,
+        /** Of no connection: the session was present until {@code leftNs}, whatever the primary has been told or has missed. */
         LEFT
     }
 
-    /** When the connection asked, and when its client was last known to be there, on the gateway's clock. */
-    public record Dates(long askedNs, long heardNs) {}
+    /** {@code disconnect} is the position of the last one that the connection heard of while it was present, or 0. */
+    public record Request(long disconnect) {}
 
-    private static final int DATED = 0x40;
-
+    private static final int HAS_REQUEST = 0x40;
     private static final Kind[] KINDS = Kind.values();
 
     public PresenceEntry {
         if (session <= 0
                 || SessionKey.number(session) == 0
-                || (graceMs != 0 && Setting.Guard.problem(graceMs) != null)) {
-            throw new MalformedDataException("a session or its grace period is out of range");
+                || generation < 0
+                || ((graceMs != 0 || request != null) && Setting.Guard.problem(graceMs) != null)) {
+            throw new MalformedDataException("a session, its generation or its grace period is out of range");
         }
-        if (kind == Kind.ASKED && (graceMs == 0 || dates == null)) {
-            throw new MalformedDataException("a request lacks its grace period or its dates");
-        }
-    }
-
-    public PresenceEntry(int session, Kind kind, int graceMs, long logonNs, long generation, ProgramStart start) {
-        this(session, kind, graceMs, logonNs, 0, generation, start, null);
     }
 
     public static PresenceEntry left(int session, int graceMs, long leftNs) {
-        return new PresenceEntry(session, Kind.LEFT, graceMs, 0, leftNs, 0, ProgramStart.UNKNOWN, null);
-    }
-
-    public static PresenceEntry gone(int session) {
-        return new PresenceEntry(session, Kind.GONE, 0, 0, 0, ProgramStart.UNKNOWN);
+        return new PresenceEntry(Kind.LEFT, session, 0, Generation.NONE, graceMs, null, leftNs);
     }
 
     public static PresenceEntry read(ByteReader in) {
-        int session = in.readVarInt();
         int kindAndFlag = in.readByte();
+        Kind kind = ByteReader.constant(KINDS, kindAndFlag & ~HAS_REQUEST);
         return new PresenceEntry(
-                session,
-                ByteReader.constant(KINDS, kindAndFlag & ~DATED),
+                kind,
                 in.readVarInt(),
-                in.readWord(Long.BYTES),
-                in.readWord(Long.BYTES),
                 in.readVarLong(),
-                ProgramStart.read(in),
-                (kindAndFlag & DATED) == 0 ? null : new Dates(in.readWord(Long.BYTES), in.readWord(Long.BYTES)));
+                in.readVarLong(),
+                in.readVarInt(),
+                (kindAndFlag & HAS_REQUEST) == 0 ? null : new Request(in.readVarLong()),
+                kind == Kind.LEFT ? in.readWord(Long.BYTES) : 0);
     }
 
     public void write(ByteWriter out) {
+        out.writeByte(kind.ordinal() | (request == null ? 0 : HAS_REQUEST));
         out.writeVarLong(session);
-        out.writeByte(kind.ordinal() | (dates == null ? 0 : DATED));
-        out.writeVarLong(graceMs);
-        out.writeWord(logonNs, Long.BYTES);
-        out.writeWord(leftNs, Long.BYTES);
+        out.writeVarLong(connection);
         out.writeVarLong(generation);
-        start.write(out);
-        if (dates != null) {
-            out.writeWord(dates.askedNs, Long.BYTES);
-            out.writeWord(dates.heardNs, Long.BYTES);
+        out.writeVarLong(graceMs);
+        if (request != null) {
+            out.writeVarLong(request.disconnect);
+        }
+        if (kind == Kind.LEFT) {
+            out.writeWord(leftNs, Long.BYTES);
         }
     }
 }

@@ -14,8 +14,7 @@ public final class SubmitEntry {
     private static final int HAS_GRACE = 2;
     private static final int HAS_NAMES = 4;
     private static final int HAS_GENERATION = 8;
-    private static final int HAS_CONNECTION = 16;
-    private static final int SHARED = 32;
+    private static final int KEEPS_GUARD = 32;
     private static final int FOLLOWS_MASS_CANCEL = 64;
     private static final int LIFE_SHIFT = 10;
     private static final int LIFE_BYTES = 3;
@@ -27,12 +26,10 @@ public final class SubmitEntry {
     public boolean resubmission;
     /** The session's grace period for cancel-on-disconnect, or 0. Any action but a cancel puts it in force, and a new order ends it. */
     public int graceMs;
-    /** Names the client's connection, until the gateway has heard a Fence for it in this epoch. Then it is 0. */
-    public long connection;
-    /** That connection's, or 0. */
+    /** Its connection's, or 0 for a sharer's action. */
     public long generation;
-    /** Many clients share the session, so it is not fenced, and its cancel-on-disconnect stays as it is. */
-    public boolean isShared;
+    /** It came by no connection of its session, whose cancel-on-disconnect therefore stays as it is. */
+    public boolean keepsGuard;
     /** It is refused if a mass cancel that its session sent on this link is, from the last one that followed none. */
     public boolean followsMassCancel;
     /** How long after the message's sentNs anything but a cancel may be sequenced. It is sent as 17 s at most. */
@@ -49,13 +46,10 @@ public final class SubmitEntry {
                 | (graceMs == 0 ? 0 : HAS_GRACE)
                 | (names == null ? 0 : HAS_NAMES)
                 | (generation == 0 ? 0 : HAS_GENERATION)
-                | (connection == 0 ? 0 : HAS_CONNECTION)
-                | (isShared ? SHARED : 0)
+                | (keepsGuard ? KEEPS_GUARD : 0)
                 | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
         out.writeWord(life << Byte.SIZE | flags, 1 + LIFE_BYTES);
-        if (connection != 0) {
-            out.writeWord(connection, Long.BYTES);
-        }
+
         if (generation != 0) {
             out.writeWord(generation, Long.BYTES);
         }
@@ -72,9 +66,8 @@ public final class SubmitEntry {
         long word = in.readWord(1 + LIFE_BYTES);
         resubmission = (word & RESUBMISSION) != 0;
         lifeNs = word >>> Byte.SIZE << LIFE_SHIFT;
-        isShared = (word & SHARED) != 0;
+        keepsGuard = (word & KEEPS_GUARD) != 0;
         followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
-        connection = (word & HAS_CONNECTION) == 0 ? 0 : in.readWord(Long.BYTES);
         generation = (word & HAS_GENERATION) == 0 ? 0 : in.readWord(Long.BYTES);
         graceMs = (word & HAS_GRACE) == 0 ? 0 : in.readVarInt();
         names = (word & HAS_NAMES) == 0 ? null : namesRead;

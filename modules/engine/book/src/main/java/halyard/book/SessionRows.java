@@ -25,8 +25,8 @@ public final class SessionRows {
         /** See {@link SessionBytes}. */
         BYTES,
         GENERATION,
-        PROGRAM_START,
-        GUARD_DATE,
+        GENERATION_POSITION,
+        GUARD_MARK,
         /** Tells a view whether the session's record has changed since it was opened. It is 0 if there is no record. */
         STAMP,
         RANK;

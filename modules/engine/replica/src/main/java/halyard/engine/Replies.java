@@ -19,22 +19,20 @@ import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
-import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
 import halyard.shardprotocol.sbe.CreditEncoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
-import halyard.shardprotocol.sbe.FenceEncoder;
-import halyard.shardprotocol.sbe.FencedEncoder;
-import halyard.shardprotocol.sbe.FencesToldEncoder;
 import halyard.shardprotocol.sbe.FilePartEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
 import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
+import halyard.shardprotocol.sbe.GuardedEncoder;
 import halyard.shardprotocol.sbe.HistoryPageEncoder;
 import halyard.shardprotocol.sbe.LaterGenerationEncoder;
 import halyard.shardprotocol.sbe.LevelsEncoder;
@@ -45,6 +43,7 @@ import halyard.shardprotocol.sbe.OverrideStateEncoder;
 import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
+import halyard.shardprotocol.sbe.RanksEncoder;
 import halyard.shardprotocol.sbe.RefusalEncoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
 import halyard.shardprotocol.sbe.RepeatEncoder;
@@ -95,33 +94,41 @@ public final class Replies {
         link.commit(reject.limit());
     }
 
-    public void fence(int epoch, int session, long number, long connection, boolean hasGeneration, long raisedNs) {
-        link.commit(new FenceEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
-                .epoch(epoch)
-                .session(session)
-                .number(number)
-                .connection(connection)
-                .hasGeneration(hasGeneration ? Bool.YES : Bool.NO)
-                .raisedNs(raisedNs)
-                .limit());
-    }
-
-    public void laterGeneration(int session, long passed, RivalProgram rival) {
+    public void laterGeneration(int session, long generation) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .session(session)
-                .generation(rival.generation())
-                .isConnected(rival.isConnected() ? Bool.YES : Bool.NO)
-                .startedEarlier(rival.startedEarlier() ? Bool.YES : Bool.NO)
-                .passed(passed)
+                .generation(generation)
                 .limit());
     }
 
-    public void unguarded(int session) {
+    public void guarded(long connection, int graceMs) {
+        link.commit(new GuardedEncoder()
+                .wrapAndApplyHeader(claim(0), 0, header)
+                .connection(connection)
+                .graceMs(graceMs)
+                .limit());
+    }
+
+    public void unguarded(long connection, long disconnect) {
         link.commit(new UnguardedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
-                .session(session)
+                .connection(connection)
+                .disconnect(disconnect)
+                .limit());
+    }
+
+    /** With none, the request has failed. */
+    public void ranks(long request, List<Ranking> given) {
+        if (given.isEmpty()) {
+            queryFailed(request);
+            return;
+        }
+        byte[] bytes = EncodedLists.encode(given, Ranking::write);
+        link.commit(new RanksEncoder()
+                .wrapAndApplyHeader(claim(bytes.length), 0, header)
+                .request(request)
+                .putRankings(bytes, 0, bytes.length)
                 .limit());
     }
 
@@ -136,22 +143,6 @@ public final class Replies {
         link.commit(new UndecidedEncoder()
                 .wrapAndApplyHeader(claim(0), 0, header)
                 .attempt(attempt)
-                .limit());
-    }
-
-    public void fenced(long attempt) {
-        link.commit(new FencedEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
-                .attempt(attempt)
-                .limit());
-    }
-
-    public void fencesTold(long ageNs, long openForNs, long position) {
-        link.commit(new FencesToldEncoder()
-                .wrapAndApplyHeader(claim(0), 0, header)
-                .ageNs(ageNs)
-                .openForNs(openForNs)
-                .position(position)
                 .limit());
     }
 

@@ -28,7 +28,6 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
-import halyard.shardprotocol.ProgramStart;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
@@ -280,7 +279,6 @@ public final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .epoch(replica.epoch())
                 .sentNs(loop.nanoTime() - delayNs)
-                .fencesSeen(0)
                 .putAttempts(bytes, 0, writer.offset())
                 .limit());
         return attempts++;
@@ -310,13 +308,13 @@ public final class ShardLink implements LinkHandler {
 
     /** Asks for cancel-on-disconnect. */
     void arm(int session, int graceMs) {
-        var entry = new PresenceEntry(session, PresenceEntry.Kind.ARMS, graceMs, 1, 0, ProgramStart.UNKNOWN);
+        var entry =
+                new PresenceEntry(PresenceEntry.Kind.PRESENT, session, 1, 0, graceMs, new PresenceEntry.Request(0), 0);
         byte[] bytes = EncodedLists.encode(List.of(entry), PresenceEntry::write);
         send(frame -> new PresenceEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
-                .fencesSeen(0)
                 .startsAnew(Bool.YES)
-                .asOfNs(PresenceEncoder.asOfNsNullValue())
+                .asOfNs(loop.nanoTime())
                 .putChanges(bytes, 0, bytes.length)
                 .limit());
     }
@@ -417,8 +415,6 @@ public final class ShardLink implements LinkHandler {
                 .epoch(replica.epoch())
                 .sentNs(loop.nanoTime() - delayNs)
                 .session(session)
-                .fencesSeen(0)
-                .connection(0)
                 .generation(0)
                 .followsMassCancel(Bool.NO)
                 .putRequest(bytes, 0, writer.offset())

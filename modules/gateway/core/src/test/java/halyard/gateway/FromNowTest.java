@@ -252,12 +252,14 @@ class FromNowTest {
     private RawClient logOnToStartLate() {
         RawClient client = venue.connect();
         client.startsLate = true;
+        client.sharesSession = true; // Otherwise it would be closed when shard 0 is back, to get a rank.
         client.logOn(TestVenue.KEY, 1);
         return awaitAnswer(client);
     }
 
+    /** Without shard 0, its answer waits a second for a rank. */
     private RawClient awaitAnswer(RawClient client) {
-        assertThat(venue.world.runUntil(() -> client.accepted, 250 * TestVenue.MS))
+        assertThat(venue.world.runUntil(() -> client.accepted, 1050 * TestVenue.MS))
                 .isTrue();
         return client;
     }

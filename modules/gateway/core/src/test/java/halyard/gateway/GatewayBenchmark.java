@@ -1,6 +1,7 @@
 package halyard.gateway;
 
 import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
 import halyard.clientprotocol.sbe.SubmitEncoder;
@@ -148,7 +149,9 @@ final class GatewayBenchmark implements Loop {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, header)
                     .startedMicros(0)
+                    .lastGeneration(1)
                     .wantsGeneration(Bool.NO)
+                    .sharesSession(Bool.NO)
                     .ageMicros(0)
                     .defersStart(Bool.NO)
                     .session(i < sessionCount ? i + 1 : 0);
@@ -160,6 +163,14 @@ final class GatewayBenchmark implements Loop {
                     .era(0)
                     .seen(0);
             client.hear(frame, logon.key(TestVenue.KEY).limit());
+            if (i < sessionCount) {
+                client.hear(
+                        frame,
+                        new GenerationEncoder()
+                                .wrapAndApplyHeader(frame, 0, header)
+                                .generation(2)
+                                .limit());
+            }
             if (i < sessionCount) {
                 sessions.add(client);
             } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.Tenure;
 import halyard.orders.Site;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
@@ -19,9 +20,9 @@ class PresenceTest {
     @Test
     void aSessionWhoseCancelOutlivesItsConnectionIsNotCalledPresent() {
         ScriptedReplica primary = venue.shard.in(Site.NORTH);
-        session.cancelOnDisconnect(1000);
+        askForGuard();
         venue.run(500);
-        assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(1000);
+        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.PRESENT);
 
         primary.swallowing = true;
         session.submit(
@@ -32,15 +33,15 @@ class PresenceTest {
         session.close();
         venue.run(50);
 
-        assertThat(primary.presence.values()).map(PresenceEntry::graceMs).containsExactly(0);
+        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.CLOSED);
     }
 
     @Test
     void aSessionIsNamedWhenItComesAndGoesAndNotBetween() {
         ScriptedReplica primary = venue.shard.in(Site.NORTH);
-        session.cancelOnDisconnect(1000);
+        askForGuard();
         venue.run(500);
-        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.ARMS);
+        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.PRESENT);
         primary.presence.clear();
 
         venue.run(5000);
@@ -48,6 +49,12 @@ class PresenceTest {
 
         session.close();
         venue.run(2100);
-        assertThat(primary.presence.values()).containsExactly(PresenceEntry.gone(session.key));
+        assertThat(primary.presence.values()).map(PresenceEntry::kind).containsExactly(PresenceEntry.Kind.CLOSED);
+    }
+
+    private void askForGuard() {
+        session.tenure.begin(Tenure.Claim.BRINGS_OWN);
+        session.tenure.take(1);
+        session.cancelOnDisconnect(1000);
     }
 }

@@ -98,6 +98,7 @@ final class RawClient implements LinkHandler {
     long startedMicros;
     boolean defersStart;
     boolean startsLate;
+    boolean sharesSession;
     String firstLogon = "";
     int earlierReports;
     boolean pinging = true;
@@ -176,6 +177,7 @@ final class RawClient implements LinkHandler {
                     .lastGeneration(0)
                     .wantsGeneration(Bool.NO)
                     .ageMicros(0)
+                    .sharesSession(sharesSession ? Bool.YES : Bool.NO)
                     .startsLate(startsLate ? Bool.YES : Bool.NO);
             var group = logon.cursorsCount(cursors.length);
             for (Cursor cursor : cursors) {

@@ -52,8 +52,6 @@ class ReportsTest {
         venue.run(5);
 
         assertThat(second.answers).containsExactly("b took BUY 1@100 left 1 fill 1", "b took BUY 1@100 left 0 fill 2");
-        venue.run(600); // The second pings.
-        assertThat(first.answers).endsWith("close SUPERSEDED");
     }
 
     @Test

@@ -26,11 +26,13 @@ import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
+import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
 import halyard.shardprotocol.sbe.CloseChannelDecoder;
@@ -59,6 +61,7 @@ import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
 import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
+import halyard.shardprotocol.sbe.RanksEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
 import halyard.shardprotocol.sbe.ReadHistoryDecoder;
 import halyard.shardprotocol.sbe.RejectEncoder;
@@ -319,6 +322,7 @@ final class ScriptedReplica implements Duty {
                                 presenceLog.add(change);
                             });
                 }
+                case AskRanksDecoder.TEMPLATE_ID -> rank(new AskRanksDecoder().wrapAndApplyHeader(frame, 0, in));
                 case QuerySessionsDecoder.TEMPLATE_ID -> {
                     sessionQueries++;
                     var query = new QuerySessionsDecoder().wrapAndApplyHeader(frame, 0, in);
@@ -584,6 +588,21 @@ final class ScriptedReplica implements Duty {
                     .wrapAndApplyHeader(frame, 0, out)
                     .request(query.request())
                     .putStamps(stamps, 0, stamps.length)
+                    .limit());
+        }
+
+        private void rank(AskRanksDecoder asked) {
+            List<Ranking> given =
+                    EncodedLists.readAll(
+                                    bytesAt(asked.buffer(), asked.limit()), Ranking.MAX_IN_A_MESSAGE, Ranking::read)
+                            .stream()
+                            .map(shard::rank)
+                            .toList();
+            byte[] bytes = EncodedLists.encode(given, Ranking::write);
+            send(frame -> new RanksEncoder()
+                    .wrapAndApplyHeader(frame, 0, out)
+                    .request(asked.request())
+                    .putRankings(bytes, 0, bytes.length)
                     .limit());
         }
 

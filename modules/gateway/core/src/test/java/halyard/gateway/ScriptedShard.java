@@ -18,6 +18,7 @@ import halyard.orders.Site;
 import halyard.shardprotocol.IdUses;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.NameResolver;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Phase;
@@ -59,6 +60,7 @@ final class ScriptedShard {
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
     private final Map<Integer, Long> lastReportPositions = new HashMap<>();
     private final Map<Integer, SessionRecord.Stored> owners = new HashMap<>();
+    private long lastRank;
 
     ScriptedShard(LongSupplier nowMicros) {
         this.nowMicros = nowMicros;
@@ -207,6 +209,11 @@ final class ScriptedShard {
                 lastReportPositions.getOrDefault(session, 0L),
                 false,
                 Stream.ofNullable(owners.get(session)).toList());
+    }
+
+    Ranking rank(Ranking least) {
+        lastRank = Math.max(least.rank(), lastRank + 1);
+        return new Ranking(least.session(), lastRank);
     }
 
     SessionRecord claim(SessionValue owner) {

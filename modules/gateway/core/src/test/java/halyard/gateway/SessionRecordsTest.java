@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.Tenure;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.SessionKey;
@@ -70,13 +71,16 @@ class SessionRecordsTest {
         GatewayCore core = venue.startCore();
         loseFirstShard();
 
-        open(core, HIGH_NUMBER).cancelOnDisconnect(1000);
+        Session session = open(core, HIGH_NUMBER);
+        session.tenure.begin(Tenure.Claim.SHARES);
+        session.cancelOnDisconnect(1000);
         venue.run(500);
 
         assertThat(venue.secondShard.in(Site.NORTH).presence.values())
                 .singleElement()
                 .returns(1000, PresenceEntry::graceMs)
-                .returns(PresenceEntry.Kind.HERE, PresenceEntry::kind);
+                .returns(PresenceEntry.Kind.PRESENT, PresenceEntry::kind)
+                .returns(null, PresenceEntry::request);
     }
 
     @Test

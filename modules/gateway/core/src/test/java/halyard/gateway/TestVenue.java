@@ -182,6 +182,7 @@ final class TestVenue {
         RawClient client = connect();
         client.logOn(key, session, cursors);
         run(1);
+        world.runUntil(() -> client.accepted, 4 * MS); // Its rank comes from North.
         return client;
     }
 

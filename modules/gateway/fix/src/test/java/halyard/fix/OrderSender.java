@@ -5,6 +5,7 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.Tenure;
 import halyard.orders.Action;
 import halyard.orders.Generation;
 import halyard.orders.SessionValue;
@@ -34,7 +35,8 @@ final class OrderSender extends QuietClient {
         order.quantity = 1;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), number, List.of(), this);
         if (generation != Generation.NONE) {
-            session.generations.assign(generation);
+            session.tenure.begin(Tenure.Claim.BRINGS_OWN);
+            session.tenure.take(generation);
         }
     }
 
@@ -45,7 +47,7 @@ final class OrderSender extends QuietClient {
         } else {
             core.shards[0].records.read(session.key, record -> {
                 if (record != null
-                        && record.versionOf(SessionValue.Slot.RANK) >= Generation.rankOf(session.generations.own())) {
+                        && record.versionOf(SessionValue.Slot.RANK) >= Generation.rankOf(session.tenure.generation())) {
                     logonReachedTheShard.complete(true);
                 }
             });

@@ -75,8 +75,8 @@ public final class WebServer implements Duty {
     }
 
     /** Takes a WebSocket from another thread, with its place in the order of logons. */
-    public void takeWebSocket(SocketChannel channel, long serial, long openedNs) {
-        sockets.resume(peers.accept(channel), serial, openedNs);
+    public void takeWebSocket(SocketChannel channel) {
+        sockets.resume(peers.accept(channel));
     }
 
     private void listen(ChannelLoop loop, Address address) {

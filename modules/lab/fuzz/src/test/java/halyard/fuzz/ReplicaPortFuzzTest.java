@@ -11,7 +11,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.shardprotocol.PresenceEntry;
-import halyard.shardprotocol.ProgramStart;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
 import halyard.shardprotocol.sbe.ChangeSessionsEncoder;
@@ -244,12 +243,13 @@ class ReplicaPortFuzzTest {
             byte[] bytes = setting instanceof Setting.Guard guard
                     ? EncodedLists.encode(
                             List.of(new PresenceEntry(
+                                    PresenceEntry.Kind.PRESENT,
                                     guard.session(),
-                                    PresenceEntry.Kind.ARMS,
-                                    guard.graceMs(),
-                                    0,
                                     1,
-                                    ProgramStart.UNKNOWN)),
+                                    1,
+                                    guard.graceMs(),
+                                    new PresenceEntry.Request(0),
+                                    0)),
                             PresenceEntry::write)
                     : Setting.encode(List.of(setting));
             return Frames.encode(frame -> setting instanceof Setting.Guard

@@ -143,8 +143,8 @@ public final class BatchMatcher {
             long position = state.position + 1 + next - first;
             writer.beginAction(position, starts[next], ends[next]);
             state.books.setPosition(position);
-            if (group[next].entersAnOrder() && state.featureLevel() >= FeatureLevel.SESSION_HOLDERS) {
-                state.sessions.dateGuard(group[next].session, timeMicros);
+            if (state.featureLevel() == FeatureLevel.SESSION_HOLDERS && group[next].entersAnOrder()) {
+                state.sessions.markGuard(group[next].session, timeMicros);
             }
             state.books.apply(group[next], result, writer);
         }

@@ -39,9 +39,9 @@ final class ControlMatcher {
 
     /** The state's position must already be the control's. */
     void apply(Control control, MatchedState state, int epoch, long timeMicros) {
-        if (state.featureLevel() >= FeatureLevel.SESSION_HOLDERS) {
+        if (state.featureLevel() == FeatureLevel.SESSION_HOLDERS) {
             for (SessionValue date : SessionValue.guardDatesIn(control, timeMicros)) {
-                state.sessions.dateGuard(date.session(), date.version());
+                state.sessions.markGuard(date.session(), date.version());
             }
         }
         if (control instanceof Control.CancelOrder step) {
@@ -50,8 +50,7 @@ final class ControlMatcher {
             end(end, state);
         } else if (control instanceof Control.SetSessionValues set) {
             set.values()
-                    .forEach(value ->
-                            state.sessions.set(new SessionRecord.Stored(value, state.position, epoch, timeMicros)));
+                    .forEach(value -> set(new SessionRecord.Stored(value, state.position, epoch, timeMicros), state));
             events.control(new Control.SetSessionValues(List.of()));
         } else if (control instanceof MarketControl market) {
             events.control(market);
@@ -78,6 +77,19 @@ final class ControlMatcher {
         } else {
             events.control(control);
             start(control, state);
+        }
+    }
+
+    private static void set(SessionRecord.Stored stored, MatchedState state) {
+        SessionValue value = stored.value();
+        if (state.sessions.set(stored) && value.slot() == SessionValue.Slot.GENERATION) {
+            noteDisconnect(value.session(), 0, state);
+        }
+    }
+
+    private static void noteDisconnect(int session, long position, MatchedState state) {
+        if (state.featureLevel() >= FeatureLevel.NAMED_DISCONNECTS && SessionKey.number(session) != 0) {
+            state.sessions.markGuard(session, position);
         }
     }
 
@@ -139,6 +151,7 @@ final class ControlMatcher {
     private static void disconnect(Control.Disconnect gone, MatchedState state) {
         var guarded = new ArrayList<Integer>();
         for (int session : gone.sessions()) {
+            noteDisconnect(session, state.position, state);
             if (SessionKey.number(session) != 0 && state.books.rules().apply(new Setting.Guard(session, 0))) {
                 guarded.add(session);
             }

@@ -54,13 +54,14 @@ public final class SessionRecords {
                 rows.get(session, Column.REPORT_POSITION),
                 hasNotes,
                 values,
-                rows.get(session, Column.GUARD_DATE),
+                rows.get(session, Column.GUARD_MARK),
                 false);
     }
 
-    public void dateGuard(int session, long micros) {
+    /** See {@link SessionRecord#guardMark}. */
+    public void markGuard(int session, long mark) {
         beforeChange(session);
-        rows.set(session, Column.GUARD_DATE, micros);
+        rows.set(session, Column.GUARD_MARK, mark);
     }
 
     public long nextReportNumber(int session, long position) {
@@ -78,14 +79,15 @@ public final class SessionRecords {
         rows.set(firmOf(session), Column.REPORT_POSITION, position);
     }
 
-    /** Does nothing unless the value is its slot's next. */
-    public void set(SessionRecord.Stored stored) {
+    /** Returns false, having done nothing, unless the value is its slot's next. */
+    public boolean set(SessionRecord.Stored stored) {
         SessionValue value = stored.value();
         SessionRecord.Stored last = valuesOf(value.session()).get(value.slot());
         SessionValue next = value.after(last == null ? 0 : last.value().version());
         if (next != null) {
             restore(new SessionRecord.Stored(next, stored.position(), stored.epoch(), stored.timeMicros()));
         }
+        return next != null;
     }
 
     /** Covers the values. It is 0 when there are none, as before format 6. */
@@ -112,7 +114,7 @@ public final class SessionRecords {
         rows.set(session, Column.REPORT_NUMBER, record.reportNumber());
         raiseLastReport(session, record.lastReportPosition());
         raiseLastReport(firmOf(session), record.lastReportPosition());
-        rows.set(session, Column.GUARD_DATE, record.guardMicros());
+        rows.set(session, Column.GUARD_MARK, record.guardMark());
         record.values().forEach(this::restore);
     }
 
@@ -128,9 +130,9 @@ public final class SessionRecords {
             earlier = earlier == null ? new EarlierValues(rows) : earlier;
             earlier.add(last);
         }
-        // The sequencer reads these.
+        // The sequencer reads these meanwhile, and relies on their order.
         if (value.slot() == SessionValue.Slot.GENERATION) {
-            rows.set(session, Column.PROGRAM_START, value.holderStart().packed());
+            rows.set(session, Column.GENERATION_POSITION, stored.position());
             rows.set(session, Column.GENERATION, value.version());
         } else if (value.slot() == SessionValue.Slot.RANK) {
             rows.set(session, Column.RANK, value.version());

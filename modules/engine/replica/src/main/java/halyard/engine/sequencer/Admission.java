@@ -31,8 +31,7 @@ public final class Admission implements MatcherView.Answers {
     private final Room room;
     private final Pulse pulse;
     private final HeldAttempts held;
-    private final Fences fences;
-    private final Generations generations;
+    private final Holders holders;
     private final HeldAttempts.Judge settleHeld = (attempt, nowNs) -> settleHeld(attempt);
     private final HeldAttempts.Judge settleOutOfTurn = this::settleOutOfTurn;
 
@@ -49,8 +48,7 @@ public final class Admission implements MatcherView.Answers {
         this.room = room;
         this.pulse = pulse;
         ids = sequencer.ids();
-        generations = sequencer.generations();
-        fences = new Fences(sequencer.members());
+        holders = sequencer.holders();
         firstIds = new FirstIds(ids);
         held = new HeldAttempts(maxHeld);
     }
@@ -64,10 +62,6 @@ public final class Admission implements MatcherView.Answers {
         return openEpoch;
     }
 
-    Fences fences() {
-        return fences;
-    }
-
     /** An attempt is copied if it has to wait. */
     void offer(Attempt[] group, int count, long nowNs) {
         sequencer.readClock();
@@ -76,12 +70,7 @@ public final class Admission implements MatcherView.Answers {
         }
         for (int i = 0; i < count; i++) {
             Attempt attempt = group[i];
-            if (refuseIfDue(attempt)) {
-                continue;
-            }
-            if (!fences.admits(attempt, nowNs)) {
-                refuseForFence(attempt);
-            } else if (isBehindHeld(attempt.action, nowNs) || !settle(attempt)) {
+            if (!refuseIfDue(attempt) && (isBehindHeld(attempt.action, nowNs) || !settle(attempt))) {
                 hold(attempt, nowNs);
             }
         }
@@ -129,7 +118,6 @@ public final class Admission implements MatcherView.Answers {
         int epoch = opens ? replication.epoch() : 0;
         boolean due = epoch != openEpoch || nowNs >= nextReviewNs;
         openEpoch = epoch;
-        fences.open(epoch, sequencer.inheritedNs(), nowNs);
         if (held.isEmpty()) {
             return Long.MAX_VALUE;
         }
@@ -162,7 +150,9 @@ public final class Admission implements MatcherView.Answers {
         if (own == IdState.PENDING || ref == IdState.PENDING) {
             return false;
         }
-        if (generations.refuses(attempt)) {
+        attempt.standing = holders.standingOf(action.session, attempt.generation);
+        if (attempt.standing == Holders.Standing.PASSED && action.kind != ActionKind.CANCEL) {
+            attempt.from.direct.laterGeneration(action.session, holders.generationOf(action.session));
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }
@@ -261,15 +251,6 @@ public final class Admission implements MatcherView.Answers {
             attempt.from.direct.ambiguous(attempt.number);
         } else {
             attempt.reject(RejectCause.OVERLOAD);
-        }
-    }
-
-    /** A reduce's gateway is told why, since it may then send it again in its place. */
-    private void refuseForFence(Attempt attempt) {
-        if (attempt.action.kind == ActionKind.REDUCE && !MassCancel.isStandIn(attempt.action)) {
-            attempt.from.direct.fenced(attempt.number);
-        } else {
-            refuse(attempt, RejectCause.OVERLOAD);
         }
     }
 

@@ -34,11 +34,11 @@ public final class Arrivals {
     // Of the frame being read.
     private @Nullable RelayedLink from;
     private Credits.@Nullable Account account;
-    private @Nullable Lease lease;
+
     private ByteReader in = new ByteReader();
     private int epoch;
     private long arrivedNs;
-    private long fencesSeen;
+
     private IntPredicate knowsAccessOf = firm -> false;
 
     public Arrivals(Admission admission, Pulse pulse, int shard, int shardCount) {
@@ -52,17 +52,15 @@ public final class Arrivals {
     void begin(
             RelayedLink from,
             Credits.Account account,
-            Lease lease,
             int epoch,
             long arrivedNs,
-            long fencesSeen,
             IntPredicate knowsAccessOf,
             ByteReader in) {
-        this.fencesSeen = fencesSeen;
+
         this.knowsAccessOf = knowsAccessOf;
         this.from = from;
         this.account = account;
-        this.lease = lease;
+
         this.epoch = epoch;
         this.arrivedNs = arrivedNs;
         this.in = in;
@@ -78,9 +76,9 @@ public final class Arrivals {
             requireValid(action);
             attempt.expiresNs =
                     action.kind == ActionKind.CANCEL ? Long.MAX_VALUE : arrivedNs + Math.min(MAX_AGE_NS, entry.lifeNs);
-            attempt.connection = entry.connection;
+
             attempt.generation = generationOf(action, entry.generation);
-            attempt.isShared = entry.isShared;
+            attempt.keepsGuard = entry.keepsGuard;
             if (entry.names != null) {
                 dating.accept(entry.names);
             }
@@ -94,7 +92,7 @@ public final class Arrivals {
     }
 
     /** Throws {@link MalformedDataException}. */
-    void readMassCancel(long number, int session, long connection, long generation, boolean followsAnother) {
+    void readMassCancel(long number, int session, long generation, boolean followsAnother) {
         MassCancel request = MassCancel.read(in);
         int instrument = request.instrument();
         if (session < 0 || (instrument != 0 && Sharding.shardOf(instrument, shardCount) != shard)) {
@@ -102,9 +100,9 @@ public final class Arrivals {
         }
         Attempt attempt = next(number, true, 0);
         request.toStandIn(session, attempt.action);
-        attempt.connection = connection;
+
         attempt.generation = generationOf(attempt.action, generation);
-        attempt.isShared = false;
+        attempt.keepsGuard = false;
         attempt.setNames(null);
         if (!followsAnother) {
             attempt.from.convoys.put(session, new Convoy());
@@ -140,8 +138,7 @@ public final class Arrivals {
         attempt.from = link;
         attempt.number = number;
         attempt.epoch = epoch;
-        attempt.lease = lease;
-        attempt.fencesSeen = fencesSeen;
+
         attempt.resubmission = resubmission;
         attempt.graceMs = graceMs;
         return attempt;
@@ -151,7 +148,7 @@ public final class Arrivals {
         if (given < 0 || (given != Generation.NONE && SessionKey.number(action.session) == 0)) {
             throw new MalformedDataException("a generation is negative, or has no session");
         }
-        return action.kind == ActionKind.CANCEL ? Generation.NONE : given;
+        return given;
     }
 
     /** What is journaled is matched on all three replicas, so one bad action could stop them all. */

@@ -7,7 +7,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.Resolution;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An action that a gateway has sent, with whom to answer. Mutable and reused. */
@@ -21,13 +20,15 @@ public final class Attempt {
     public boolean resubmission;
     /** Its session's grace period for cancel-on-disconnect, or 0. */
     int graceMs;
-    /** Its connection's, or 0. A cancel has none. */
+    /** Its connection's, or 0. */
     long generation;
+    /** What that makes it, as it is being settled. */
+    Holders.Standing standing = Holders.Standing.SHARER;
     /** After this it may not be sequenced. */
     public long expiresNs;
 
-    /** Many clients share its session, so it is not fenced and says nothing of cancel-on-disconnect. */
-    boolean isShared;
+    /** It says nothing of cancel-on-disconnect. */
+    boolean keepsGuard;
     /** The mass cancel that it is or follows, if any. */
     @Nullable
     Convoy convoy;
@@ -37,13 +38,6 @@ public final class Attempt {
     OrderNames names;
 
     private @Nullable OrderNames spareNames;
-
-    @Nullable
-    Lease lease;
-
-    // For Fences, which judge it as it comes.
-    long fencesSeen;
-    long connection;
 
     // For KnownIds.
     long ownHash;
@@ -78,9 +72,9 @@ public final class Attempt {
         resubmission = other.resubmission;
         graceMs = other.graceMs;
         generation = other.generation;
-        lease = other.lease;
+
         expiresNs = other.expiresNs;
-        isShared = other.isShared;
+        keepsGuard = other.keepsGuard;
         convoy = other.convoy;
         setNames(other.names == null ? null : other.names.list);
         ownHash = other.ownHash;
@@ -88,10 +82,6 @@ public final class Attempt {
         ownInHistory = other.ownInHistory;
         refInHistory = other.refInHistory;
         historyReaches = other.historyReaches;
-    }
-
-    Lease lease() {
-        return Objects.requireNonNull(lease);
     }
 
     void setNames(@Nullable NameList list) {

@@ -14,10 +14,13 @@ import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.Ranking;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals all that is not an action. That is operators' settings and market controls, guards, disconnects and sweeps. */
@@ -66,7 +69,9 @@ public final class Controls {
     private final Sequencer sequencer;
     private final Admission admission;
     private final Guards guards;
+    private final FinalAnswers answers;
     private final Leases leases;
+    private final Ranker ranker;
     private final FirmRequests firmRequests;
     private final CarriedTrips trips;
 
@@ -90,7 +95,9 @@ public final class Controls {
         guards = sequencer.guards();
         firmRequests = new FirmRequests(matcher, sequencer);
         trips = new CarriedTrips(sequencer, shardCount);
-        leases = new Leases(sequencer, admission);
+        answers = new FinalAnswers(sequencer, matcher);
+        leases = new Leases(sequencer, answers, this::isOpen);
+        ranker = new Ranker(sequencer, answers);
     }
 
     /** Answers once the settings are final. Throws {@link IllegalArgumentException} for one that can't be this shard's. */
@@ -167,8 +174,13 @@ public final class Controls {
         }
     }
 
-    Fences fences() {
-        return admission.fences();
+    /** See {@link Ranker#rank}. */
+    void rank(List<Ranking> wanted, IntPredicate admitsFirm, Consumer<List<Ranking>> answer) {
+        if (shard == 0 && isOpen()) {
+            ranker.rank(wanted, admitsFirm, answer);
+        } else {
+            answer.accept(List.of());
+        }
     }
 
     Leases leases() {
@@ -185,6 +197,7 @@ public final class Controls {
             commands.clear();
             firmRequests.abandon();
             trips.onEpochEnded();
+            answers.onEpochEnded();
         }
         if (epoch == 0 && admission.isOpen()) {
             epoch = admission.epoch();
@@ -198,6 +211,9 @@ public final class Controls {
             disconnect(guards.look(nowNs));
         }
         long deadline = commands.isEmpty() ? Long.MAX_VALUE : serveCommands(nowNs);
+        if (answers.work()) {
+            deadline = nowNs + RETRY_NS;
+        }
         if (!firmRequests.isEmpty()) {
             deadline = nowNs + RETRY_NS;
             if (isBetweenCommands()) {

@@ -74,23 +74,16 @@ final class Guards {
         }
     }
 
-    void setGrace(Lease.Member member, int graceMs, long sinceNs) {
-        boolean leaves = member.isPresent() && graceMs == 0;
-        member.graceMs = graceMs;
-        if (leaves) {
-            wasPresentUntil(member.session, sinceNs);
+    /** One that stops being present is timed from its session's last departure, which comes ahead of this. */
+    void setResponsive(Lease.Member member, boolean isResponsive) {
+        member.isResponsive = isResponsive;
+        Watch watch = isResponsive ? null : watches.get(member.session);
+        if (watch != null) {
+            time(watch);
         }
     }
 
     /** It counts even if the lease has lapsed, or never had the session. */
-    void onDeparture(Lease lease, int session, long loopNs) {
-        Lease.Member member = lease.members.get(session);
-        if (member != null) {
-            member.graceMs = 0;
-        }
-        wasPresentUntil(session, loopNs);
-    }
-
     void wasPresentUntil(int session, long loopNs) {
         onLeft(session, awakeAt(Math.max(loopNs, resumedNs)));
     }
@@ -107,7 +100,7 @@ final class Guards {
         lease.isLive = false;
         liveLeases.remove(lease);
         for (Lease.Member member : lease.members.values()) {
-            if (member.graceMs != 0) {
+            if (member.isResponsive) {
                 onLeft(member.session, lease.renewedNs + RENEWAL_NS);
             }
         }
@@ -167,7 +160,7 @@ final class Guards {
         }
         for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
             if (member.graceMs != 0 && member.graceMs != graceMs) {
-                member.lease.replies.unguarded(session);
+                member.lease.replies.unguarded(member.connection, 0);
             }
         }
     }

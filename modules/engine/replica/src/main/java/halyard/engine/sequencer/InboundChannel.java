@@ -18,6 +18,8 @@ import halyard.runtime.AckStage;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
@@ -37,7 +39,7 @@ import java.util.function.IntPredicate;
 import org.agrona.DirectBuffer;
 
 /**
- * One sender of attempts and queries on an {@link InboundLink}. Fences and convoys tell senders apart, so two workers of one
+ * One sender of attempts and queries on an {@link InboundLink}. Leases and convoys tell senders apart, so two workers of one
  * gateway are as two gateways. Whatever needs the books or the history goes on to its {@code Follower}.
  */
 final class InboundChannel {
@@ -57,10 +59,8 @@ final class InboundChannel {
     private DirectoryMark heeded = new DirectoryMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
 
     private boolean isGreeted;
-    /** The last epoch whose fences it has been told. */
-    private int fencedEpoch;
 
-    InboundChannel(InboundLink.Desk desk, Link link, long dialer, TransitClock transit, Credits.Account account) {
+    InboundChannel(InboundLink.Desk desk, Link link, TransitClock transit, Credits.Account account) {
         this.desk = desk;
         this.link = link;
         this.transit = transit;
@@ -68,17 +68,8 @@ final class InboundChannel {
         relayed = desk.matcher().open(link);
         replies = relayed.direct;
         knowsAccessOf = firm -> desk.matcher().accessLosses.areKnownAt(heeded, firm);
-        lease = new Lease(dialer, replies, transit);
+        lease = new Lease(replies, transit);
         fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
-    }
-
-    /** Call it before each status. */
-    void tellFences(long nowNs) {
-        Fences fences = desk.controls().fences();
-        if (fencedEpoch != fences.epoch()) {
-            fencedEpoch = fences.epoch();
-            fences.tellEpoch(replies, desk.matcher().progress.position, nowNs);
-        }
     }
 
     /** Sends a worker its one status, after which its gateway gives it those of the link. */
@@ -128,17 +119,16 @@ final class InboundChannel {
     boolean read(Request request, int templateId, DirectBuffer frame, long nowNs) {
         if (templateId == SubmitsDecoder.TEMPLATE_ID) {
             request.as(submits);
-            beginAttempts(submits.epoch(), submits.sentNs(), submits.fencesSeen(), request, nowNs);
+            beginAttempts(submits.epoch(), submits.sentNs(), request, nowNs);
             return true;
         }
         if (templateId == SubmitMassCancelDecoder.TEMPLATE_ID) {
             SubmitMassCancelDecoder message = request.as(new SubmitMassCancelDecoder());
-            beginAttempts(message.epoch(), message.sentNs(), message.fencesSeen(), request, nowNs);
+            beginAttempts(message.epoch(), message.sentNs(), request, nowNs);
             desk.arrivals()
                     .readMassCancel(
                             message.attempt(),
                             message.session(),
-                            message.connection(),
                             message.generation(),
                             message.followsMassCancel() == Bool.YES);
         } else if (!obey(request, templateId, nowNs)
@@ -148,12 +138,12 @@ final class InboundChannel {
         return false;
     }
 
-    private void beginAttempts(int epoch, long sentNs, long fencesSeen, Request request, long nowNs) {
+    private void beginAttempts(int epoch, long sentNs, Request request, long nowNs) {
         long arrivedNs = transit.unhinderedArrival(sentNs, nowNs);
         ByteReader attempts = request.rest();
         desk.loop()
                 .time(AckStage.TO_SEQUENCER, desk.replication().isPrimary(), nowNs - arrivedNs, attempts.remaining());
-        desk.arrivals().begin(relayed, account, lease, epoch, arrivedNs, fencesSeen, knowsAccessOf, attempts);
+        desk.arrivals().begin(relayed, account, epoch, arrivedNs, knowsAccessOf, attempts);
     }
 
     /** Returns false for a request that is the matcher's to answer. */
@@ -165,6 +155,8 @@ final class InboundChannel {
                 replies.pastStamps(
                         request.as(new QueryPastStampsDecoder()).request(),
                         desk.pastStamps().answer(request.rest()));
+            case AskRanksDecoder.TEMPLATE_ID ->
+                onRanksAsked(request.as(new AskRanksDecoder()).request(), request.rest());
             case ChangeSessionsDecoder.TEMPLATE_ID -> {
                 ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
                 List<SessionValue> values =
@@ -202,6 +194,15 @@ final class InboundChannel {
         return true;
     }
 
+    private void onRanksAsked(long number, ByteReader encoded) {
+        List<Ranking> wanted = EncodedLists.readAll(encoded, Ranking.MAX_IN_A_MESSAGE, Ranking::read);
+        desk.controls()
+                .rank(
+                        wanted,
+                        knowsAccessOf.and(desk.sessionWrites()::admitsOneOf),
+                        given -> replies.ranks(number, given));
+    }
+
     private void onTrips(int epoch, ByteReader encoded) {
         List<PullQuotes> pulls =
                 EncodedLists.readAll(encoded, TripLog.MAX_IN_A_MESSAGE, in -> Control.read(in, PullQuotes.class));
@@ -223,6 +224,6 @@ final class InboundChannel {
         if (presence.startsAnew() == Bool.YES) {
             desk.controls().leases().end(lease, nowNs);
         }
-        desk.controls().leases().renew(lease, changes, knowsAccessOf, presence.fencesSeen(), presence.asOfNs(), nowNs);
+        desk.controls().leases().renew(lease, changes, knowsAccessOf, presence.asOfNs(), nowNs);
     }
 }

@@ -145,9 +145,7 @@ public final class InboundLink implements LinkHandler {
         Stamp proven = desk.pastStamps.reachedBy(nowNs);
         Consumer<Replies> status = to -> to.status(
                 shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, proven, note);
-        if (identified) {
-            forEachChannel(channel -> channel.tellFences(nowNs));
-        }
+
         status.accept(replies);
         channels.values().forEach(channel -> channel.greet(status));
         statusDue = false;
@@ -231,11 +229,7 @@ public final class InboundLink implements LinkHandler {
             if (templateId != GatewayLinkDecoder.TEMPLATE_ID || !identified || channels.size() == MAX_CHANNELS) {
                 throw new MalformedDataException("channel " + number + " is not open");
             }
-            channels.put(
-                    number,
-                    newChannel(
-                            new ChannelLink(link, number),
-                            request.as(new GatewayLinkDecoder()).dialer()));
+            channels.put(number, newChannel(new ChannelLink(link, number)));
             statusDue = true;
         } else if (templateId == CloseChannelDecoder.TEMPLATE_ID) {
             channels.remove(number).close();
@@ -255,8 +249,8 @@ public final class InboundLink implements LinkHandler {
         return more && desk.arrivals.readGroup(dating);
     }
 
-    private InboundChannel newChannel(Link carrier, long itsDialer) {
-        return new InboundChannel(desk, carrier, itsDialer, transit, Objects.requireNonNull(account));
+    private InboundChannel newChannel(Link carrier) {
+        return new InboundChannel(desk, carrier, transit, Objects.requireNonNull(account));
     }
 
     private void forEachChannel(Consumer<InboundChannel> action) {
@@ -329,7 +323,7 @@ public final class InboundLink implements LinkHandler {
         // Finality needs several turns, so a burst should wait once, in the socket, and not in each of them.
         link.setReadPerTurn(0);
         account = desk.credits.open(replies);
-        own = newChannel(link, 0);
+        own = newChannel(link);
         statusDue = true;
     }
 

@@ -1,65 +1,42 @@
 package halyard.engine.sequencer;
 
 import halyard.engine.Replies;
-import halyard.orders.Generation;
-import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The sessions that one gateway core has named to this replica. One message renews them all. */
+/** The connections that one gateway core has named to this replica. One message renews them all. */
 final class Lease {
-    /** One session at that core. */
+    /** One connection at that core. */
     static final class Member {
         final Lease lease;
+        final long connection;
         final int session;
 
-        /** 0 unless it keeps the session's guard from running out. */
+        long generation;
+        /** The grace period that it wants, or 0. */
         int graceMs;
-        /** On the gateway's clock. */
-        long logonNs;
+        /** Whether it keeps the session's guard from running out, as long as its lease is live. */
+        boolean isResponsive;
 
-        Program program = Program.NONE;
-        /** Numbers the logons as this replica hears of them. */
-        long arrival;
-
-        // For Fences: the last that it was told, and the numbers of the last that another core raised.
-        Fences.@Nullable Fence lastFence;
-        long rivalFence;
-        long rivalFenceWithoutGeneration;
-
-        /** The same session at another core. */
+        /** Another connection of the session, at any core. */
         @Nullable
         Member next;
 
-        Member(Lease lease, int session) {
+        Member(Lease lease, long connection, int session) {
             this.lease = lease;
+            this.connection = connection;
             this.session = session;
         }
 
-        /** Two connections that both have a generation need no fence. */
-        boolean hasMissedFence(long fencesSeen, long ofGeneration) {
-            return fencesSeen < (ofGeneration == Generation.NONE ? rivalFence : rivalFenceWithoutGeneration);
-        }
-
-        boolean isLaterThan(Member other) {
-            long generation = program.generation();
-            long otherGeneration = other.program.generation();
-            boolean areNumbered = generation != Generation.NONE && otherGeneration != Generation.NONE;
-            return (areNumbered && generation != otherGeneration)
-                    ? generation > otherGeneration
-                    : arrival > other.arrival;
-        }
-
         boolean isPresent() {
-            return graceMs != 0 && lease.isLive;
+            return isResponsive && lease.isLive;
         }
     }
 
     final Replies replies;
     final TransitClock clock;
-    final Int2ObjectHashMap<Member> members = new Int2ObjectHashMap<>();
-
-    /** The same on each of the core's links. */
-    final long dialer;
+    /** By connection. */
+    final Long2ObjectHashMap<Member> members = new Long2ObjectHashMap<>();
 
     boolean isLive;
     /** On the clock of the {@link Guards}. */
@@ -68,13 +45,7 @@ final class Lease {
     /** What it has said was still true then, by this replica's loop. */
     long vouchedNs = Long.MIN_VALUE;
 
-    /** Numbers the fences that it is told. */
-    long fencesTold;
-    /** The greatest of its members'. */
-    long rivalFence;
-
-    Lease(long dialer, Replies replies, TransitClock clock) {
-        this.dialer = dialer;
+    Lease(Replies replies, TransitClock clock) {
         this.replies = replies;
         this.clock = clock;
     }

@@ -1,84 +1,55 @@
 package halyard.engine.sequencer;
 
-import halyard.orders.Control;
 import halyard.orders.SessionKey;
-import halyard.orders.SessionValue;
 import halyard.shardprotocol.PresenceEntry;
-import halyard.shardprotocol.sbe.PresenceDecoder;
 import java.util.List;
-import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
 
-/** Takes the gateways' word on which sessions have come and gone, for the {@link Guards} and the {@link Fences}. */
+/** Takes the gateways' word on which connections have come and gone, and decides their requests for cancel-on-disconnect. */
 final class Leases {
     /** Longer than any grace period. */
     private static final long OLDEST_NEWS_NS = 4_000_000_000_000L;
 
     private final Sequencer sequencer;
-    private final Admission admission;
+    private final FinalAnswers answers;
+    private final BooleanSupplier isOpen;
     private final Members members;
     private final Guards guards;
-    private long arrivals;
+    private final Holders holders;
 
-    Leases(Sequencer sequencer, Admission admission) {
+    Leases(Sequencer sequencer, FinalAnswers answers, BooleanSupplier isOpen) {
         this.sequencer = sequencer;
-        this.admission = admission;
+        this.answers = answers;
+        this.isOpen = isOpen;
         members = sequencer.members();
         guards = sequencer.guards();
+        holders = sequencer.holders();
     }
 
-    /** {@code sendersNs} is the message's {@code asOfNs}, which release 0.3.0 leaves out. */
-    void renew(
-            Lease lease,
-            List<PresenceEntry> changes,
-            IntPredicate knowsAccessOf,
-            long fencesSeen,
-            long sendersNs,
-            long nowNs) {
-        long asOfNs = sendersNs == PresenceDecoder.asOfNsNullValue() ? nowNs : noLaterThan(lease, sendersNs, nowNs);
-        lease.vouchedNs = Math.max(lease.vouchedNs, asOfNs);
-
+    /** {@code sendersNs} is the message's {@code asOfNs}. */
+    void renew(Lease lease, List<PresenceEntry> changes, IntPredicate knowsAccessOf, long sendersNs, long nowNs) {
+        lease.vouchedNs = Math.max(lease.vouchedNs, noLaterThan(lease, sendersNs, nowNs));
         for (PresenceEntry change : changes) {
             if (change.kind() == PresenceEntry.Kind.LEFT) {
-                guards.onDeparture(lease, change.session(), noLaterThan(lease, change.leftNs(), nowNs));
-                continue;
-            }
-            boolean hasAccess = knowsAccessOf.test(SessionKey.firm(change.session()));
-            if (change.kind() == PresenceEntry.Kind.ASKED) {
-                onLeftRequest(lease, change, hasAccess, nowNs);
-                continue;
-            }
-            Lease.Member member = members.findOrAdd(lease, change.session());
-            guards.setGrace(member, change.graceMs(), asOfNs);
-            if (change.kind() == PresenceEntry.Kind.GONE) {
-                remove(member, asOfNs);
-                continue;
-            }
-            if (member.arrival == 0 || member.logonNs != change.logonNs()) {
-                member.arrival = ++arrivals;
-            }
-            admission.fences().onArrival(member, change.logonNs());
-            member.program = new Program(change.generation(), change.start(), lease.clock);
-            sequencer.generations().onArrival(member);
-            List<SessionValue> news = sequencer.generations().newsOf(member);
-            if (!news.isEmpty() && mayAppend(lease, member.session, true)) {
-                sequencer.append(new Control.SetSessionValues(news));
-            }
-            if (!sequencer.generations().dismisses(member) && member.graceMs != 0) {
-                boolean arms = hasAccess
-                        && change.kind() == PresenceEntry.Kind.ARMS
-                        && !member.hasMissedFence(fencesSeen, change.generation());
-                onRequest(member, change.dates(), arms, asOfNs);
+                guards.wasPresentUntil(change.session(), noLaterThan(lease, change.leftNs(), nowNs));
+            } else {
+                take(lease, change, knowsAccessOf.test(SessionKey.firm(change.session())));
             }
         }
         guards.renew(lease, nowNs);
     }
 
-    /** For a link that has ended, and before a core names all its sessions anew. */
+    /** For a link that has ended, and before a core names all its connections anew. */
     void end(Lease lease, long nowNs) {
         long leftNs = Math.min(nowNs, lease.vouchedNs + Guards.RENEWAL_NS);
-        List.copyOf(lease.members.values()).forEach(member -> remove(member, leftNs));
+        for (Lease.Member member : List.copyOf(lease.members.values())) {
+            if (member.isPresent()) {
+                guards.wasPresentUntil(member.session, leftNs);
+            }
+            guards.setResponsive(member, false);
+            members.remove(member);
+        }
         guards.end(lease);
     }
 
@@ -87,65 +58,61 @@ final class Leases {
         return Math.max(nowNs - OLDEST_NEWS_NS, Math.min(nowNs, lease.clock.mostAt(sendersNs)));
     }
 
-    private void remove(Lease.Member member, long leftNs) {
-        guards.setGrace(member, 0, leftNs);
-        members.remove(member);
+    private void take(Lease lease, PresenceEntry change, boolean hasAccess) {
+        Lease.Member member = members.findOrAdd(lease, change.connection(), change.session());
+        member.generation = change.generation();
+        member.graceMs = change.graceMs();
+        guards.setResponsive(member, change.kind() == PresenceEntry.Kind.PRESENT);
+        PresenceEntry.Request request = change.request();
+        if (!isOpen.getAsBoolean()) {
+            refuse(member, 0); // It can't tell who holds the session, so the connection must be named again.
+        } else if (holders.standingOf(member.session, member.generation) == Holders.Standing.PASSED) {
+            lease.replies.laterGeneration(member.session, holders.generationOf(member.session));
+        } else if (request != null) {
+            decide(member, request, hasAccess);
+        }
+        if (change.kind() == PresenceEntry.Kind.CLOSED) {
+            members.remove(member);
+        }
     }
 
-    /** An open connection brings back a guard that is off. To replace another's period, it must have been heard from since. */
-    private void onRequest(Lease.Member member, PresenceEntry.@Nullable Dates dates, boolean arms, long asOfNs) {
+    /** A late copy of a request must not bring back a guard that has run out, so it has to name that disconnect. */
+    private void decide(Lease.Member member, PresenceEntry.Request request, boolean hasAccess) {
         int session = member.session;
-        TransitClock clock = member.lease.clock;
-        long decidedNs = sequencer.guardDecidedNs(session);
-        if (member.graceMs != guards.graceOf(session)) {
-            long heardNs = dates == null ? asOfNs : likelyAt(clock, dates.heardNs(), asOfNs);
-            boolean isLatest = (guards.graceOf(session) == 0 ? asOfNs : heardNs) >= decidedNs && !yieldsGuard(member);
-            if (mayAppend(member.lease, session, arms && isLatest)) {
-                sequencer.appendGuard(session, member.graceMs, heardNs);
-            }
-        } else if (dates != null) {
-            long askedNs = likelyAt(clock, dates.askedNs(), asOfNs);
-            if (askedNs > decidedNs && mayAppend(member.lease, session, arms)) {
-                sequencer.appendGuard(session, member.graceMs, askedNs);
-            }
+        int graceMs = member.graceMs;
+        long disconnect = holders.disconnectOf(session, member.generation);
+        if (request.disconnect() < disconnect || !hasAccess || yields(member) || !sequencer.hasRoomForGuard()) {
+            refuse(member, disconnect);
+            return;
         }
+        sequencer.appendGuard(session, member.generation, graceMs);
+        answers.add(
+                () -> {
+                    if (guards.graceOf(session) == graceMs) {
+                        member.lease.replies.guarded(member.connection, graceMs);
+                    } else {
+                        refuse(member, 0);
+                    }
+                },
+                () -> refuse(member, 0));
     }
 
-    private void onLeftRequest(Lease lease, PresenceEntry request, boolean hasAccess, long nowNs) {
-        int session = request.session();
-        PresenceEntry.Dates dates = Objects.requireNonNull(request.dates());
-        long askedNs = Math.min(nowNs, lease.clock.likelyAt(dates.askedNs()));
-        var program = new Program(request.generation(), request.start(), lease.clock);
-        if (mayAppend(lease, session, hasAccess && askedNs != Long.MIN_VALUE)
-                && !sequencer.generations().isPassed(session, program)) {
-            if (askedNs > sequencer.guardDecidedNs(session)) {
-                sequencer.appendGuard(session, request.graceMs(), askedNs);
-            }
-            guards.wasPresentUntil(session, Math.min(nowNs, lease.clock.mostAt(dates.heardNs())));
+    /** A sharer gives way to the period of another who is present, or the two would replace each other's for ever. */
+    private boolean yields(Lease.Member member) {
+        int inForce = guards.graceOf(member.session);
+        if (inForce == member.graceMs
+                || holders.standingOf(member.session, member.generation) != Holders.Standing.SHARER) {
+            return false;
         }
-    }
-
-    private static long likelyAt(TransitClock clock, long sendersNs, long latestNs) {
-        long ownNs = clock.likelyAt(sendersNs);
-        return ownNs == Long.MIN_VALUE ? latestNs : Math.min(ownNs, latestNs);
-    }
-
-    /** Two open connections with different periods would otherwise replace each other's for ever. */
-    private boolean yieldsGuard(Lease.Member member) {
         for (Lease.Member other = members.firstOf(member.session); other != null; other = other.next) {
-            if (other.isPresent() && other.graceMs == guards.graceOf(member.session) && other.isLaterThan(member)) {
+            if (other.isPresent() && other.graceMs == inForce) {
                 return true;
             }
         }
         return false;
     }
 
-    /** If not, the gateway is told to name the session again. */
-    private boolean mayAppend(Lease lease, int session, boolean isAllowed) {
-        if (isAllowed && admission.isOpen() && sequencer.isReadyIn(admission.epoch()) && sequencer.hasRoom(true)) {
-            return true;
-        }
-        lease.replies.unguarded(session);
-        return false;
+    private static void refuse(Lease.Member member, long disconnect) {
+        member.lease.replies.unguarded(member.connection, disconnect);
     }
 }

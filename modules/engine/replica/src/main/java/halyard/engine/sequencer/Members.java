@@ -3,7 +3,7 @@ package halyard.engine.sequencer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the leases that have a session. There is seldom more than one. */
+/** Finds a session's connections, at any gateway. There is seldom more than one. */
 final class Members {
     private final Int2ObjectHashMap<Lease.Member> firstBySession = new Int2ObjectHashMap<>();
 
@@ -11,18 +11,18 @@ final class Members {
         return firstBySession.get(session);
     }
 
-    Lease.Member findOrAdd(Lease lease, int session) {
-        Lease.Member member = lease.members.get(session);
+    Lease.Member findOrAdd(Lease lease, long connection, int session) {
+        Lease.Member member = lease.members.get(connection);
         if (member == null) {
-            member = new Lease.Member(lease, session);
-            lease.members.put(session, member);
+            member = new Lease.Member(lease, connection, session);
+            lease.members.put(connection, member);
             member.next = firstBySession.put(session, member);
         }
         return member;
     }
 
     void remove(Lease.Member member) {
-        member.lease.members.remove(member.session);
+        member.lease.members.remove(member.connection);
         for (Lease.Member each = firstOf(member.session); each != null; each = each.next) {
             if (member.equals(each.next)) {
                 each.next = member.next;

@@ -2,6 +2,7 @@ package halyard.engine.sequencer;
 
 import halyard.orders.MalformedDataException;
 import halyard.runtime.Role;
+import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.CarryTripsDecoder;
 import halyard.shardprotocol.sbe.ChangeRiskDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
@@ -57,6 +58,7 @@ final class Rights {
             case SubmitsDecoder.TEMPLATE_ID,
                     SubmitMassCancelDecoder.TEMPLATE_ID,
                     ChangeSessionsDecoder.TEMPLATE_ID,
+                    AskRanksDecoder.TEMPLATE_ID,
                     ChangeRiskDecoder.TEMPLATE_ID,
                     QueryVerdictDecoder.TEMPLATE_ID,
                     CarryTripsDecoder.TEMPLATE_ID,

@@ -8,15 +8,11 @@ import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
-import halyard.orders.FeatureLevel;
-import halyard.orders.Generation;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
-import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Loop;
-import java.util.List;
 import org.agrona.concurrent.UnsafeBuffer;
 
 /** On the primary: appends actions and controls to the journal in batches, and keeps note of all that it has appended. */
@@ -38,8 +34,7 @@ public final class Sequencer {
     private final UnmatchedBatches unmatched = new UnmatchedBatches();
     private final Members members = new Members();
     private final Guards guards = new Guards(members);
-    private final GuardDates guardDates;
-    private final Generations generations;
+    private final Holders holders = new Holders(members);
     private final OldBands oldBands = new OldBands();
     private final SweepRoom sweepRoom;
     private final int maxInFlightBytes;
@@ -59,12 +54,6 @@ public final class Sequencer {
     private long writesBegun;
     private long clockNs;
     private long batchBeganNs;
-
-    // The journal's tip as last seen while it wasn't ready, and when that last changed by more than its own start
-    // record.
-    private long seenEnd;
-    private int seenEpoch;
-    private long inheritedNs;
 
     private enum State {
         NOT_LEADING,
@@ -94,9 +83,7 @@ public final class Sequencer {
         this.room = room;
         this.maxInFlightBytes = maxInFlightBytes;
         tail = journal.newReader();
-        inheritedNs = loop.nanoTime();
-        generations = new Generations(members, replication.clock(), replication.timeline());
-        guardDates = new GuardDates(replication.clock());
+
         sweepRoom = new SweepRoom(matcher);
         batch = new UnsafeBuffer(new byte[journal.maxBatch()]);
         out.wrap(batch, Batch.HEADER_LENGTH);
@@ -110,22 +97,12 @@ public final class Sequencer {
         return members;
     }
 
-    /** Once it is ready: a time by which its journal had all that earlier epochs sequenced. */
-    long inheritedNs() {
-        return inheritedNs;
-    }
-
-    Generations generations() {
-        return generations;
+    Holders holders() {
+        return holders;
     }
 
     Guards guards() {
         return guards;
-    }
-
-    /** See {@link GuardDates}. */
-    long guardDecidedNs(int session) {
-        return guardDates.of(session);
     }
 
     SweepRoom sweepRoom() {
@@ -169,9 +146,7 @@ public final class Sequencer {
             startBatch();
             matcher.lead(0);
         }
-        if (state != State.READY) {
-            watchJournal();
-        }
+
         if (state == State.NOT_LEADING && replication.isPrimary()) {
             state = State.AWAITING_MATCHER;
             epoch = replication.epoch();
@@ -190,8 +165,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
-            guardDates.reset(room.census().sessions(), storesGuardDates(), inheritedNs);
-            generations.reset(room.census().sessions(), loop.nanoTime());
+            holders.reset(room.census().sessions());
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
             room.restart();
@@ -232,11 +206,8 @@ public final class Sequencer {
     /** Needs {@link #hasRoomFor}, and an ID that is known to be new. */
     void append(Attempt attempt) {
         Action action = attempt.action;
-        if (attempt.generation != Generation.NONE && attempt.generation > generations.of(action.session)) {
-            write(
-                    new Control.SetSessionValues(
-                            List.of(generations.valueOf(attempt, room.census().featureLevel()))),
-                    Action.MAX_ENCODED_LENGTH);
+        if (attempt.standing == Holders.Standing.SUCCESSOR) {
+            write(holders.succession(action.session, attempt.generation), Action.MAX_ENCODED_LENGTH);
         }
         if (MassCancel.isStandIn(action)) {
             append(new Control.StartMassCancel(action.session, MassCancel.fromStandIn(action)));
@@ -244,13 +215,12 @@ public final class Sequencer {
         }
         // The guard goes first, so that no order is ever final without it.
         if (decidesGuard(attempt)) {
-            decideGuard(action.session, attempt.graceMs, clockNs);
-        } else if (action.entersAnOrder()) {
-            guardDates.keep(action.session);
+            decideGuard(action.session, attempt.graceMs);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
         action.fitToLevel(replication.levels().inForce());
         action.tellsOwner = action.kind == ActionKind.REPLACE;
+        action.isShared = holders.isShared(attempt);
         action.write(out);
         ids.add(attempt);
         room.work().count(action);
@@ -258,14 +228,18 @@ public final class Sequencer {
         position++;
     }
 
-    /** For a request that was made at {@code askedNs}. Needs {@link #hasRoom}. */
-    void appendGuard(int session, int graceMs, long askedNs) {
+    boolean hasRoomForGuard() {
+        return hasRoom(true, PREAMBLE_ROOM + Action.MAX_ENCODED_LENGTH);
+    }
+
+    /** For a connection that has not been passed. Needs {@link #hasRoomForGuard}. */
+    void appendGuard(int session, long generation, int graceMs) {
         writesBegun++;
         readClock();
-        decideGuard(session, graceMs, askedNs);
-        if (storesGuardDates()) {
-            write(guardDates.toJournal(session), Action.MAX_ENCODED_LENGTH);
+        if (holders.standingOf(session, generation) == Holders.Standing.SUCCESSOR) {
+            write(holders.succession(session, generation), Action.MAX_ENCODED_LENGTH);
         }
+        decideGuard(session, graceMs);
     }
 
     /** Needs {@link #hasRoom}. Returns the offset of the control's batch. */
@@ -283,9 +257,7 @@ public final class Sequencer {
         makeRoomInBatch(maxLength);
         control.write(out);
         note(control, journal.end());
-        if (control instanceof Control.Disconnect gone) {
-            gone.sessions().forEach(session -> guardDates.raise(session, clockNs));
-        }
+
         return journal.end();
     }
 
@@ -325,21 +297,17 @@ public final class Sequencer {
         startBatch();
     }
 
-    /** Only a new order switches it off. A cancel is not fenced, so it may be from a connection that has been left. */
+    /** Only a new order switches it off. A cancel may be from a connection that has been passed. */
     private boolean decidesGuard(Attempt attempt) {
         ActionKind kind = attempt.action.kind;
-        return !attempt.isShared && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : attempt.action.entersAnOrder());
+        return !attempt.keepsGuard
+                && (attempt.graceMs != 0 ? kind != ActionKind.CANCEL : attempt.action.entersAnOrder());
     }
 
-    private void decideGuard(int session, int graceMs, long decidedNs) {
-        guardDates.raise(session, decidedNs);
+    private void decideGuard(int session, int graceMs) {
         if (guards.graceOf(session) != graceMs) {
             write(new Setting.Guard(session, graceMs), Action.MAX_ENCODED_LENGTH);
         }
-    }
-
-    private boolean storesGuardDates() {
-        return room.census().featureLevel() >= FeatureLevel.SESSION_HOLDERS;
     }
 
     private void startBatch() {
@@ -355,7 +323,7 @@ public final class Sequencer {
 
     private void note(Control control, long batchOffset) {
         position++;
-        generations.note(control);
+        holders.note(control, position);
         guards.note(control);
         oldBands.note(control);
         sweepRoom.note(control, batchOffset);
@@ -365,17 +333,6 @@ public final class Sequencer {
             start.request().toStandIn(start.session(), standIn);
             ids.add(standIn);
         }
-    }
-
-    private void watchJournal() {
-        long grownBy = journal.end() - seenEnd;
-        boolean isOwnStart =
-                state == State.NOT_LEADING && replication.isPrimary() && grownBy == Batch.MAX_START_RECORD_LENGTH;
-        if (!isOwnStart && (grownBy != 0 || journal.lastEpoch() != seenEpoch)) {
-            inheritedNs = loop.nanoTime();
-        }
-        seenEnd = journal.end();
-        seenEpoch = journal.lastEpoch();
     }
 
     private boolean leadsStill() {
@@ -395,6 +352,7 @@ public final class Sequencer {
     private void followMatcher() {
         room.work().setClock(replication.stamps().microsAt(loop.nanoTime()));
         unmatched.advance(journal.knownFinal(), matcher.offset());
+        holders.onMatched(matcher.progress.position);
         ids.onMatched(unmatched.firstUnmatchedId(), matcher.progress.historyOffset);
     }
 
@@ -410,7 +368,7 @@ public final class Sequencer {
             int start = Batch.entriesStart(tail.buffer(), at);
             inherited.wrap(tail.buffer(), at + start, length - start);
             while (inherited.hasMore()) {
-                inheritEntry(Batch.timeMicros(tail.buffer(), at));
+                inheritEntry();
             }
             idsKnownUpTo += length;
             unmatched.add(idsKnownUpTo, 0, ids.nextNumber(), loop.nanoTime());
@@ -418,20 +376,15 @@ public final class Sequencer {
         state = State.RENEWING_BANDS;
     }
 
-    private void inheritEntry(long timeMicros) {
+    private void inheritEntry() {
         if (Control.isNext(inherited)) {
-            Control control = Control.read(inherited);
-            note(control, idsKnownUpTo);
-            SessionValue.guardDatesIn(control, timeMicros)
-                    .forEach(date -> guardDates.inherit(date.session(), date.version()));
+            note(Control.read(inherited), idsKnownUpTo);
             return;
         }
         inheritedAction.read(inherited);
         ids.add(inheritedAction);
         room.inherit(inheritedAction);
-        if (inheritedAction.entersAnOrder()) {
-            guardDates.inherit(inheritedAction.session, timeMicros);
-        }
+
         position++;
     }
 

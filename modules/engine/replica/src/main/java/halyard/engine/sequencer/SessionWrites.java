@@ -6,13 +6,14 @@ import halyard.orders.SessionKey;
 import halyard.orders.SessionValue;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** On the primary: journals the values that gateways keep in sessions' records, and answers once they are matched. */
 public final class SessionWrites {
     /** A gateway has one message under way, but sends another if that is not answered in time. */
     private static final int MAX_MESSAGES = 1024;
 
-    private static final int ENTRIES_A_TURN = 32;
+    private static final int ENTRIES_A_TURN = 256;
     private static final long RETRY_NS = 1_000_000;
 
     private static final class Message {
@@ -21,7 +22,8 @@ public final class SessionWrites {
         final List<Integer> sessions;
         final ArrayDeque<SessionValue> left;
         final Replies replies;
-        long lastBatch;
+        /** Once the matcher is here, it has all that the values were judged by. */
+        long journalEnd;
 
         Message(long request, int epoch, List<SessionValue> values, Replies replies) {
             this.request = request;
@@ -74,7 +76,7 @@ public final class SessionWrites {
                 each.remove();
             } else if (!message.left.isEmpty()) {
                 budget -= append(message, budget);
-            } else if (message.lastBatch < matcher.offset()) {
+            } else if (message.journalEnd <= matcher.offset()) {
                 answer(message);
                 each.remove();
             }
@@ -94,10 +96,25 @@ public final class SessionWrites {
                         && !message.left.isEmpty()
                         && sequencer.hasRoom(true, Control.SetSessionValues.MAX_ENCODED_LENGTH);
                 count++) {
-            message.lastBatch = sequencer.append(
-                    Control.SetSessionValues.takeFrom(message.left), Control.SetSessionValues.MAX_ENCODED_LENGTH);
+            Control entry = takeEntry(message.left);
+            if (entry != null) {
+                sequencer.append(entry, Control.SetSessionValues.MAX_ENCODED_LENGTH);
+            }
+            message.journalEnd = sequencer.end();
         }
         return count;
+    }
+
+    /** Null for a generation that is not a successor's. */
+    private @Nullable Control takeEntry(ArrayDeque<SessionValue> left) {
+        if (left.getFirst().slot() != SessionValue.Slot.GENERATION) {
+            return Control.SetSessionValues.takeFrom(left);
+        }
+        SessionValue claim = left.removeFirst();
+        Holders holders = sequencer.holders();
+        return holders.standingOf(claim.session(), claim.version()) == Holders.Standing.SUCCESSOR
+                ? holders.succession(claim.session(), claim.version())
+                : null;
     }
 
     private void answer(Message message) {

@@ -44,11 +44,6 @@ final class TransitClock {
         return ownNs == Long.MIN_VALUE ? ownNs : ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
     }
 
-    /** The most that the sender's clock showed at a time on this one, or {@link Long#MAX_VALUE}. */
-    long sendersMostAt(long ownNs) {
-        return leastAtNs < 0 ? Long.MAX_VALUE : ownNs - least + (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
-    }
-
     /** The least that this clock showed at a time on the sender's, or {@link Long#MIN_VALUE}. */
     long leastAt(long senderNs) {
         long ownNs = senderNs + least;

@@ -4,7 +4,6 @@ import halyard.clientprotocol.sbe.CloseCode;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.FairPlaces;
-import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.pool.PoolThread;
 import halyard.gateway.pool.WorkerPool;
 import halyard.runtime.Address;
@@ -34,8 +33,6 @@ public final class BinaryServer implements Duty {
     final FeedWriter feed;
     final SessionWriter sessions;
     final EarlyLogons earlyLogons;
-    final LogonOrder logonOrder = new LogonOrder();
-    final Superseded superseded = new Superseded();
     final NewListings newListings = new NewListings();
     /** Where connections go that only want the feed, so that no ack waits for it. */
     final @Nullable WorkerPool<BinaryServer> feeds;
@@ -92,7 +89,7 @@ public final class BinaryServer implements Duty {
             core.tellVenueFile(fileFingerprint);
             thread.meters().setShardsInReach(shardsInReach(), nowNs);
         }
-        return Math.min(newListings.work() ? nowNs : dueNs, superseded.work(loop.nanoTime()));
+        return newListings.work() ? nowNs : dueNs;
     }
 
     void forgetStranger(Connection connection) {

@@ -7,10 +7,8 @@ import halyard.gateway.core.directory.Logins;
 import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.GenerationOffer;
-import halyard.gateway.core.session.LogonOrder;
+import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.session.SessionTicks;
 import halyard.gateway.core.session.SocketQueue;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.Rewind;
@@ -20,11 +18,9 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.venue.Instrument;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -38,24 +34,16 @@ final class Connection extends EncodingClient implements LinkHandler {
     /** When feeds make the turns long, a busy session needs more of each than a burst should get. */
     private static final int FILLED_READ_BYTES = 64 << 10;
 
-    final LogonOrder.Ticket ticket;
     private final SocketQueue queue = new SocketQueue();
     private final Arrival arrival;
     private final @Nullable Subscriber moved;
     private RequestReader.@Nullable Logon logon;
     private @Nullable Session session;
-    private @Nullable GenerationOffer offer;
     private List<Cursor> logonCursors = List.of();
     private long heardNs;
-    private long logonTurnNs;
-    /** Its logon may be held before it is acted on. */
-    private long firstInputNs = Long.MAX_VALUE;
 
     private final ArrayDeque<List<Instrument>> untold = new ArrayDeque<>(0);
     private boolean closed;
-    private boolean superseded;
-    /** Once it is superseded, the core no longer times its heartbeats. */
-    private long nextBeatNs;
 
     /** The session whose worker it keeps from changing, or 0. */
     private int claimedKey;
@@ -66,7 +54,6 @@ final class Connection extends EncodingClient implements LinkHandler {
         super(server, link);
         this.arrival = arrival;
         moved = arrival.subscriber();
-        ticket = server.logonOrder.issue(arrival.serial(), this::silenceNs);
         heardNs = server.core.awakeNs();
     }
 
@@ -101,11 +88,6 @@ final class Connection extends EncodingClient implements LinkHandler {
         return closed || !resubmission;
     }
 
-    /** False if the frame in hand was written before the logon's answer left, and so at any time before it was read. */
-    boolean mayHaveHadItsAnswer() {
-        return !(link instanceof HeldLink) && server.core.context.clock().turnNs() != logonTurnNs;
-    }
-
     RiskFrames risk() {
         return new RiskFrames(new RiskRequests(server.core, Objects.requireNonNull(session)), () -> link);
     }
@@ -123,7 +105,7 @@ final class Connection extends EncodingClient implements LinkHandler {
         Arrival subscriber = Arrival.of(new Subscriber(
                 Objects.requireNonNull(logon), server.core.instruments().all()));
         link.detach().attach(worker.loop(), arrived -> worker.server().take(arrived, subscriber));
-        onClosed(link);
+        end();
         return true;
     }
 
@@ -137,13 +119,12 @@ final class Connection extends EncodingClient implements LinkHandler {
             onHoldEnded();
             server.sessions.close(link, cause, reason);
             link.close();
-            onClosed(link);
+            end();
         }
     }
 
     @Override
     public void onFrame(Link from, DirectBuffer frame, int length) {
-        firstInputNs = Math.min(firstInputNs, link.inputSinceNs());
         try {
             read(frame, length);
         } catch (RuntimeException failure) {
@@ -153,12 +134,9 @@ final class Connection extends EncodingClient implements LinkHandler {
     }
 
     private void read(DirectBuffer frame, int length) {
-        if (superseded) {
-            heardNs = server.core.awakeNs();
-            return;
-        }
+
         if (closed || (session == null && moved != null && server.earlyLogons.holds(link, arrival, false))) {
-            onClosed(link);
+            end();
             return;
         }
         if (session == null && moved != null && !logOn(moved.logon)) {
@@ -172,7 +150,7 @@ final class Connection extends EncodingClient implements LinkHandler {
         } else if (requests.isLogon() != (session == null)) {
             close(CloseCode.MALFORMED, "Logon must be the first frame, and only the first");
         } else if (session == null) {
-            onLogon(requests.logon(server.core.context.loop()));
+            onLogon(requests.logon());
         } else if (link.backlog() > server.settings.clientBacklogBytes()) {
             close(CloseCode.TOO_SLOW, "the client sends requests and does not read the answers");
         } else {
@@ -192,11 +170,17 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     @Override
     public void onClosed(Link from) {
+        if (session != null && !closed) {
+            session.onClosedByClient();
+        }
+        end();
+    }
+
+    private void end() {
         if (!closed && session != null) {
             server.places.release(session.firmId());
         }
         closed = true;
-        ticket.release();
         if (claimedKey != 0) {
             server.thread.release(claimedKey);
             claimedKey = 0;
@@ -240,7 +224,7 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     @Override
     public boolean takesAnyReportForAnAnswer() {
-        return Objects.requireNonNull(logon).program().startedMicros() == 0;
+        return !Objects.requireNonNull(logon).wantsEarlier();
     }
 
     @Override
@@ -287,7 +271,7 @@ final class Connection extends EncodingClient implements LinkHandler {
 
     @Override
     public long responsiveForNs() {
-        return LogonOrder.RESPONSIVE_NS - silenceNs();
+        return Presence.RESPONSIVE_NS - silenceNs();
     }
 
     @Override
@@ -295,15 +279,7 @@ final class Connection extends EncodingClient implements LinkHandler {
         if (cause == EndCause.BAD_CURSOR) {
             Rewind.ofEach(logonCursors, server.core).forEach(rewind -> server.sessions.cut(link, rewind));
         }
-        if (cause == EndCause.SUPERSEDED && ticket.outranksTaker()) {
-            close(CloseCode.UNAVAILABLE, LogonOrder.TAKEN_BY_EARLIER);
-        } else if (cause == EndCause.SUPERSEDED) {
-            superseded = true;
-            int[] eras = eras();
-            server.superseded.add(() -> closeAsSuperseded(reason, eras));
-        } else {
-            close(codeOf(cause), reason);
-        }
+        close(codeOf(cause), reason);
     }
 
     private static CloseCode codeOf(EndCause cause) {
@@ -316,43 +292,15 @@ final class Connection extends EncodingClient implements LinkHandler {
         };
     }
 
-    private boolean takesSession(Login login, RequestReader.Logon logon) {
-        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.program(), server.core.awakeNs());
-        if (refusal != null) {
-            close(codeOf(refusal.cause()), refusal.reason());
-        }
-        return refusal == null;
-    }
-
-    /** Returns whether it is closed. Until then heartbeats keep its client from leaving, and so from never being told. */
-    private boolean closeAsSuperseded(String reason, int[] eras) {
-        long nowNs = server.core.awakeNs();
-        LogonOrder.Rival rival = ticket.rival(nowNs);
-        if (rival == LogonOrder.Rival.ALIVE) {
-            close(CloseCode.SUPERSEDED, reason);
-        } else if (rival == LogonOrder.Rival.GONE || !Arrays.equals(eras, eras())) {
-            close(CloseCode.UNAVAILABLE, "a connection took the session and ended; log on again with the cursors");
-        } else if (!closed && nowNs >= nextBeatNs) {
-            nextBeatNs = nowNs + SessionTicks.INTERVAL_NS;
-            sendHeartbeat();
-        }
-        return closed;
-    }
-
-    /** A closed session's positions mean nothing in a later era. */
-    private int[] eras() {
-        return IntStream.range(0, server.shardCount).map(server.core::era).toArray();
-    }
-
     private void onLogon(RequestReader.Logon asked) {
         Login login = server.core.logins().findForSession(asked.key(), asked.session());
         if (server.earlyLogons.holds(link, arrival, asked.session() != 0)) {
-            onClosed(link);
+            end();
         } else if (login == null) {
             refuseKey(asked.key());
         } else if (asked.session() != 0
                 && leavesForWorker(SessionKey.of(login.firm().id(), asked.session()))) {
-            onClosed(link);
+            end();
         } else {
             logOn(asked);
         }
@@ -388,18 +336,14 @@ final class Connection extends EncodingClient implements LinkHandler {
             close(CloseCode.UNAVAILABLE, "this gateway has yet to learn the instruments from the shards");
         } else if (!server.places.hasRoomFor(login.firm().id())) {
             close(CloseCode.UNAVAILABLE, "this gateway has all the sessions it can take");
-        } else if (takesSession(login, logon)) {
+        } else {
             this.logon = logon;
-            logonTurnNs = server.core.context.clock().turnNs();
             server.forgetStranger(this);
             link.setOwner(login.firm().id());
             session = server.core.open(login, logon.session(), logon.cursors(), this);
             server.places.take(login.firm().id());
-            session.onInput(firstInputNs);
-            if (logon.program().isNew()) {
-                session.start.awaitOffer();
-                offer = new GenerationOffer(server.core, session, this::tellOffer);
-            }
+            sessionKey = session.key;
+            session.tenure.begin(logon.claim());
             if (logon.listingDigest() == 0 && moved == null && !server.core.hasListingsToTell()) {
                 session.start.awaitListings();
             }
@@ -413,16 +357,8 @@ final class Connection extends EncodingClient implements LinkHandler {
         return session != null;
     }
 
-    private void tellOffer() {
-        if (offer != null && offer.isReady() && !(link instanceof HeldLink)) {
-            long generation = offer.take();
-            ticket.onOffer(generation);
-            server.sessions.generationOffer(link, generation, offer.isFromEveryShard());
-        }
-    }
-
     private void accept(Session opened) {
-        tellOffer();
+        opened.tenure.onAnswer();
         if (moved == null) {
             server.sessions.accept(link, server.core.venueMicros(opened), Objects.requireNonNull(logon), opened);
         } else {

@@ -3,6 +3,7 @@ package halyard.gateway.binary;
 import halyard.clientprotocol.sbe.AckEncoder;
 import halyard.events.EventReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -16,7 +17,6 @@ import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
 import halyard.runtime.Link;
-import halyard.shardprotocol.RivalProgram;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,8 @@ abstract class EncodingClient implements Client {
     final BinaryServer server;
     /** A {@link HeldLink} until the logon has its answer. */
     Link link;
+    /** Set by the logon. */
+    int sessionKey;
 
     EncodingClient(BinaryServer server, Link link) {
         this.server = server;
@@ -45,17 +47,17 @@ abstract class EncodingClient implements Client {
     @Override
     public void onAck(EventReader event, boolean repeat) {
         tellNewListings();
-        server.reports.ack(link, AckEncoder.requestNullValue(), event, repeat);
+        server.reports.ack(link, sessionKey, AckEncoder.requestNullValue(), event, repeat);
     }
 
     @Override
     public void onAnswer(long request, EventReader event) {
-        server.reports.ack(link, request, event, false);
+        server.reports.ack(link, sessionKey, request, event, false);
     }
 
     @Override
     public void onRepeat(long request, EventReader event) {
-        server.reports.ack(link, request, event, true);
+        server.reports.ack(link, sessionKey, request, event, true);
     }
 
     @Override
@@ -158,7 +160,17 @@ abstract class EncodingClient implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, RivalProgram rival) {
-        server.sessions.laterGeneration(link, shard, rival);
+    public void onOffer(long generation) {
+        server.sessions.generationOffer(link, generation);
+    }
+
+    @Override
+    public void onLaterGeneration(int shard, long generation) {
+        server.sessions.laterGeneration(link, shard, generation);
+    }
+
+    @Override
+    public void onBarrierPassed(long request, Barriers.Passed passed) {
+        server.sessions.barrierPassed(link, request, passed);
     }
 }

@@ -66,7 +66,7 @@ final class ReportWriter {
                 .getLong(0);
     }
 
-    void ack(Link link, long request, EventReader event, boolean repeat) {
+    void ack(Link link, int session, long request, EventReader event, boolean repeat) {
         Action action = event.action;
         Result result = event.result;
         beginAck(link, event, repeat ? 0 : event.reportNumber);
@@ -81,7 +81,8 @@ final class ReportWriter {
                 .putCode(AckEncoder.repeatEncodingOffset(), repeat ? 1 : 0)
                 .putCode(AckEncoder.cancelCauseEncodingOffset(), event.cancelCause.ordinal())
                 .putLong(AckEncoder.requestEncodingOffset(), request)
-                .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag);
+                .putInt(AckEncoder.attemptTagEncodingOffset(), action.attemptTag)
+                .putCode(AckEncoder.sharedEncodingOffset(), action.isShared || action.session != session ? 1 : 0);
         endAck(link, action.clientId, action.refId);
     }
 
@@ -171,8 +172,7 @@ final class ReportWriter {
         var message = new MassCancelledEncoder()
                 .wrapAndApplyHeader(link.claim(room), 0, header)
                 .request(request)
-                .repeat(Frames.bool(result.repeat()))
-                .attemptTag(Action.NO_ATTEMPT);
+                .repeat(Frames.bool(result.repeat()));
         var shards = message.shardsCount(result.shards().size());
         for (MassCancelResult.Shard part : result.shards()) {
             shards.next()

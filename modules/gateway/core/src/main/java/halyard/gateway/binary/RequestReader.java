@@ -2,6 +2,7 @@ package halyard.gateway.binary;
 
 import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.TermsFields;
+import halyard.clientprotocol.sbe.BarrierDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectDecoder;
 import halyard.clientprotocol.sbe.CloseCode;
@@ -23,19 +24,17 @@ import halyard.clientprotocol.sbe.SubmitWithTermsDecoder;
 import halyard.clientprotocol.sbe.SubscribeDecoder;
 import halyard.clientprotocol.sbe.UnsubscribeDecoder;
 import halyard.gateway.core.session.Deadline;
-import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.Tenure;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
-import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.OrderTerms;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
-import halyard.runtime.Loop;
-import halyard.shardprotocol.ProgramStart;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -48,7 +47,8 @@ final class RequestReader {
 
     record Logon(
             int session,
-            LogonOrder.Program program,
+            Tenure.Claim claim,
+            boolean wantsEarlier,
             List<Cursor> cursors,
             boolean defersStart,
             boolean startsLate,
@@ -97,6 +97,8 @@ final class RequestReader {
     private static final Layout GENERATION =
             new Layout("Generation", GenerationDecoder.ageMicrosEncodingOffset(), List.of(), 0, 0);
 
+    private static final Layout BARRIER = new Layout("Barrier", BarrierDecoder.BLOCK_LENGTH, List.of(), 0, 0);
+
     private static final Layout UNSUBSCRIBE =
             new Layout("Unsubscribe", UnsubscribeDecoder.BLOCK_LENGTH, List.of(), 0, 0);
 
@@ -140,6 +142,7 @@ final class RequestReader {
             case RiskRequestDecoder.TEMPLATE_ID -> RiskFrames.QUESTION;
             case CancelOnDisconnectDecoder.TEMPLATE_ID -> CANCEL_ON_DISCONNECT;
             case GenerationDecoder.TEMPLATE_ID -> GENERATION;
+            case BarrierDecoder.TEMPLATE_ID -> BARRIER;
             case StartFromDecoder.TEMPLATE_ID -> START_FROM;
             default -> null;
         };
@@ -156,43 +159,55 @@ final class RequestReader {
         return template == PollDecoder.TEMPLATE_ID;
     }
 
-    Logon logon(Loop loop) {
+    Logon logon() {
         var logon = new LogonDecoder().wrapAndApplyHeader(frame, 0, header);
         var cursors = new ArrayList<Cursor>();
         for (var cursor : logon.cursors()) {
             cursors.add(
                     new Cursor(cursor.shard(), cursor.position(), cursor.reportNumber(), cursor.era(), cursor.seen()));
         }
-        long startedMicros = header.blockLength() < LogonDecoder.defersStartEncodingOffset()
-                ? 0
-                : Math.max(0, logon.startedMicros());
+        boolean wantsEarlier =
+                header.blockLength() >= LogonDecoder.defersStartEncodingOffset() && logon.startedMicros() > 0;
         boolean defersStart = header.blockLength() > LogonDecoder.defersStartEncodingOffset()
                 && logon.defersStartRaw() == Bool.YES.value();
         long listingDigest = header.blockLength() < LogonDecoder.listingDigestEncodingOffset() + Long.BYTES
                 ? 0
                 : logon.listingDigest();
-        boolean tellsGeneration = header.blockLength() > LogonDecoder.wantsGenerationEncodingOffset();
-        long ageMicros =
-                header.blockLength() < LogonDecoder.ageMicrosEncodingOffset() + Long.BYTES ? 0 : logon.ageMicros();
-        long nowNs = loop.nanoTime();
-        var program = new LogonOrder.Program(
-                startedMicros,
-                tellsGeneration ? Math.max(0, logon.lastGeneration()) : Generation.NONE,
-                tellsGeneration && logon.session() != 0 && logon.wantsGenerationRaw() == Bool.YES.value(),
-                ProgramStart.ofAge(loop.clockId(), ageMicros, nowNs, nowNs));
         boolean knowsRefusedStarts = header.version() >= LogonDecoder.startsLateSinceVersion();
         boolean startsLate = knowsRefusedStarts
                 && header.blockLength() > LogonDecoder.startsLateEncodingOffset()
                 && logon.startsLateRaw() == Bool.YES.value();
         return new Logon(
                 logon.session(),
-                program,
+                claimOf(logon),
+                wantsEarlier,
                 cursors,
                 defersStart,
                 startsLate,
                 knowsRefusedStarts,
                 listingDigest,
                 logon.key());
+    }
+
+    private Tenure.Claim claimOf(LogonDecoder logon) {
+        if (header.blockLength() > LogonDecoder.sharesSessionEncodingOffset()
+                && logon.sharesSessionRaw() == Bool.YES.value()) {
+            return Tenure.Claim.SHARES;
+        }
+        if (header.blockLength() <= LogonDecoder.wantsGenerationEncodingOffset()) {
+            return Tenure.Claim.LEAVES_TO_GATEWAY;
+        }
+        if (logon.wantsGenerationRaw() == Bool.YES.value()) {
+            return Tenure.Claim.WANTS_OFFER;
+        }
+        return logon.lastGeneration() > 0 ? Tenure.Claim.BRINGS_OWN : Tenure.Claim.LEAVES_TO_GATEWAY;
+    }
+
+    /** A client of version 4 has none. */
+    private int tagAt(int offset) {
+        return header.blockLength() < offset + Integer.BYTES
+                ? Action.NO_ATTEMPT
+                : frame.getInt(BLOCK_AT + offset, ByteOrder.LITTLE_ENDIAN);
     }
 
     void dispatch(Session session, Connection connection) {
@@ -225,6 +240,7 @@ final class RequestReader {
                         .risk()
                         .onChange(
                                 new RiskChangeRequestDecoder().wrapAndApplyHeader(frame, 0, header),
+                                tagAt(RiskChangeRequestDecoder.attemptTagEncodingOffset()),
                                 connection.stamp(deadline));
             case RiskRequestDecoder.TEMPLATE_ID ->
                 connection
@@ -241,10 +257,11 @@ final class RequestReader {
                         connection);
             case GenerationDecoder.TEMPLATE_ID -> {
                 var in = new GenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-                boolean hasAge = header.blockLength() >= GenerationDecoder.BLOCK_LENGTH;
-                long ageMicros = hasAge && connection.mayHaveHadItsAnswer() ? in.ageMicros() : 0;
-                closeFor(session.generations.take(in.generation(), ageMicros), connection);
-                connection.ticket.onStart(session.generations.start());
+                closeFor(session.tenure.take(in.generation()), connection);
+            }
+            case BarrierDecoder.TEMPLATE_ID -> {
+                var barrier = new BarrierDecoder().wrapAndApplyHeader(frame, 0, header);
+                session.barrier(barrier.request(), barrier.shard(), connection.stamp(deadline));
             }
             default -> {} // A Ping has done its work by arriving.
         }
@@ -292,14 +309,19 @@ final class RequestReader {
 
     private void massCancel(Session session, Connection connection) {
         var message = new MassCancelDecoder().wrapAndApplyHeader(frame, 0, header);
-        if (message.scopeRaw() >= SCOPES.length) {
-            connection.onInvalid(message.request(), "the scope must be 0 to " + (SCOPES.length - 1));
+        int tag = tagAt(MassCancelDecoder.attemptTagEncodingOffset());
+        String problem = message.scopeRaw() >= SCOPES.length
+                ? "the scope must be 0 to " + (SCOPES.length - 1)
+                : problemOfTag(tag);
+        if (problem != null) {
+            connection.onInvalid(message.request(), problem);
             return;
         }
         readId(message.limit(), action.clientId);
         session.massCancel(
                 message.request(),
-                new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId),
+                new MassCancel(SCOPES[message.scopeRaw()], message.target(), message.instrument(), action.clientId)
+                        .marked(tag),
                 connection.stamp(deadline));
     }
 

@@ -36,10 +36,13 @@ final class RiskFrames {
         this.link = link;
     }
 
-    void onChange(RiskChangeRequestDecoder in, Deadline deadline) {
+    void onChange(RiskChangeRequestDecoder in, int attemptTag, Deadline deadline) {
         long request = in.request();
-        if (in.changeRaw() >= KINDS.length) {
-            core.session().client.onInvalid(request, "the change must be 0 to " + (KINDS.length - 1));
+        String problem = in.changeRaw() >= KINDS.length
+                ? "the change must be 0 to " + (KINDS.length - 1)
+                : RequestReader.problemOfTag(attemptTag);
+        if (problem != null) {
+            core.session().client.onInvalid(request, problem);
             return;
         }
         var change = new RiskChange(
@@ -57,6 +60,7 @@ final class RiskFrames {
         core.change(
                 request,
                 id,
+                attemptTag,
                 change,
                 deadline,
                 repeat -> link.get()
@@ -64,7 +68,6 @@ final class RiskFrames {
                                 .wrapAndApplyHeader(link.get().claim(Frames.ROOM), 0, new MessageHeaderEncoder())
                                 .request(request)
                                 .repeat(Frames.bool(repeat))
-                                .attemptTag(0)
                                 .limit()));
     }
 

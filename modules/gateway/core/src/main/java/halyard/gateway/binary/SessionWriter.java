@@ -1,6 +1,7 @@
 package halyard.gateway.binary;
 
 import halyard.clientprotocol.ListingDigest;
+import halyard.clientprotocol.sbe.BarrierPassedEncoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.clientprotocol.sbe.CloseEncoder;
@@ -16,6 +17,7 @@ import halyard.clientprotocol.sbe.RoleCode;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Instruments;
 import halyard.gateway.core.directory.Login;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.Rewind;
@@ -24,7 +26,6 @@ import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Firm;
 import halyard.venue.Instrument;
 import halyard.venue.Venue;
@@ -121,7 +122,7 @@ final class SessionWriter {
                         .feedPosition(session.feedPosition(shard))
                         .reachable(Frames.bool(core.canReach(shard)))
                         .era(core.era(shard))
-                        .guarded(Bool.NO);
+                        .guarded(Frames.bool(session.isGuardedOn(shard)));
             }
         }
         link.commit(heartbeat.limit());
@@ -141,21 +142,32 @@ final class SessionWriter {
                 .limit());
     }
 
-    void laterGeneration(Link link, int shard, RivalProgram rival) {
+    void laterGeneration(Link link, int shard, long generation) {
         link.commit(new LaterGenerationEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
-                .generation(rival.generation())
+                .generation(generation)
                 .shard(shard)
-                .isConnected(rival.isConnected() ? Bool.YES : Bool.NO)
-                .startedEarlier(rival.startedEarlier() ? Bool.YES : Bool.NO)
+                .isConnected(Bool.YES)
+                .startedEarlier(Bool.NO)
                 .limit());
     }
 
-    void generationOffer(Link link, long generation, boolean isFromEveryShard) {
+    void generationOffer(Link link, long generation) {
         link.commit(new GenerationOfferEncoder()
                 .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
                 .generation(generation)
-                .fromEveryShard(isFromEveryShard ? Bool.YES : Bool.NO)
+                .fromEveryShard(Bool.YES)
+                .limit());
+    }
+
+    void barrierPassed(Link link, long request, Barriers.Passed passed) {
+        link.commit(new BarrierPassedEncoder()
+                .wrapAndApplyHeader(link.claim(Frames.ROOM), 0, header)
+                .request(request)
+                .position(passed.position())
+                .programPosition(passed.programPosition())
+                .shard(passed.shard())
+                .era(passed.era())
                 .limit());
     }
 

@@ -68,14 +68,6 @@ public final class AwakeClock {
         return nowNs < upToDateNs || loopNs - lastTurnNs > timeoutNs;
     }
 
-    /** The length of the last long pause, or 0 if that had ended by {@code sinceNs}. Both are times of the loop's clock. */
-    public long longPauseAfter(long sinceNs, long loopNs) {
-        if (loopNs - lastTurnNs > LONG_PAUSE_NS) {
-            return loopNs - Math.max(lastTurnNs, sinceNs);
-        }
-        return wokeNs > sinceNs ? wokeNs - Math.max(pausedNs, sinceNs) : 0;
-    }
-
     /** Since when what is read now may have been waiting for a long pause to end, on the loop's clock. */
     public long unreadSinceNs(long loopNs) {
         if (loopNs - lastTurnNs > LONG_PAUSE_NS) {

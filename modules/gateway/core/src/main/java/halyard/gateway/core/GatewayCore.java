@@ -12,6 +12,7 @@ import halyard.gateway.core.orders.Repeats;
 import halyard.gateway.core.queries.TripCarrier;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.EndCause;
+import halyard.gateway.core.session.NamedSessions;
 import halyard.gateway.core.session.NumberClaim;
 import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
@@ -36,7 +37,6 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Sessions, routing, streams and queries: all of a gateway that no client protocol changes. */
@@ -55,7 +55,7 @@ public final class GatewayCore implements Duty {
 
     private final Logins logins;
     private final Instruments instruments;
-    private final Int2ObjectHashMap<Session> named = new Int2ObjectHashMap<>();
+    private final NamedSessions named = new NamedSessions();
     private final Set<Session> openSessions = new LinkedHashSet<>();
     private final ArrayDeque<NumberClaim> claims = new ArrayDeque<>();
 
@@ -193,7 +193,7 @@ public final class GatewayCore implements Duty {
     }
 
     /**
-     * Starts a session, and ends any other with its name. The client hears nothing during this call.
+     * Starts a session, beside any others with its name. The client hears nothing during this call.
      *
      * @param number the session's name within the firm, or 0 for one without actions and reports
      * @param cursors must have passed {@link Cursor#problem}
@@ -218,13 +218,9 @@ public final class GatewayCore implements Duty {
 
     private Session add(Login login, int number, List<Cursor> cursors, Client client) {
         int key = SessionKey.of(login.firm().id(), number);
-        Session earlier = named.get(key);
-        if (earlier != null) {
-            earlier.end(EndCause.SUPERSEDED, "the session has logged on again");
-        }
         var session = new Session(this, login, key, cursors, client);
         if (number != 0) {
-            named.put(key, session);
+            named.add(session);
         }
         context.limits().onSessionOpened(session.firmId());
         openSessions.add(session);
@@ -380,7 +376,7 @@ public final class GatewayCore implements Duty {
     }
 
     public void onClosed(Session session) {
-        named.remove(session.key);
+        named.remove(session);
         openSessions.remove(session);
         presence.onClosed(session);
         context.limits().onSessionClosed(session.firmId());

@@ -6,16 +6,17 @@ import halyard.events.EventReader;
 import halyard.gateway.core.directory.ShardRules;
 import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.orders.Acks;
-import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.orders.Dispatch;
 import halyard.gateway.core.orders.Lookups;
 import halyard.gateway.core.orders.MassCancels;
 import halyard.gateway.core.orders.Router;
 import halyard.gateway.core.orders.SessionOrderQueue;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.queries.FreshRounds;
 import halyard.gateway.core.queries.Queries;
+import halyard.gateway.core.queries.Ranks;
 import halyard.gateway.core.queries.SessionRecords;
-import halyard.gateway.core.session.Session;
+import halyard.gateway.core.session.NamedSessions;
 import halyard.gateway.core.session.ShardLease;
 import halyard.gateway.core.streams.CursorCheck;
 import halyard.gateway.core.streams.LatestSequences;
@@ -30,14 +31,12 @@ import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
-import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 
 /** The gateway's side of one shard, for one era. It passes what the replicas say to the part that it concerns. */
 public final class Shard implements ReplicaListener, Scan.Observer {
@@ -48,8 +47,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final NameChecks names;
     public final FreshRounds fresh;
     public final SessionRecords records;
+    /** Only shard 0 gives any. */
+    public final Ranks ranks;
+
+    public final Barriers barriers;
     public final SessionOrderQueue sessionOrderQueue;
-    public final ConnectionFence connectionFence;
+
     public final ShardLease lease;
     public final Router router;
     public final Lookups lookups;
@@ -61,6 +64,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     public final Acks acks;
 
     private final Context context;
+    private final NamedSessions sessions;
     private final Runnable onRules;
     private final BiConsumer<Shard, EventReader> onControl;
 
@@ -75,12 +79,13 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             Context context,
             int index,
             int era,
-            Int2ObjectHashMap<Session> sessions,
+            NamedSessions sessions,
             Runnable onRules,
             BiConsumer<Shard, EventReader> onControl) {
         this.onControl = onControl;
         this.onRules = onRules;
         this.context = context;
+        this.sessions = sessions;
 
         this.index = index;
         this.era = era;
@@ -92,11 +97,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         fresh = new FreshRounds(queries);
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);
-        sessionOrderQueue = new SessionOrderQueue(eventFilter);
-        connectionFence = new ConnectionFence(context, this, sessions);
-        lease = new ShardLease(context, connectionFence);
+        sessionOrderQueue = new SessionOrderQueue();
+        lease = new ShardLease(context);
+        ranks = new Ranks(context.loop(), queries, replicas);
+        barriers = new Barriers(this);
         var dispatch = new Dispatch(context, this);
-        router = new Router(context, this, dispatch, sessions);
+        router = new Router(context, this, dispatch);
         acks = new Acks(context, this, dispatch, sessions);
         massCancels = new MassCancels(context, this);
         lookups = new Lookups(context, replicas);
@@ -140,6 +146,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         sequences.work(streams.position());
         long waitNs = Math.min(backlogNs, Math.min(cursors.work(), streams.work()));
         records.work();
+        waitNs = Math.min(waitNs, Math.min(ranks.work(), barriers.work()));
         lease.work(replicas.primary());
         replicas.flushAttempts();
         return Math.min(Math.min(waitNs, massCancels.work()), queries.waitNs());
@@ -221,18 +228,20 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     }
 
     @Override
-    public void onUnguarded(int session) {
-        lease.onUnguarded(session);
+    public void onGuarded(long connection, int graceMs) {
+        lease.onGuarded(connection, graceMs);
     }
 
     @Override
-    public void onLaterGeneration(int session, long passed, RivalProgram rival) {
-        connectionFence.onLaterGeneration(session, passed, rival);
+    public void onUnguarded(long connection, long disconnect) {
+        lease.onUnguarded(connection, disconnect);
     }
 
     @Override
-    public void onFenced(long number) {
-        router.onFenced(number);
+    public void onHolder(int session, long generation) {
+        sessions.of(session).forEach(connection -> connection.tenure.onHolder(index, generation));
+        massCancels.onHolder(session, generation);
+        lease.onHolder(session, generation);
     }
 
     @Override
@@ -258,12 +267,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         } else {
             acks.onRepeat(number, group);
         }
-    }
-
-    @Override
-    public void onFence(
-            ReplicaLink from, int session, long connection, boolean hasGeneration, int epoch, long raisedNs) {
-        connectionFence.onFence(from, session, connection, hasGeneration, epoch, raisedNs);
     }
 
     @Override

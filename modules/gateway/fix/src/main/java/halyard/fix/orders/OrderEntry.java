@@ -25,6 +25,7 @@ import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.SessionTicks;
+import halyard.gateway.core.session.Tenure;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -51,7 +52,7 @@ public final class OrderEntry extends QuietClient {
     private final SessionContext context;
     private final Runnable onTick;
     private final LongSupplier responsiveForNs;
-    private final Session session;
+    public final Session session;
     private final Orders orders;
     private final OpenRequests openRequests;
     private final ChainNotes notes;
@@ -76,7 +77,7 @@ public final class OrderEntry extends QuietClient {
         this.onTick = onTick;
         int number = context.logon().dropCopy() ? 0 : context.logon().session();
         session = context.core().openClaimed(context.login(), number, this);
-        session.onInput(context.connection().logonSinceNs());
+        session.tenure.begin(Tenure.Claim.LEAVES_TO_GATEWAY);
         if (context.logon().graceMs() > 0) {
             session.cancelOnDisconnect(context.logon().graceMs());
         }
@@ -159,10 +160,6 @@ public final class OrderEntry extends QuietClient {
         boolean lookupsWait = pastOrders.advance();
         boolean requestsWait = requests.release();
         return queries.advance() || lookupsWait || requestsWait || invalidWait || lists.hasWork();
-    }
-
-    public void onInput(long sinceNs) {
-        session.onInput(sinceNs);
     }
 
     public void close() {

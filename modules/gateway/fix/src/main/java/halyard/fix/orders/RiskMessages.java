@@ -11,6 +11,7 @@ import halyard.fix.wire.Tag;
 import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.session.Session;
 import halyard.orders.AccountRisk;
+import halyard.orders.Action;
 import halyard.orders.MarketControl;
 import halyard.orders.RiskChange;
 import halyard.venue.Instrument;
@@ -55,12 +56,18 @@ record RiskMessages(
             return;
         }
         new RiskRequests(context.core(), session)
-                .change(request.number, request.action.clientId, change, request.deadline, repeat -> {
-                    if (requests.take(request.number) != null) {
-                        begin(MsgType.RISK_CHANGE_ACK, request, repeat);
-                        context.sender().send();
-                    }
-                });
+                .change(
+                        request.number,
+                        request.action.clientId,
+                        Action.NO_ATTEMPT,
+                        change,
+                        request.deadline,
+                        repeat -> {
+                            if (requests.take(request.number) != null) {
+                                begin(MsgType.RISK_CHANGE_ACK, request, repeat);
+                                context.sender().send();
+                            }
+                        });
     }
 
     private RiskChange readChange(FIXMessage message) {

@@ -3,7 +3,6 @@ package halyard.fix.resume;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.session.GenerationOffer;
 import halyard.gateway.core.session.Session;
 import java.util.List;
 import java.util.Objects;
@@ -37,8 +36,6 @@ public final class Marks {
     private final Session session;
     private final List<ShardCursor> shards;
     private final long openedNs;
-    /** Null for a drop copy. */
-    private final @Nullable GenerationOffer offer;
 
     private long searchEndsNs = NEVER;
     private @Nullable Origin origin;
@@ -65,7 +62,6 @@ public final class Marks {
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
-        offer = context.logon().dropCopy() ? null : new GenerationOffer(context.core(), session, context.stir());
     }
 
     public ShardCursor of(int instrument) {
@@ -103,11 +99,8 @@ public final class Marks {
         return shards.stream().anyMatch(ShardCursor::hasWork) || failedIds.hasWork();
     }
 
-    /** Whether every shard's last mark is known or, when it is late, any one's. It needs a generation too. */
+    /** Whether every shard's last mark is known or, when it is late, any one's.  */
     public boolean areFound(boolean late) {
-        if (offer != null && !(offer.isReady() && (late || offer.isFromEveryShard()))) {
-            return false;
-        }
         return shards.stream().allMatch(shard -> shard.atLogon() != null)
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
@@ -157,13 +150,10 @@ public final class Marks {
         return shards.stream().anyMatch(ShardCursor::isReplaced);
     }
 
-    /** Call it before the Logon is answered. After that the client may have moved, and this must not outrank its next connection. */
+    /** Call it as the Logon is answered. */
     public void takeSession() {
         Origin loggedOn = origin().afterLogon(context.core().venueMicros(session));
         shards.forEach(shard -> shard.begin(loggedOn));
-        if (offer != null) {
-            session.generations.assign(offer.take());
-        }
     }
 
     /** Chooses the MsgSeqNum of the Logon's answer. */

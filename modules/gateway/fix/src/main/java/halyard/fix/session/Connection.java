@@ -51,8 +51,6 @@ public final class Connection extends ByteToMessageDecoder {
     private int garbledBytes;
     /** Still to come, of a message that was too long. */
     private int excessBytes;
-    /** Of the bytes that wait for the Logon's answer. */
-    private long logonSinceNs;
 
     private long heldSinceNs = Long.MAX_VALUE;
 
@@ -78,11 +76,6 @@ public final class Connection extends ByteToMessageDecoder {
     /** What is being read now came no earlier than this. */
     long inputSinceNs() {
         return Math.min(heldSinceNs, inputClock.sinceNs());
-    }
-
-    /** The same for its latest Logon. */
-    public long logonSinceNs() {
-        return logonSinceNs;
     }
 
     /** For the message that is being read now. */
@@ -125,7 +118,6 @@ public final class Connection extends ByteToMessageDecoder {
         Objects.requireNonNull(session).onClosed();
         session = null;
         sender().retire();
-        logonSinceNs = inputSinceNs();
         sender = Logon.senderTo(message, server, outbox);
         open(logon, core);
     }
@@ -237,7 +229,6 @@ public final class Connection extends ByteToMessageDecoder {
     }
 
     private void onFirstMessage(FIXMessage message) {
-        logonSinceNs = inputSinceNs();
         sender = Logon.senderTo(message, server, outbox);
         try {
             Malformed flaw = server.reader.flaw();

@@ -14,8 +14,11 @@ import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Sender;
 import halyard.fix.wire.Tag;
 import halyard.gateway.core.GatewayCore;
+import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Deadline;
+import halyard.gateway.core.session.Session;
+import halyard.orders.Generation;
 import io.netty.buffer.Unpooled;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -53,7 +56,9 @@ public final class FixSession implements Sequencing.Listener {
     private final Sender sender;
     private final Sequencing sequencing;
     private final OrderEntry orderEntry;
+    private final Session session;
     private final CutNews cutNews;
+    private final GuardNews guardNews;
     private final Runnable advance = this::advance;
     private final long heartbeatNs;
     private State state = State.LOGGING_ON;
@@ -87,6 +92,8 @@ public final class FixSession implements Sequencing.Listener {
                 new SessionContext(server, connection, core, login, logon, this::stir),
                 this::tick,
                 this::responsiveForNs);
+        session = orderEntry.session;
+        guardNews = new GuardNews(session, core.shards.length);
         cutNews = new CutNews(core, orderEntry.marks);
         stir();
     }
@@ -103,7 +110,7 @@ public final class FixSession implements Sequencing.Listener {
     void onMessage(FIXMessage message) {
         wake();
         heardNs = core.awakeNs();
-        orderEntry.onInput(connection.inputSinceNs());
+        onInput();
         testing = false;
         FIXValue numberText = message.valueOf(Tag.MSG_SEQ_NUM);
         long number = numberText == null ? -1 : Fields.numberOrNegative(numberText);
@@ -139,6 +146,17 @@ public final class FixSession implements Sequencing.Listener {
         if (endsWait) {
             awaitsResendRequest = false;
             stir();
+        }
+    }
+
+    /** The first message after the Logon's answer takes the session on every shard, so that no earlier connection confirms its reports. */
+    private void onInput() {
+        boolean hadGeneration = session.tenure.generation() != Generation.NONE;
+        session.onInput(connection.inputSinceNs());
+        if (!hadGeneration && session.tenure.generation() != Generation.NONE) {
+            for (Shard shard : core.shards) {
+                shard.barriers.claim(session);
+            }
         }
     }
 
@@ -193,7 +211,7 @@ public final class FixSession implements Sequencing.Listener {
             return;
         }
         boolean late = core.awakeNs() - stateNs > (state == State.LOGGING_ON ? SHARDS_LIMIT_NS : LOGOUT_LIMIT_NS);
-        if (state == State.LOGGING_ON && orderEntry.marks.areFound(late)) {
+        if (state == State.LOGGING_ON && orderEntry.marks.areFound(late) && (late || !session.tenure.isRanking())) {
             acceptLogon();
         } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
             connection.logOut(
@@ -343,7 +361,12 @@ public final class FixSession implements Sequencing.Listener {
             sequencing.askForGapBeforeLogon();
         }
         orderEntry.marks.advance(!awaitsResendRequest);
+        if (logon.graceMs() > 0) {
+            sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "guard"); // Its answer puts the option in force.
+            sender.send();
+        }
         connection.readOn();
+        session.tenure.onAnswer(); // What came with the Logon shows nothing.
     }
 
     /** A session that logs out with everything confirmed gets no repeats at its next logon. */
@@ -386,6 +409,7 @@ public final class FixSession implements Sequencing.Listener {
             sender.begin(MsgType.TEST_REQUEST).put(Tag.TEST_REQ_ID, "silent");
             sender.send();
         }
+        boolean lacksGuard = guardNews.send(sender, nowNs);
         if (!testing && sender.nextNumber() == numberAtTick && nowNs >= heartbeatDueNs()) {
             sender.begin(MsgType.HEARTBEAT);
             sender.send();
@@ -393,7 +417,7 @@ public final class FixSession implements Sequencing.Listener {
         if (sender.nextNumber() != numberAtTick) {
             numberAtTick = sender.nextNumber();
             spokeNs = nowNs;
-        } else if (isQuiet()) {
+        } else if (isQuiet() && !lacksGuard) {
             orderEntry.timer.restFor(Math.min(MAX_REST_NS, Math.min(heartbeatDueNs(), heardNs + patienceNs) - nowNs));
         }
     }

@@ -7,6 +7,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
 import halyard.gateway.pool.PoolThread;
+import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
@@ -174,7 +175,10 @@ public final class Api {
         if (exchange.asked == Route.MASS_QUOTE) {
             onCore(exchange, (core, login) -> massQuote(exchange, Fields.ofJson(body), core, login));
         } else if (exchange.asked == Route.CHANGE_RISK) {
-            onCore(exchange, (core, login) -> callRisk(exchange, Risk.change(Fields.ofJson(body), core), core, login));
+            onCore(
+                    exchange,
+                    (core, login) ->
+                            callRisk(exchange, Risk.change(Fields.ofJson(body), Action.NO_ATTEMPT, core), core, login));
         } else if (kind == null) {
             onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {

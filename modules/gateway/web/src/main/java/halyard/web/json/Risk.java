@@ -23,7 +23,7 @@ public final class Risk {
 
     private Risk() {}
 
-    public static Call change(Fields fields, GatewayCore core) {
+    public static Call change(Fields fields, int attemptTag, GatewayCore core) {
         ClientId id = Requests.readId(fields, Field.CLIENT_ID, new ClientId());
         RiskChange.Kind kind = fields.choice(Field.CHANGE, RiskChange.Kind.class);
         Requests.Scope scope = Requests.scope(fields, core);
@@ -56,6 +56,7 @@ public final class Risk {
         return (risk, request, deadline, answer) -> risk.change(
                 request,
                 id,
+                attemptTag,
                 change,
                 deadline,
                 repeat -> answer.accept(JsonOut.of("risk_changed").flag("repeat", repeat)));

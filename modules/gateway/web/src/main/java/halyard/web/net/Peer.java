@@ -53,7 +53,7 @@ public final class Peer extends ChannelInboundHandlerAdapter {
     @Nullable
     Login login;
 
-    final long serial;
+    public final long serial;
     long sweepNs = Peers.NEVER;
 
     private final Peers peers;

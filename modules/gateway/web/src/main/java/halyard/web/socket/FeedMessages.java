@@ -67,6 +67,7 @@ final class FeedMessages {
                         .integer("shard", shard)
                         .integer("era", core.era(shard))
                         .flag("reachable", core.canReach(shard))
+                        .flag("guarded", session.isGuardedOn(shard))
                         .wide("report_position", session.reportPosition(shard))
                         .wide("report_number", session.reportNumber(shard))
                         .text("feed_position", feedPosition == Session.NO_POSITION ? null : Long.toString(feedPosition))

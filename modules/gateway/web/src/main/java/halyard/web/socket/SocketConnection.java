@@ -2,8 +2,6 @@ package halyard.web.socket;
 
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Logins;
-import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.pool.PoolThread;
 import halyard.runtime.DetachedChannel;
@@ -31,11 +29,6 @@ final class SocketConnection extends JsonSocket {
     private static final byte[] EMPTY_PING = {(byte) 0x89, 0};
 
     private final SocketServer server;
-    private final long serial;
-    /** From before its handshake was answered, so its logon was written later. */
-    private final long openedNs;
-
-    final LogonOrder.Ticket ticket;
 
     private int sentSincePing;
     private @Nullable SocketSession session;
@@ -43,13 +36,11 @@ final class SocketConnection extends JsonSocket {
     private @Nullable List<byte[]> held;
 
     private int heldBytes;
+    private boolean isClosedByGateway;
 
-    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder, long serial, long openedNs) {
+    SocketConnection(SocketServer server, Peer peer, FrameDecoder decoder) {
         super(peer, decoder, "logon", PING_AFTER_NS);
-        this.serial = serial;
         this.server = server;
-        this.openedNs = openedNs;
-        ticket = server.logonOrder.issue(serial, peer::silenceNs);
     }
 
     void send(JsonOut message) {
@@ -70,7 +61,7 @@ final class SocketConnection extends JsonSocket {
         if (later != null && session != null) {
             held = null;
             heldBytes = 0;
-            session.tellOffer();
+            session.onAnswer();
             send(session.welcome());
             later.forEach(this::send);
             session.onTick(); // Its heartbeat covers the reports that were held.
@@ -95,9 +86,8 @@ final class SocketConnection extends JsonSocket {
 
     @Override
     public void onClosed() {
-        ticket.release();
         if (session != null) {
-            session.close();
+            session.close(isClosedByGateway);
         }
     }
 
@@ -118,6 +108,7 @@ final class SocketConnection extends JsonSocket {
 
     @Override
     void beforeClose() {
+        isClosedByGateway = true;
         held = heldBytes == 0 || (session != null && session.mayBeRefused()) ? null : held;
         accept();
     }
@@ -136,8 +127,8 @@ final class SocketConnection extends JsonSocket {
     }
 
     private void logOn(byte[] json) {
-        Logon logon = Logon.read(
-                Fields.ofJson(json), server.host.venue().current().id(), server.text.core.context.loop(), openedNs);
+        Logon logon =
+                Logon.read(Fields.ofJson(json), server.host.venue().current().id());
         if (peer.waitsForStart(server.text, logon.graceMs() != 0)) {
             peer.putBack(frameOf(json));
             return;
@@ -171,25 +162,18 @@ final class SocketConnection extends JsonSocket {
         TextWebSocketFrame frame = frameOf(json);
         boolean leaves = server.thread.passLogon(
                 login.firm().id(),
-                logon.session() == 0 ? -serial : logon.session(), // Any number of connections may be session 0.
+                logon.session() == 0 ? -peer.serial : logon.session(), // Any number of connections may be session 0.
                 () -> peer.detach(DetachedChannel.withLogon(peer.channel(), peer, frame)),
                 worker,
-                arrived -> worker.server().takeWebSocket(arrived, serial, openedNs));
+                arrived -> worker.server().takeWebSocket(arrived));
         if (!leaves) {
             close(Closing.UNAVAILABLE, PoolThread.TOO_OFTEN);
         }
     }
 
     private void open(Login login, Logon logon) {
-        LogonOrder.Refusal refusal = ticket.take(login, logon.session(), logon.program(), peer.clockNs());
-        if (refusal != null) {
-            close(refusal.cause() == EndCause.SUPERSEDED ? Closing.SUPERSEDED : Closing.UNAVAILABLE, refusal.reason());
-            return;
-        }
-        ticket.onStart(logon.program().start());
         peer.markHeard();
         session = new SocketSession(server, this, server.text.core, login, logon);
-        session.onInput(peer.inputSinceNs());
         held = new ArrayList<>();
         peer.waitsForStart(server.text, false);
         if (!session.isHeld()) {

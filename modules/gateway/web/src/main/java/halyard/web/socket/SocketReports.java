@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record SocketReports(SocketConnection connection, int shardCount, IntFunction<@Nullable Instrument> listed) {
     static final long NO_REQUEST = -1;
 
-    void ack(long request, EventReader event, boolean repeat, @Nullable String flag) {
+    void ack(int session, long request, EventReader event, boolean repeat, @Nullable String flag) {
         Instrument instrument = listed.apply(event.action.instrument);
         if (instrument == null) {
             return;
@@ -24,6 +24,9 @@ record SocketReports(SocketConnection connection, int shardCount, IntFunction<@N
                 ? Restatements.trigger(event, instrument, shardOf(event))
                 : Reports.ack(event, instrument, shardOf(event), repeat)
                         .integer("attempt_tag", event.action.attemptTag);
+        if (event.action.isShared || event.action.session != session) {
+            ack.flag("shared", true);
+        }
         if (request != NO_REQUEST) {
             ack.wide("request", request);
         }

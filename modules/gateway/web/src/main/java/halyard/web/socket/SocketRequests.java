@@ -77,14 +77,14 @@ final class SocketRequests {
             case "reduce" -> submit(ActionKind.REDUCE, request, fields, deadline);
             case "replace" -> submit(ActionKind.REPLACE, request, fields, deadline);
             case "mass_cancel" -> {
-                MassCancel cancel = Requests.massCancel(fields, core);
+                MassCancel cancel = Requests.massCancel(fields, core).marked(attemptTag(fields));
                 fields.requireAllRead();
                 session.massCancel(request, cancel, deadline);
             }
             case "mass_quote" ->
                 answers.quotes.start(
                         session, fields, withOwnExpiry(deadline, ownExpiryNs(fields)), answers.replyTo(request));
-            case "change_risk" -> callRisk(Risk.change(fields, core), request, deadline);
+            case "change_risk" -> callRisk(Risk.change(fields, attemptTag(fields), core), request, deadline);
             case "risk" -> callRisk(Risk.question(fields, core), request, deadline);
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -119,12 +119,17 @@ final class SocketRequests {
             }
             case "generation" -> {
                 long generation = fields.number(Field.GENERATION, 1, Long.MAX_VALUE, Generation.NONE);
-                long ageMicros = fields.number(Field.AGE_MICROS, 0, Long.MAX_VALUE, 0);
+                fields.optional(Field.AGE_MICROS); // Earlier clients give one.
                 fields.requireAllRead();
-                String problem = session.generations.take(generation, ageMicros);
+                String problem = session.tenure.take(generation);
                 if (problem != null) {
                     throw new BadRequest(problem);
                 }
+            }
+            case "barrier" -> {
+                int shard = (int) fields.number(Field.SHARD, 0, server.shardCount - 1);
+                fields.requireAllRead();
+                session.barrier(request, shard, deadline);
             }
             case "ping", "poll" -> {} // It has done its work by arriving.
             case "logon" -> throw new BadRequest("this connection has logged on already");
@@ -135,8 +140,7 @@ final class SocketRequests {
     private void submit(ActionKind kind, long request, Fields fields, Deadline deadline) {
         server.chains.take(kind, fields, core, login, null, answers.replyTo(request), (attempt, note) -> {
             long ownExpiryNs = ownExpiryNs(fields);
-            attempt.action().attemptTag =
-                    (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
+            attempt.action().attemptTag = attemptTag(fields);
             fields.requireAllRead();
             session.submit(
                     request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), note);
@@ -146,6 +150,10 @@ final class SocketRequests {
                 connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
             }
         });
+    }
+
+    private static int attemptTag(Fields fields) {
+        return (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
     }
 
     private static long ownExpiryNs(Fields fields) {

@@ -2,7 +2,6 @@ package halyard.web.socket;
 
 import halyard.adapter.Host;
 import halyard.adapter.TextCore;
-import halyard.gateway.core.session.LogonOrder;
 import halyard.gateway.pool.PoolThread;
 import halyard.web.WebServer;
 import halyard.web.WebThreads;
@@ -35,7 +34,6 @@ public final class SocketServer {
     final Chains chains;
     final WebThreads threads;
     final Viewers viewers;
-    final LogonOrder logonOrder = new LogonOrder();
     final int shardCount;
 
     public SocketServer(
@@ -70,23 +68,18 @@ public final class SocketServer {
                 return decoder;
             }
         };
-        long openedNs = text.core.context.loop().nanoTime();
         try {
             handshaker.handshake(peer.channel(), whole);
         } catch (WebSocketHandshakeException e) {
             return false;
         }
-        peer.speak(
-                isViewer
-                        ? new ViewerSocket(this, peer, decoder)
-                        : new SocketConnection(this, peer, decoder, LogonOrder.nextSerial(), openedNs));
+        peer.speak(isViewer ? new ViewerSocket(this, peer, decoder) : new SocketConnection(this, peer, decoder));
         return true;
     }
 
     /** Goes on with a WebSocket that another thread has opened. */
-    public void resume(Peer peer, long serial, long openedNs) {
-        peer.speak(
-                new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class), serial, openedNs));
+    public void resume(Peer peer) {
+        peer.speak(new SocketConnection(this, peer, peer.channel().pipeline().get(FrameDecoder.class)));
         peer.channel().pipeline().addLast(peer);
     }
 }

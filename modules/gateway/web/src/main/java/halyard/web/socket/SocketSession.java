@@ -5,12 +5,12 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.feed.Encodings;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.Client;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.GenerationOffer;
-import halyard.gateway.core.session.LogonOrder;
+import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.FeedUpdate;
@@ -27,7 +27,6 @@ import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
-import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import halyard.web.json.JsonOut;
 import halyard.web.json.Notices;
@@ -51,18 +50,16 @@ final class SocketSession implements Client {
     private final SocketAnswers answers;
     private final SocketReports reports;
     private final MassQuotes quotes;
-    private final boolean saysItsStart;
+    private final boolean wantsEarlier;
     private final boolean defersStart;
     private final boolean startsLate;
-
-    private @Nullable GenerationOffer offer;
 
     SocketSession(SocketServer server, SocketConnection connection, GatewayCore core, Login login, Logon logon) {
         this.server = server;
         this.connection = connection;
         this.core = core;
         this.login = login;
-        saysItsStart = logon.program().startedMicros() != 0;
+        wantsEarlier = logon.wantsEarlier();
         reports = new SocketReports(connection, server.shardCount, this::listed);
         quotes = new MassQuotes(core);
         answers = new SocketAnswers(connection, quotes);
@@ -71,14 +68,8 @@ final class SocketSession implements Client {
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
         requests = new SocketRequests(server, connection, core, login, session, answers);
-        if (logon.program().isNew()) {
-            session.start.awaitOffer();
-            offer = new GenerationOffer(core, session, this::tellOffer);
-        }
-        long generation = logon.program().generation();
-        String problem = generation == Generation.NONE
-                ? null
-                : session.generations.take(generation, logon.program().start());
+        session.tenure.begin(logon.claim());
+        String problem = logon.generation() == Generation.NONE ? null : session.tenure.take(logon.generation());
         if (problem != null) {
             session.close();
             connection.close(Closing.MALFORMED, problem);
@@ -102,14 +93,9 @@ final class SocketSession implements Client {
         return session.start.mayBeRefused();
     }
 
-    void tellOffer() {
-        if (offer != null && offer.isReady() && !connection.isHeld()) {
-            long generation = offer.take();
-            connection.ticket.onOffer(generation);
-            connection.send(JsonOut.of("generation_offer")
-                    .wide("generation", generation)
-                    .flag("from_every_shard", offer.isFromEveryShard()));
-        }
+    /** Call it just before the logon's answer is sent. */
+    void onAnswer() {
+        session.tenure.onAnswer();
     }
 
     JsonOut welcome() {
@@ -124,7 +110,10 @@ final class SocketSession implements Client {
         session.onInput(sinceNs);
     }
 
-    void close() {
+    void close(boolean isByGateway) {
+        if (!isByGateway) {
+            session.onClosedByClient();
+        }
         session.close();
     }
 
@@ -175,12 +164,12 @@ final class SocketSession implements Client {
 
     @Override
     public void onEarlierAck(EventReader event) {
-        sendAck(NO_REQUEST, event, false, saysItsStart ? "earlier" : null);
+        sendAck(NO_REQUEST, event, false, wantsEarlier ? "earlier" : null);
     }
 
     @Override
     public boolean takesAnyReportForAnAnswer() {
-        return !saysItsStart;
+        return !wantsEarlier;
     }
 
     @Override
@@ -210,7 +199,7 @@ final class SocketSession implements Client {
     }
 
     private void sendAck(long request, EventReader event, boolean repeat, @Nullable String flag) {
-        reports.ack(request, event, repeat, flag);
+        reports.ack(session.key, request, event, repeat, flag);
         session.timer.onOutput();
     }
 
@@ -236,7 +225,7 @@ final class SocketSession implements Client {
 
     @Override
     public long responsiveForNs() {
-        return LogonOrder.RESPONSIVE_NS - connection.peer.silenceNs();
+        return Presence.RESPONSIVE_NS - connection.peer.silenceNs();
     }
 
     @Override
@@ -329,20 +318,35 @@ final class SocketSession implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, RivalProgram rival) {
+    public void onOffer(long generation) {
+        connection.send(
+                JsonOut.of("generation_offer").wide("generation", generation).flag("from_every_shard", true));
+    }
+
+    @Override
+    public void onLaterGeneration(int shard, long generation) {
         connection.send(JsonOut.of("later_generation")
                 .integer("shard", shard)
-                .wide("generation", rival.generation())
-                .flag("connected", rival.isConnected())
-                .flag("started_earlier", rival.startedEarlier()));
+                .wide("generation", generation)
+                .flag("connected", true)
+                .flag("started_earlier", false));
+    }
+
+    @Override
+    public void onBarrierPassed(long request, Barriers.Passed passed) {
+        answers.send(
+                request,
+                JsonOut.of("barrier_passed")
+                        .integer("shard", passed.shard())
+                        .integer("era", passed.era())
+                        .wide("position", passed.position())
+                        .wide("program_position", passed.programPosition()));
     }
 
     @Override
     public void onEnded(EndCause cause, String reason) {
         if (cause == EndCause.BAD_CURSOR) {
             connection.refuseCursors(reason, Rewind.ofEach(logonCursors, core));
-        } else if (cause == EndCause.SUPERSEDED && connection.ticket.outranksTaker()) {
-            connection.close(Closing.UNAVAILABLE, LogonOrder.TAKEN_BY_EARLIER);
         } else {
             connection.close(Closing.of(cause), reason);
         }

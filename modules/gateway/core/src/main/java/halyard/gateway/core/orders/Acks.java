@@ -3,13 +3,13 @@ package halyard.gateway.core.orders;
 import halyard.events.EventReader;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.session.NamedSessions;
 import halyard.gateway.core.session.Session;
+import halyard.gateway.core.streams.Reader;
 import halyard.gateway.core.streams.Streams;
 import halyard.gateway.core.uplink.RepeatedGroup;
-import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import org.agrona.DirectBuffer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -22,22 +22,18 @@ public final class Acks {
     private final Context context;
     private final Shard parts;
     private final int shard;
-    private final Int2ObjectHashMap<Session> sessions;
+    private final NamedSessions sessions;
     private final Dispatch dispatch;
     private final AttemptTable table;
-    private final SessionOrderQueue sessionOrderQueue;
-    private final ConnectionFence connectionFence;
     /** The numbers of attempts that get a copy of the group now being read. */
     private final LongArrayList awaitingCopy = new LongArrayList();
 
     private final RepeatedGroup copy = new RepeatedGroup();
 
-    public Acks(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
+    public Acks(Context context, Shard parts, Dispatch dispatch, NamedSessions sessions) {
         this.context = context;
         this.parts = parts;
         shard = parts.index;
-        sessionOrderQueue = parts.sessionOrderQueue;
-        connectionFence = parts.connectionFence;
         this.dispatch = dispatch;
         table = dispatch.table;
         this.sessions = sessions;
@@ -55,12 +51,8 @@ public final class Acks {
 
     /** Hears each step, fill and cut of the live stream, which lies in the buffer from {@code start}. */
     public void onEvent(EventReader event, DirectBuffer buffer, int start, Streams streams) {
-        if (event.beginsAnswer()) {
-            Session session = sessions.get(event.action.session);
-            boolean awaited = session != null && settle(session, event, streams);
-            if (!awaited && event.action.kind != ActionKind.CANCEL) {
-                noteForeign(session, event.action);
-            }
+        if (event.beginsAnswer() && sessions.has(event.action.session)) {
+            settle(event, streams);
         }
         if (!awaitingCopy.isEmpty()
                 && copy.append(buffer, start, (event.endsAnswer ? event.endOfEvent() : event.offset()) - start)) {
@@ -89,11 +81,12 @@ public final class Acks {
     }
 
     /** A session that was behind has been sent this action's ack. */
-    public void onLateAck(Action action) {
-        Attempt maker = table.makerOf(action);
+    public void onLateAck(EventReader event) {
+        Attempt maker = table.makerOf(event.action);
         if (maker != null
                 && maker.state == Attempt.State.SEQUENCED
-                && maker.owner().isOpen()) {
+                && maker.owner().isOpen()
+                && maker.owner().reports(shard).hasJustSent(event)) {
             forgetAcked(maker);
         }
     }
@@ -104,43 +97,30 @@ public final class Acks {
         forgetAcked(attempt);
     }
 
-    private void noteForeign(@Nullable Session session, Action action) {
-        if (session != null) {
-            connectionFence.onForeignAction(session);
-        }
-        if (sessionOrderQueue.hasMassCancel(action.session) && !table.hasAttemptsAt(action, 1)) {
-            sessionOrderQueue.forEachMassCanceller(action.session, connectionFence::onForeignAction);
-        }
-    }
-
-    /** The session's own report answers the attempt that made it, if it is coming soon. Any others get a copy. Returns whether there were any. */
-    private boolean settle(Session session, EventReader event, Streams streams) {
-        boolean awaited = false;
-        noteStart(session, event);
-        boolean reportIsAnswer = streams.sentLiveAck() || streams.reportsSoon(session.reports(shard), event);
+    /** Its connection's own report answers the attempt that made it, if that is coming soon. Any others get a copy. */
+    private void settle(EventReader event, Streams streams) {
+        Attempt maker = table.makerOf(event.action);
+        noteStart(maker, event);
         for (Attempt attempt = table.firstAt(event.action), next; attempt != null; attempt = next) {
             next = table.nextAt(attempt, event.action);
-            awaited = true;
+            Session owner = attempt.owner();
+            Reader reports = owner.reports(shard);
             if (event.action.kind != ActionKind.CANCEL) {
-                attempt.owner().onPassing(shard, attempt.turn);
+                owner.onPassing(shard, attempt.turn);
             }
-            if (!attempt.owner().isOpen()) {
+            if (!owner.isOpen()) {
                 dispatch.forget(attempt);
-            } else if (reportIsAnswer && attempt.made(event.action)) {
-                reportIsAnswer = false; // A client's resends share a tag.
-
-                leaveToReport(attempt, streams.sentLiveAck());
+            } else if (attempt.equals(maker) && (reports.hasJustSent(event) || streams.reportsSoon(reports, event))) {
+                leaveToReport(attempt, reports.hasJustSent(event));
             } else {
                 awaitCopy(attempt, event);
             }
         }
-        return awaited;
     }
 
-    private void noteStart(Session session, EventReader event) {
-        Attempt maker = parts.cursors.starts.areAwaitedBy(session) ? table.makerOf(event.action) : null;
-        if (maker != null && session.equals(maker.session)) {
-            parts.cursors.starts.onOwnRequest(session, maker.turn, event.position);
+    private void noteStart(@Nullable Attempt maker, EventReader event) {
+        if (maker != null && parts.cursors.starts.areAwaitedBy(maker.owner())) {
+            parts.cursors.starts.onOwnRequest(maker.owner(), maker.turn, event.position);
         }
     }
 

@@ -5,7 +5,6 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.ActionKind;
-import halyard.orders.Generation;
 import halyard.shardprotocol.NameList;
 
 /** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
@@ -16,7 +15,6 @@ public final class Dispatch {
     private final Context context;
     private final int shard;
     private final SessionOrderQueue sessionOrderQueue;
-    private final ConnectionFence connectionFence;
     private final NameChecks nameChecks;
     private final NameList names = new NameList();
     private final LookupWindow lookups = new LookupWindow();
@@ -25,7 +23,6 @@ public final class Dispatch {
         this.context = context;
         shard = parts.index;
         sessionOrderQueue = parts.sessionOrderQueue;
-        connectionFence = parts.connectionFence;
         nameChecks = parts.names;
         backlog = new Backlog(context.clock(), shard, parts.replicas::lacksANearSite);
         table = new AttemptTable(
@@ -47,8 +44,6 @@ public final class Dispatch {
         attempt.epoch = epoch;
         attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
-        attempt.connection = isOrdered ? connectionFence.announcementOf(attempt.owner(), to) : 0;
-        attempt.generation = isOrdered ? attempt.owner().generations.own() : Generation.NONE;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
         attempt.names = null;
         if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class MassCancelCall {
     final Session session;
     final MassCancel cancel;
+    /** Its connection's, when it came. */
+    final long generation;
 
     /** On the busy clock. */
     final long answerByNs;
@@ -31,6 +33,7 @@ public final class MassCancelCall {
         this.session = session;
         this.request = request;
         this.cancel = cancel;
+        generation = session.tenure.generation();
         this.shardCount = shardCount;
         this.answerByNs = answerByNs;
         session.pendingMassCancels++;

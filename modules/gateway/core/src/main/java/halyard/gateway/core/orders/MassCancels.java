@@ -39,7 +39,7 @@ public final class MassCancels {
         final long turn = sessionOrderQueue.nextTurn();
         /** The stream has shown its start, so where it is sent from now on no longer matters. */
         boolean started;
-        /** Its session has gone on elsewhere, so it is not sent again. */
+        /** A later connection has its session, so it is not sent again. */
         boolean passed;
 
         long number;
@@ -93,7 +93,6 @@ public final class MassCancels {
     private final Router router;
     private final ShardRules rules;
     private final SessionOrderQueue sessionOrderQueue;
-    private final ConnectionFence connectionFence;
     private final Action startedStandIn = new Action();
     private final List<Part> parts = new ArrayList<>();
     private final Long2ObjectHashMap<Part> sent = new Long2ObjectHashMap<>();
@@ -108,7 +107,6 @@ public final class MassCancels {
         router = owner.router;
         rules = owner.rules;
         sessionOrderQueue = owner.sessionOrderQueue;
-        connectionFence = owner.connectionFence;
     }
 
     public static boolean owns(long number) {
@@ -130,7 +128,6 @@ public final class MassCancels {
         var part = new Part(call);
         parts.add(part);
         if (isNamed(part)) {
-            connectionFence.onUse(call.session);
             sessionOrderQueue.add(part);
         }
         send(part);
@@ -143,6 +140,16 @@ public final class MassCancels {
             part.link = null;
             part.notBeforeNs =
                     part.epoch == Attempt.LOOKUP ? 0 : context.clock().nowNs() + RETRY_NS;
+        }
+    }
+
+    public void onHolder(int session, long generation) {
+        for (Part part : parts) {
+            long own = part.call.generation;
+            if (part.session().key == session && own != Generation.NONE && own < generation && !part.started) {
+                part.passed = true;
+                sessionOrderQueue.remove(part);
+            }
         }
     }
 
@@ -188,17 +195,12 @@ public final class MassCancels {
 
     private void onStart(Control.StartMassCancel start, long position) {
         start.request().toStandIn(start.session(), startedStandIn);
-        boolean awaited = false;
         for (Part part : parts) {
             if (part.isFor(startedStandIn)) {
                 part.started = true;
                 owner.cursors.starts.onOwnRequest(part.session(), part.turn, position);
                 sessionOrderQueue.remove(part);
-                awaited |= part.session().key == start.session();
             }
-        }
-        if (!awaited) {
-            connectionFence.onForeignMassCancel(start.session());
         }
     }
 
@@ -240,7 +242,7 @@ public final class MassCancels {
             return;
         }
         boolean takesPlace = primary != null && isNamed(part) && !part.started;
-        if (takesPlace && !clearWay(part, to)) {
+        if (takesPlace && !clearWay(part)) {
             return;
         }
         sent.remove(part.number);
@@ -250,22 +252,14 @@ public final class MassCancels {
         part.epoch = epoch;
         part.count(primary != null ? 1 : 0);
         sent.put(part.number, part);
-        long connection = takesPlace ? connectionFence.announcementOf(part.session(), to) : 0;
         boolean follows = !takesPlace || sessionOrderQueue.followsMassCancel(part.session().key, part.turn);
-        long generation = takesPlace ? part.session().generations.own() : Generation.NONE;
-        to.requests.massCancel(
-                part.number, epoch, part.call.session.key, part.call.cancel, connection, generation, follows);
+        long generation = takesPlace ? part.call.generation : Generation.NONE;
+        to.requests.massCancel(part.number, epoch, part.call.session.key, part.call.cancel, generation, follows);
     }
 
     /** Returns whether it would now be sequenced in its place. Later ones that followed a refused sending must come back first. */
-    private boolean clearWay(Part part, ReplicaLink primary) {
-        ConnectionFence.Verdict verdict =
-                part.passed ? ConnectionFence.Verdict.REFUSE : connectionFence.judgeUrgent(part.session(), primary);
-        if (verdict == ConnectionFence.Verdict.REFUSE) {
-            part.passed = true;
-            sessionOrderQueue.remove(part);
-        }
-        boolean clear = verdict == ConnectionFence.Verdict.GO
+    private boolean clearWay(Part part) {
+        boolean clear = !part.passed
                 && !router.awaitsSuccessor()
                 && !sessionOrderQueue.blocks(part.session().key, part.turn)
                 && !sessionOrderQueue.hasLaterOnItsWay(part);

@@ -14,7 +14,6 @@ import halyard.orders.RejectCause;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +32,6 @@ public final class Router {
     private final Context context;
     private final int shard;
     private final Replicas replicas;
-    private final Int2ObjectHashMap<Session> sessions;
     private final Dispatch dispatch;
     private final Rejects rejects;
     private final AttemptTable table;
@@ -42,7 +40,6 @@ public final class Router {
     private final Handover handover;
     private final NameWaits nameWaits;
     private final SessionOrderQueue sessionOrderQueue;
-    private final ConnectionFence connectionFence;
     private final Consumer<Attempt> giveUp;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
     private final Lane.Exit sendWaiting = this::sendWaiting;
@@ -55,14 +52,12 @@ public final class Router {
     private @Nullable ReplicaLink lastIndex;
     private int lastIndexGeneration;
 
-    public Router(Context context, Shard parts, Dispatch dispatch, Int2ObjectHashMap<Session> sessions) {
+    public Router(Context context, Shard parts, Dispatch dispatch) {
         this.context = context;
         shard = parts.index;
         rules = parts.rules;
         replicas = parts.replicas;
         sessionOrderQueue = parts.sessionOrderQueue;
-        connectionFence = parts.connectionFence;
-        this.sessions = sessions;
         this.dispatch = dispatch;
         table = dispatch.table;
         backlog = dispatch.backlog;
@@ -86,12 +81,18 @@ public final class Router {
         boolean urgent = action.kind.isUrgent();
         boolean withinRate = urgent || rules.passes(session);
         long awaitedLoans = withinRate ? 0 : context.rates().loansToAwait(session.key);
-        boolean admitted = (withinRate || awaitedLoans > 0)
+        RejectCause bar = session.tenure.barTo(action.kind);
+        boolean admitted = bar == null
+                && (withinRate || awaitedLoans > 0)
                 && isInTime(session, action, expiresNs - nowNs)
                 && table.admits(session, urgent);
         if (!(admitted || (resubmission && table.admitsLookup(session)))
                 || (resubmission && table.hasAttemptsAt(action, MAX_ATTEMPTS_AT_ONE_ACTION))) {
-            rejects.reject(session, request, action, withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
+            rejects.reject(
+                    session,
+                    request,
+                    action,
+                    bar != null ? bar : withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
             return false;
         }
         Attempt attempt = table.add(session, action);
@@ -110,14 +111,13 @@ public final class Router {
         attempt.answerByNs = context.answerByNs(deadline);
         attempt.receivedNs = nowNs;
         attempt.expiresNs = expiresNs;
-        attempt.isShared = !session.livenessProof.hasBegun();
+        attempt.generation = session.tenure.generation();
+        attempt.keepsGuard = !session.tenure.isConnection();
         attempt.turn = sessionOrderQueue.nextTurn();
         quoteDates.date(attempt);
-        if (action.kind != ActionKind.CANCEL) {
-            connectionFence.onUse(session);
-        }
+
         if (!admitted) {
-            rejects.turnAway(attempt, withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
+            rejects.turnAway(attempt, bar != null ? bar : withinRate ? rejects.ownCause() : RejectCause.RATE_LIMIT);
         } else if (!withinRate) {
             awaitLoans(attempt);
         } else if (!route(attempt, nowNs)) {
@@ -184,23 +184,6 @@ public final class Router {
                 attempt.owner().client.onInvalid(attempt.request, RequestNote.AMBIGUOUS);
             }
             dispatch.forget(attempt);
-        }
-    }
-
-    /**
-     * What its session sent behind this reduce has missed the fence too. So it can have its place back, as long as nothing
-     * has been let go since, or is in the backlog.
-     */
-    public void onFenced(long number) {
-        Attempt reduce = table.find(number);
-        if (reduce == null) {
-            return;
-        }
-        if (connectionFence.mayBeNewer(reduce.owner()) && backlog.firstOf(reduce.owner()) == null) {
-            table.renumber(reduce);
-            hold(reduce);
-        } else {
-            rejects.turnAway(reduce, RejectCause.OVERLOAD);
         }
     }
 
@@ -328,11 +311,10 @@ public final class Router {
         if (nameWaits.holdsUp(attempt)) {
             return nameWaits.takesAside(attempt);
         }
-        ConnectionFence.Verdict verdict = judge(attempt, primary);
-        if (verdict == ConnectionFence.Verdict.WAIT) {
+        if (isBehindUnsent(attempt)) {
             return false;
         }
-        if (verdict == ConnectionFence.Verdict.REFUSE) {
+        if (attempt.owner().access.disowns(shard, attempt.turn)) {
             rejects.turnAway(attempt, RejectCause.OVERLOAD);
         } else if (primary.requests.credit(attempt.action.kind.isUrgent(), 1) > 0 && backlog.isClearFor(attempt)) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
@@ -342,24 +324,10 @@ public final class Router {
         return true;
     }
 
-    /** Whether sending it now would keep its session's order. A connection that has been replaced here never does. */
-    private ConnectionFence.Verdict judge(Attempt attempt, ReplicaLink primary) {
-        Session owner = attempt.owner();
-        if (owner.access.disowns(shard, attempt.turn)) {
-            return ConnectionFence.Verdict.REFUSE;
-        }
-        if (attempt.action.kind == ActionKind.CANCEL) {
-            return ConnectionFence.Verdict.GO;
-        }
-        if (!owner.isOpen() && sessions.containsKey(owner.key)) {
-            return ConnectionFence.Verdict.REFUSE;
-        }
-        if (sessionOrderQueue.blocks(owner.key, attempt.turn)) {
-            return ConnectionFence.Verdict.WAIT;
-        }
-        return attempt.action.kind.isUrgent()
-                ? connectionFence.judgeUrgent(owner, primary)
-                : connectionFence.judge(owner, primary);
+    /** Whether sending it now would break its session's order. */
+    private boolean isBehindUnsent(Attempt attempt) {
+        return attempt.action.kind != ActionKind.CANCEL
+                && sessionOrderQueue.blocks(attempt.action.session, attempt.turn);
     }
 
     private void hold(Attempt attempt) {
@@ -431,7 +399,7 @@ public final class Router {
     private void sendWaiting(Attempt attempt) {
         ReplicaLink primary = Objects.requireNonNull(replicas.primary());
         long nowNs = context.loop().nanoTime();
-        // A closed connection is told of no rival, so only its cancels, which undo nothing, may still go.
+        // Of a closed connection, only the cancels go on: its client would never hear of an order.
         boolean wanted = attempt.action.kind == ActionKind.CANCEL
                 || ((attempt.action.kind.isUrgent() || nowNs < attempt.expiresNs)
                         && attempt.owner().isOpen());
@@ -443,7 +411,7 @@ public final class Router {
         if (nameWaits.takesAside(attempt)) {
             return;
         }
-        if (wanted && judge(attempt, primary) == ConnectionFence.Verdict.GO) {
+        if (wanted && !isBehindUnsent(attempt)) {
             dispatch.send(attempt, primary, primary.epoch, nowNs);
         } else {
             rejects.turnAway(attempt, RejectCause.OVERLOAD);

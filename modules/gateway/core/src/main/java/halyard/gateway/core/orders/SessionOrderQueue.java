@@ -1,11 +1,9 @@
 package halyard.gateway.core.orders;
 
 import halyard.gateway.core.session.Session;
-import halyard.gateway.core.uplink.EventFilter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -14,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a session's actions and mass cancels on one shard in turn while one of them can't be sent. A session has a line
  * here only while an attempt waits, or a mass cancel is not known to be sequenced.
- * Its next connection shares that line.
+ * All its connections here share that line.
  */
 public final class SessionOrderQueue {
     /** A mass cancel that may have to be sent, or sent again. */
@@ -32,23 +30,12 @@ public final class SessionOrderQueue {
         final TreeMap<Long, Long> attempts = new TreeMap<>();
 
         final List<MassCancel> massCancels = new ArrayList<>();
-
-        final int session;
-        boolean keepsTopic;
-
-        Line(int session) {
-            this.session = session;
-        }
     }
 
     private final Int2ObjectHashMap<Line> lines = new Int2ObjectHashMap<>();
-    private final EventFilter eventFilter;
+
     private LongFunction<@Nullable Attempt> attempts = number -> null;
     private long lastTurn;
-
-    public SessionOrderQueue(EventFilter eventFilter) {
-        this.eventFilter = eventFilter;
-    }
 
     void findAttemptsWith(LongFunction<@Nullable Attempt> finder) {
         attempts = finder;
@@ -113,17 +100,6 @@ public final class SessionOrderQueue {
                 && line.massCancels.stream().anyMatch(other -> other.turn() > cancel.turn() && other.isOnItsWay());
     }
 
-    public boolean hasMassCancel(int session) {
-        return followsMassCancel(session, Long.MAX_VALUE);
-    }
-
-    void forEachMassCanceller(int session, Consumer<Session> visitor) {
-        Line line = lineOf(session);
-        if (line != null) {
-            line.massCancels.forEach(cancel -> visitor.accept(cancel.session()));
-        }
-    }
-
     /** Offers each line's attempts in turn, until one is not taken. One that is taken must get another number. */
     void release(Predicate<Attempt> takes) {
         for (var each = lines.values().iterator(); each.hasNext(); ) {
@@ -134,9 +110,6 @@ public final class SessionOrderQueue {
             }
             if (first == null && line.massCancels.isEmpty()) {
                 each.remove();
-                if (line.keepsTopic) {
-                    eventFilter.release(line.session);
-                }
             }
         }
     }
@@ -155,10 +128,7 @@ public final class SessionOrderQueue {
         return lines.isEmpty() ? null : lines.get(session);
     }
 
-    /** A mass cancel outlives its connection, and must still hear of the session's {@link ConnectionFence}. */
     private Line open(int session) {
-        Line line = lines.computeIfAbsent(session, (int absent) -> new Line(absent));
-        line.keepsTopic = line.keepsTopic || eventFilter.keep(session);
-        return line;
+        return lines.computeIfAbsent(session, (int absent) -> new Line());
     }
 }

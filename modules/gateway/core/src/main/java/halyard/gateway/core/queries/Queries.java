@@ -16,6 +16,7 @@ import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.FirstIdDecoder;
 import halyard.shardprotocol.sbe.FreshDecoder;
@@ -23,6 +24,7 @@ import halyard.shardprotocol.sbe.HistoryPageDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
+import halyard.shardprotocol.sbe.RanksDecoder;
 import halyard.shardprotocol.sbe.RiskStateDecoder;
 import halyard.shardprotocol.sbe.RiskVerdictDecoder;
 import halyard.shardprotocol.sbe.SessionsDecoder;
@@ -115,6 +117,7 @@ public final class Queries {
         switch (header.templateId()) {
             case FreshDecoder.TEMPLATE_ID -> onFresh(fresh.wrapAndApplyHeader(frame, 0, header));
             case SessionsDecoder.TEMPLATE_ID -> onSessions(new SessionsDecoder().wrapAndApplyHeader(frame, 0, header));
+            case RanksDecoder.TEMPLATE_ID -> onRanks(new RanksDecoder().wrapAndApplyHeader(frame, 0, header));
             case RiskVerdictDecoder.TEMPLATE_ID ->
                 onVerdict(new RiskVerdictDecoder().wrapAndApplyHeader(frame, 0, header));
             case RiskStateDecoder.TEMPLATE_ID -> onRisk(new RiskStateDecoder().wrapAndApplyHeader(frame, 0, header));
@@ -259,6 +262,14 @@ public final class Queries {
         in.wrap(answer.buffer(), answer.limit() + SessionsDecoder.recordsHeaderLength(), answer.recordsLength());
         if (query != null) {
             query.onSessions(EncodedLists.readAll(in, SessionRecord.MAX_IN_A_MESSAGE, SessionRecord::read));
+        }
+    }
+
+    private void onRanks(RanksDecoder answer) {
+        Query query = waiting(answer.request());
+        in.wrap(answer.buffer(), answer.limit() + RanksDecoder.rankingsHeaderLength(), answer.rankingsLength());
+        if (query != null) {
+            query.onRanks(EncodedLists.readAll(in, Ranking.MAX_IN_A_MESSAGE, Ranking::read));
         }
     }
 

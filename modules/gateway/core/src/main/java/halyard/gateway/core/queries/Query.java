@@ -11,6 +11,7 @@ import halyard.orders.FirmRequest;
 import halyard.orders.InstrumentStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import java.util.List;
@@ -94,6 +95,8 @@ public abstract class Query {
     public void onFresh(long position) {}
 
     public void onSessions(List<SessionRecord> records) {}
+
+    public void onRanks(List<Ranking> given) {}
 
     public void onVerdict(FirmRequest.Verdict verdict) {}
 

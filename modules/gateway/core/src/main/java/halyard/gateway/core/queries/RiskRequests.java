@@ -24,8 +24,9 @@ public record RiskRequests(GatewayCore core, Session session) {
         void onChanged(boolean repeat);
     }
 
-    /** Sending it again with the same ID is always safe. Session 0 may send it too. */
-    public void change(long request, ClientId id, RiskChange change, Deadline deadline, Confirmation listener) {
+    /** Sending it again with the same ID is always safe. With the same tag, that is no repeat. Session 0 may send it too. */
+    public void change(
+            long request, ClientId id, int attemptTag, RiskChange change, Deadline deadline, Confirmation listener) {
         String problem = problemOf(id, change);
         if (problem != null) {
             session.client.onInvalid(request, problem);
@@ -34,7 +35,8 @@ public record RiskRequests(GatewayCore core, Session session) {
                         || session.permissions.admitInstrument(request, change.instrument()))) {
             List<Shard> shards = core.shardsOf(change.instrument());
             if (admit(request, shards.get(0))) {
-                var asked = new FirmRequest(session.firmId(), id.copy(), change.toControl(session.firmId()));
+                var asked =
+                        new FirmRequest(session.firmId(), id.copy(), change.toControl(session.firmId()), attemptTag);
                 new RiskChangeCall(session, request, asked, shards, core.context.answerByNs(deadline), listener)
                         .start();
             }

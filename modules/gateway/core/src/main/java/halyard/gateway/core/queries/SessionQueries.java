@@ -10,6 +10,7 @@ import halyard.gateway.core.streams.StatusWatch;
 import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.AccountRanges;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
 import halyard.orders.RejectCause;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,17 @@ public final class SessionQueries {
             FreshQuery.start(session, shard, core.context.busyNsAt(answerByNs), listener);
         } else {
             listener.onUnconfirmed(RejectCause.OVERLOAD, null);
+        }
+    }
+
+    public void barrier(long request, int shard, Deadline deadline) {
+        if (shard < 0 || shard >= core.shards.length) {
+            session.client.onInvalid(request, "the shard must be 0 to " + (core.shards.length - 1));
+        } else if (session.tenure.generation() == Generation.NONE) {
+            session.client.onInvalid(
+                    request, "a barrier needs its connection's generation, and a sharer or session 0 has none");
+        } else if (admit(request, core.shards[shard])) {
+            core.shards[shard].barriers.start(session, request, core.context.answerByNs(deadline));
         }
     }
 

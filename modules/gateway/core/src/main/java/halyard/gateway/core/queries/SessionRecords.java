@@ -34,7 +34,7 @@ public final class SessionRecords {
     private final Line writes = new Line(true, SessionRecord.MAX_IN_A_MESSAGE);
     private final Line logReads = new Line(false, SessionRecord.MAX_LOGS_IN_A_MESSAGE);
     private final Line logWrites = new Line(true, SessionRecord.MAX_LOGS_IN_A_MESSAGE);
-    private final Map<Integer, Runnable> retries = new LinkedHashMap<>();
+    private final Map<Object, Runnable> retries = new LinkedHashMap<>();
     private long nextRetryNs = Long.MIN_VALUE;
 
     public SessionRecords(Loop loop, Queries queries) {
@@ -65,9 +65,9 @@ public final class SessionRecords {
         }
     }
 
-    /** Runs a step within 100 ms, in place of any that waits for the same session. */
-    public void retryLater(int session, Runnable step) {
-        retries.put(session, step);
+    /** Runs a step within 100 ms, in place of any that waits with an equal key. */
+    public void retryLater(Object key, Runnable step) {
+        retries.put(key, step);
     }
 
     public void work() {

@@ -3,6 +3,7 @@ package halyard.gateway.core.session;
 import halyard.events.EventReader;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
@@ -15,7 +16,6 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
-import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -103,8 +103,14 @@ public interface Client {
     /** An operator has listed an instrument. */
     default void onListed(List<Instrument> instruments) {}
 
-    /** The shard refuses this connection, which is about to end. */
-    default void onLaterGeneration(int shard, RivalProgram rival) {}
+    /** The first generation of a program that {@linkplain Tenure.Claim#WANTS_OFFER wants one}. */
+    default void onOffer(long generation) {}
+
+    /** The shard has journaled that generation, so this connection is about to end. */
+    default void onLaterGeneration(int shard, long generation) {}
+
+    /** The answer to {@link Session#barrier}. */
+    default void onBarrierPassed(long request, Barriers.Passed passed) {}
 
     /** How much longer the client may stay silent. For cancel-on-disconnect, it is away while this is not positive. */
     default long responsiveForNs() {

@@ -2,7 +2,6 @@ package halyard.gateway.core.session;
 
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
-import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -29,8 +28,8 @@ final class Departures {
         }
     }
 
-    void forEachSession(IntConsumer listener) {
-        bySession.forEachInt((session, departure) -> listener.accept(session));
+    void tellAll(List<PresenceEntry> changes) {
+        bySession.forEachInt((session, departure) -> changes.add(departure));
     }
 
     void dropExpired(long nowNs) {

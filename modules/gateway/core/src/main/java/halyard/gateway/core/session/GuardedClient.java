@@ -3,6 +3,7 @@ package halyard.gateway.core.session;
 import halyard.events.EventReader;
 import halyard.gateway.core.GroupReader;
 import halyard.gateway.core.OwnFill;
+import halyard.gateway.core.queries.Barriers;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.streams.FeedUpdate;
 import halyard.gateway.core.streams.Sequences;
@@ -14,7 +15,6 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StatusChange;
-import halyard.shardprotocol.RivalProgram;
 import halyard.venue.Instrument;
 import java.util.List;
 import java.util.function.Consumer;
@@ -197,8 +197,18 @@ public final class GuardedClient implements Client {
     }
 
     @Override
-    public void onLaterGeneration(int shard, RivalProgram rival) {
-        tell(() -> client.onLaterGeneration(shard, rival));
+    public void onOffer(long generation) {
+        tell(() -> client.onOffer(generation));
+    }
+
+    @Override
+    public void onLaterGeneration(int shard, long generation) {
+        tell(() -> client.onLaterGeneration(shard, generation));
+    }
+
+    @Override
+    public void onBarrierPassed(long request, Barriers.Passed passed) {
+        tell(() -> client.onBarrierPassed(request, passed));
     }
 
     @Override

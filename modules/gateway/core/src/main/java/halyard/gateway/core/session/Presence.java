@@ -2,62 +2,56 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.Shard;
+import halyard.gateway.core.directory.SessionAccess;
+import halyard.orders.Generation;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
-/** Which sessions are connected to this core. Each {@link ShardLease} hears of the changes. */
+/** The connections of this core that have a generation or a grace period. Each {@link ShardLease} hears of their changes. */
 public final class Presence {
-    /** A closed connection's attempts and mass cancels go on for less than this, and must still meet its session's fences. */
-    private static final long LINGER_NS = 2_000_000_000L;
+    /** A client pings at least once a second. */
+    public static final long RESPONSIVE_NS = 1_500_000_000;
+
     /** Between looks at a client that has fallen silent. */
     private static final long SILENT_LOOK_NS = 80_000_000;
+    /** A longer wait would keep a closed session in memory. */
+    private static final long LONGEST_LOOK_NS = 2_000_000_000L;
 
-    /** A session's latest connection here. */
+    /** What the primaries are told of a connection. It holds no {@link Session}, which would keep a closed connection's buffers. */
     static final class Entry {
-        final Session session;
-        /** Its own, or that of an earlier connection whose mass cancel is still under way. */
-        long logonNs;
+        final long connection;
+        final int session;
+        final SessionAccess access;
 
-        /** 0 unless it is open, responsive, and has asked for cancel-on-disconnect. */
+        Kind kind = Kind.OPEN;
+        long generation = Generation.NONE;
         int graceMs;
+        /** Whether that period is to be put in force. If not, it only keeps one from running out. */
+        boolean asksForGuard;
 
-        // It asked for that between these, on the loop's clock. Only a pause of this gateway sets them apart.
-        private long earliestAskedNs;
-        private long latestAskedNs;
-
-        /** When the period last became 0. */
-        long leftNs = Long.MAX_VALUE;
-
-        private boolean isWatched;
-
-        private Entry(Session session, long logonNs) {
-            this.session = session;
-            this.logonNs = logonNs;
-        }
-
-        /** A client that gave up during the pause has its close right behind the request. One that stays still means it. */
-        long askedNs(long nowNs) {
-            return Math.min(nowNs, leftNs) - latestAskedNs >= LivenessProof.PROOF_NS ? latestAskedNs : earliestAskedNs;
+        private Entry(long connection, Session session) {
+            this.connection = connection;
+            this.session = session.key;
+            access = session.access;
         }
     }
 
-    private record Timer(long dueNs, Entry entry) {}
+    private record Look(long dueNs, Session session) {}
+
+    private record Dismissal(Session session, EndCause cause, String reason) {}
 
     private final Loop loop;
     private final AwakeClock clock;
     private final Shard[] shards;
-    private final Int2ObjectHashMap<Entry> entries = new Int2ObjectHashMap<>();
     /** When each client may first have been silent for too long. */
-    private final Queue<Timer> looks = new PriorityQueue<>(Comparator.comparingLong(Timer::dueNs));
+    private final Queue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::dueNs));
 
-    private final Queue<Timer> lingering = new ArrayDeque<>();
-    private final Queue<Session> dismissed = new ArrayDeque<>();
+    private final Queue<Dismissal> dismissals = new ArrayDeque<>();
+    private long lastConnection;
 
     public Presence(Loop loop, AwakeClock clock, Shard[] shards) {
         this.loop = loop;
@@ -65,95 +59,77 @@ public final class Presence {
         this.shards = shards;
     }
 
-    void onLogon(Session session) {
-        Entry entry = findOrAdd(session);
-        entry.logonNs = Math.min(entry.logonNs, session.livenessProof.logonNs());
+    /** Call it when its generation, its grace period or its right to its number has changed. */
+    void onChanged(Session session) {
+        long generation = session.tenure.generation();
+        if (!session.isOpen() || (generation == Generation.NONE && session.graceMs == 0)) {
+            return;
+        }
+        if (session.presence == null) {
+            session.presence = new Entry(++lastConnection, session);
+        }
+        Entry entry = session.presence;
+        if (entry.graceMs == 0 && session.graceMs != 0) {
+            entry.kind = Kind.PRESENT;
+            looks.add(new Look(clock.busyNs(), session));
+        }
+        entry.generation = generation;
+        entry.graceMs = session.graceMs;
+        // One that may have a FIX name's number must not give that name an option.
+        entry.asksForGuard = session.graceMs != 0 && session.tenure.mayAskForGuard() && session.hasItsNumber();
         announce(entry);
     }
 
-    void onGrace(Session session) {
-        Entry entry = findOrAdd(session);
-        if (entry.graceMs != session.graceMs) {
-            entry.earliestAskedNs = session.nowLessPauseNs();
-            entry.latestAskedNs = loop.nanoTime();
-            for (Shard shard : shards) {
-                shard.lease.oweGuard(session);
-            }
-        }
-        setGrace(entry, session.graceMs);
-        if (!entry.isWatched) {
-            entry.isWatched = true;
-            looks.add(new Timer(clock.busyNs(), entry));
-        }
-    }
-
     public void onClosed(Session session) {
-        Entry entry = entryOf(session);
-        if (entry != null) {
-            setGrace(entry, 0);
-            lingering.add(new Timer(clock.busyNs() + LINGER_NS, entry));
-        }
+        become(session, Kind.CLOSED);
     }
 
-    /** It ends later in the turn, behind the rejects that have come with the news. */
-    void dismiss(Session passed) {
-        dismissed.add(passed);
+    /** It ends in the next turn, behind the rejects that have come with the news. */
+    void dismiss(Session session, EndCause cause, String reason) {
+        dismissals.add(new Dismissal(session, cause, reason));
+        loop.wake();
     }
 
     public void work() {
-        while (!dismissed.isEmpty()) {
-            Session passed = dismissed.remove();
-            if (passed.isOpen()) {
-                passed.end(EndCause.UNAVAILABLE, "a later connection of the session has acted");
+        while (!dismissals.isEmpty()) {
+            Dismissal dismissal = dismissals.remove();
+            if (dismissal.session.isOpen()) {
+                dismissal.session.end(dismissal.cause, dismissal.reason);
             }
         }
-        while (isDue(looks)) {
-            look(looks.remove().entry);
-        }
-        while (isDue(lingering)) {
-            Entry entry = lingering.remove().entry;
-            if (entries.remove(entry.session.key, entry)) {
-                for (Shard shard : shards) {
-                    shard.lease.remove(entry.session.key);
-                }
-            }
+        while (!looks.isEmpty() && looks.element().dueNs <= clock.busyNs()) {
+            look(looks.remove().session);
         }
     }
 
-    private boolean isDue(Queue<Timer> timers) {
-        return !timers.isEmpty() && timers.element().dueNs <= clock.busyNs();
-    }
-
-    private void look(Entry entry) {
-        if (entry.session.isOpen()) {
-            long leftNs = entry.session.client.responsiveForNs();
-            setGrace(entry, leftNs > 0 ? entry.session.graceMs : 0);
-            // A longer wait would keep a closed session in memory.
-            looks.add(new Timer(clock.busyNs() + (leftNs > 0 ? Math.min(leftNs, LINGER_NS) : SILENT_LOOK_NS), entry));
+    private void look(Session session) {
+        if (session.isOpen()) {
+            long leftNs = session.client.responsiveForNs();
+            become(session, leftNs > 0 ? Kind.PRESENT : Kind.OPEN);
+            looks.add(new Look(
+                    clock.busyNs() + (leftNs > 0 ? Math.min(leftNs, LONGEST_LOOK_NS) : SILENT_LOOK_NS), session));
         }
     }
 
-    private void setGrace(Entry entry, int graceMs) {
-        if (entry.graceMs != graceMs) {
-            if (graceMs == 0) {
-                depart(entry);
-            } else {
-                entry.leftNs = Long.MAX_VALUE;
+    private void become(Session session, Kind kind) {
+        Entry entry = session.presence;
+        if (entry != null && entry.kind != kind) {
+            if (entry.kind == Kind.PRESENT) {
+                depart(session);
             }
-            entry.graceMs = graceMs;
+            entry.kind = kind;
             announce(entry);
         }
     }
 
     /** This gateway's pause counts as absence only if the client may have been gone by its end. */
-    private void depart(Entry entry) {
-        LivenessProof input = entry.session.livenessProof;
+    private void depart(Session session) {
         long nowNs = loop.nanoTime();
-        entry.leftNs = entry.session.isOpen()
-                ? nowNs - clock.longPauseSince(input.lastReadNs())
-                : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), input.lastNs()));
+        long leftNs = session.isOpen()
+                ? nowNs - clock.longPauseSince(session.inputReadNs)
+                : Math.min(nowNs, Math.max(clock.unreadSinceNs(nowNs), session.inputSinceNs));
         for (Shard shard : shards) {
-            shard.lease.departures.add(entry.session.key, entry.graceMs, entry.leftNs);
+            shard.lease.departures.add(session.key, session.graceMs, leftNs);
         }
     }
 
@@ -161,27 +137,5 @@ public final class Presence {
         for (Shard shard : shards) {
             shard.lease.put(entry);
         }
-    }
-
-    private Entry findOrAdd(Session session) {
-        Entry entry = entries.get(session.key);
-        if (entry == null || !entry.session.equals(session)) {
-            long leftNs = entry == null ? Long.MAX_VALUE : entry.leftNs;
-            entry = new Entry(
-                    session,
-                    entry != null && hasMassCancel(session.key) ? entry.logonNs : session.livenessProof.logonNs());
-            entry.leftNs = leftNs;
-            entries.put(session.key, entry);
-        }
-        return entry;
-    }
-
-    private boolean hasMassCancel(int session) {
-        return Arrays.stream(shards).anyMatch(shard -> shard.sessionOrderQueue.hasMassCancel(session));
-    }
-
-    private @Nullable Entry entryOf(Session session) {
-        Entry entry = entries.get(session.key);
-        return entry != null && entry.session.equals(session) ? entry : null;
     }
 }

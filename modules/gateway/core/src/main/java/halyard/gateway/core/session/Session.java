@@ -11,7 +11,6 @@ import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Attempt;
 import halyard.gateway.core.orders.AttemptTable;
 import halyard.gateway.core.orders.Backlog;
-import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.orders.MassCancelCall;
 import halyard.gateway.core.queries.Freshness;
@@ -27,6 +26,7 @@ import halyard.gateway.core.streams.Subscription;
 import halyard.gateway.core.uplink.BustLookup;
 import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
@@ -58,12 +58,10 @@ public final class Session {
     public final Backlog.@Nullable Lines[] lines;
     public final AttemptTable.@Nullable Share[] shares;
 
-    public final ConnectionFence.@Nullable News[] rivals;
     /** The turn of the latest mass cancel that was sent, or action that was sequenced. Nothing earlier may follow it. */
     public final long[] passingTurns;
 
-    public final LivenessProof livenessProof;
-    public final SessionGenerations generations;
+    public final Tenure tenure;
     public final Outflow outflow;
     public final SessionTicks.Timer timer;
     public final SessionStart start;
@@ -78,6 +76,13 @@ public final class Session {
     public int graceMs;
     /** Until its rate limit lets another order pass. */
     public int rateWaitMs;
+
+    /** Its latest input reached this host no earlier, on the loop's clock. */
+    long inputSinceNs;
+    /** When that was read, on the awake clock. */
+    long inputReadNs;
+
+    Presence.@Nullable Entry presence;
 
     private final GatewayCore core;
     private final Firm firm;
@@ -96,16 +101,15 @@ public final class Session {
         this.key = key;
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         outflow = new Outflow(core, this.client, firm.id());
-        generations = new SessionGenerations(core, this);
+        tenure = new Tenure(core, this);
         timer = core.ticks.start(this);
         access = new SessionAccess(core, login);
         permissions = new Permissions(core, this, firm);
         queries = new SessionQueries(core, this, permissions);
         pendingAttempts = new int[core.shards.length];
-        rivals = new ConnectionFence.News[core.shards.length];
         passingTurns = new long[core.shards.length];
-        livenessProof =
-                new LivenessProof(core.context.clock(), core.context.loop().nanoTime());
+        inputSinceNs = core.context.loop().nanoTime();
+        inputReadNs = core.awakeNs();
         lines = new Backlog.Lines[core.shards.length];
         shares = new AttemptTable.Share[core.shards.length];
         start = new SessionStart(core, this);
@@ -125,14 +129,6 @@ public final class Session {
         }
     }
 
-    /** Dates a request, a close or a silence that has just been noticed. A pause of this gateway may have hidden it. */
-    long nowLessPauseNs() {
-        long nowNs = core.context.loop().nanoTime();
-        return open || core.hasJustPaused()
-                ? nowNs - core.context.clock().longPauseAfter(livenessProof.lastNs(), nowNs)
-                : nowNs;
-    }
-
     /** False while its number may yet turn out to be a FIX name's. */
     boolean hasItsNumber() {
         return claim == null;
@@ -144,23 +140,44 @@ public final class Session {
             claim = null;
             if (open) {
                 startReports(cursors);
+                core.presence.onChanged(this);
             }
         });
         return claim;
     }
 
     /**
-     * Call it for the logon, and then for each message of the connection, before acting on it. A session that
-     * never does is taken to be shared by many callers: it is not fenced, and leaves cancel-on-disconnect as it is.
+     * Call it for each message of a connection, before acting on it.
      *
      * @param sinceNs on the loop's clock; the message reached this host no earlier
      */
     public void onInput(long sinceNs) {
-        boolean isLogon = !livenessProof.hasBegun();
-        livenessProof.onRead(sinceNs);
-        if (isLogon && isNamed() && open) {
-            core.presence.onLogon(this);
+        inputSinceNs = sinceNs;
+        inputReadNs = core.awakeNs();
+        tenure.onInput();
+    }
+
+    /** Call it before {@link #close} if the client has ended the connection. That may be all that follows its logon's answer. */
+    public void onClosedByClient() {
+        tenure.onInput();
+    }
+
+    /** Has its generation journaled on a shard. The answer is {@link Client#onBarrierPassed}, or a reject or an invalid. */
+    public void barrier(long request, int shard, Deadline deadline) {
+        if (claim != null) {
+            Deadline kept = deadline.copy();
+            claim.hold(request, () -> barrier(request, shard, kept));
+        } else {
+            queries.barrier(request, shard, deadline);
         }
+    }
+
+    /** Whether the shard has confirmed this connection's cancel-on-disconnect, and is in reach. */
+    public boolean isGuardedOn(int shard) {
+        return graceMs != 0
+                && presence != null
+                && core.shards[shard].lease.hasGuardOf(presence)
+                && core.canReach(shard);
     }
 
     /** Makes one attempt at an action, whose session is set here. Anything but a cancel is rejected once it has expired. */
@@ -203,7 +220,7 @@ public final class Session {
 
     /**
      * Cancels resting orders of the firm. The answer is {@link Client#onMassCancelled}, or a reject, an invalid or an
-     * unknown. Sending it again is always safe. Session 0 may send it too.
+     * unknown. Sending it again is always safe, and with the same mark is no repeat. Session 0 may send it too.
      */
     public void massCancel(long request, MassCancel cancel, Deadline deadline) {
         String problem = cancel.problem();
@@ -221,7 +238,9 @@ public final class Session {
         }
         List<Shard> shards = core.shardsOf(cancel.instrument());
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
-            long mark = core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
+            long mark = cancel.mark() != 0
+                    ? cancel.mark()
+                    : core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
             var call = new MassCancelCall(
                     this, request, cancel.marked(mark), shards.size(), core.context.answerByNs(deadline));
             shards.forEach(shard -> shard.massCancels.submit(call));
@@ -238,7 +257,7 @@ public final class Session {
         String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && open) {
             this.graceMs = (int) graceMs;
-            core.presence.onGrace(this);
+            core.presence.onChanged(this);
         }
         return problem;
     }
@@ -381,7 +400,7 @@ public final class Session {
     public void close() {
         if (open) {
             open = false;
-            livenessProof.end();
+
             unsubscribe();
             List.copyOf(watches).forEach(StatusWatch::end);
             for (int shard = 0; shard < reports.length; shard++) {
@@ -504,6 +523,9 @@ public final class Session {
     }
 
     private @Nullable String problemOf(Action action) {
+        if (tenure.owesGeneration() && action.kind != ActionKind.CANCEL) {
+            return "a logon that gives its last generation must be followed by the next, before any order";
+        }
         String problem = action.problem();
         return problem == null && action.hasTerms()
                 ? action.terms().problem(action, core.shardOf(action.instrument).marketMicros())

@@ -1,129 +1,203 @@
 package halyard.gateway.core.session;
 
 import halyard.gateway.core.Context;
-import halyard.gateway.core.orders.ConnectionFence;
 import halyard.gateway.core.uplink.ReplicaLink;
-import halyard.orders.FeatureLevel;
+import halyard.orders.Generation;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.IntArrayList;
-import org.agrona.collections.IntHashSet;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one shard's primary told of this core's {@link Presence}: all of it on a new link or in a new epoch, and then the
  * changes. To the primary, a lease that is not renewed is the disconnect of all its sessions.
+ *
+ * <p>A request for cancel-on-disconnect is <em>owed</em> until the shard has journaled it, or has said that it is too late. So it
+ * outlives its connection. A sharer's doesn't, since nothing would tell it from a later one.
  */
 public final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
     private static final long RENEWAL_NS = 40_000_000;
 
+    /** One connection, as this shard knows it. */
+    private static final class Member {
+        final Presence.Entry entry;
+
+        /** The period that it has asked for, or 0. */
+        int askedMs;
+
+        boolean isOwed;
+        boolean isGuarded;
+        /** The position of the last disconnect that it heard of while it was present. */
+        long disconnect;
+
+        boolean isUntold;
+
+        Member(Presence.Entry entry) {
+            this.entry = entry;
+        }
+    }
+
     final Departures departures = new Departures();
 
     private final Context context;
-    private final OwedGuards owedGuards;
+    private final Long2ObjectHashMap<Member> byConnection = new Long2ObjectHashMap<>();
+    /** By session, the latest closed connection whose request is owed. */
+    private final Int2ObjectHashMap<Member> closed = new Int2ObjectHashMap<>();
 
-    private final ConnectionFence connectionFence;
-    private final Int2ObjectHashMap<Presence.Entry> entries = new Int2ObjectHashMap<>();
-    // The sessions with untold changes. A set that has once been large is slow to walk.
-    private final IntHashSet isChanged = new IntHashSet();
-    private final IntArrayList changed = new IntArrayList();
-    /** Those that ask for their guard again with the next renewal. */
-    private final IntArrayList unguarded = new IntArrayList();
+    private final List<Member> untold = new ArrayList<>();
+    /** Those that are named again with the next renewal. */
+    private final List<Member> refused = new ArrayList<>();
 
     private @Nullable ReplicaLink told;
     private int toldGeneration;
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(Context context, ConnectionFence connectionFence) {
+    public ShardLease(Context context) {
         this.context = context;
-        this.connectionFence = connectionFence;
-        owedGuards = new OwedGuards(context.clock());
-    }
-
-    void oweGuard(Session session) {
-        owedGuards.add(session);
     }
 
     void put(Presence.Entry entry) {
-        Session session = entry.session;
-        entries.put(session.key, entry);
-        markChanged(session.key);
+        Member member = byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
+        if (entry.asksForGuard && entry.graceMs != member.askedMs) {
+            member.askedMs = entry.graceMs;
+            member.isOwed = entry.generation != Generation.NONE;
+            member.isGuarded = false;
+        }
+        if (entry.kind == Kind.CLOSED && member.isOwed) {
+            keepLatest(member);
+        }
+        markUntold(member);
+    }
 
-        OwedGuards.Guard owed = owedGuards.of(session.key);
-        if (owed != null && owed.isOf(session)) {
-            owed.request = entry.graceMs == 0 ? describe(entry, PresenceEntry.Kind.ASKED, session.graceMs, true) : null;
-            if (owed.request != null && !session.hasItsNumber()) {
-                owedGuards.drop(session.key);
-            }
+    /** Whether the journal has this connection's period, as far as the primary has said. */
+    boolean hasGuardOf(Presence.Entry entry) {
+        Member member = byConnection.get(entry.connection);
+        return member != null && member.isGuarded;
+    }
+
+    public void onGuarded(long connection, int graceMs) {
+        Member member = byConnection.get(connection);
+        if (member != null && member.askedMs == graceMs) {
+            member.isGuarded = true;
+            settle(member);
         }
     }
 
-    void remove(int session) {
-        entries.remove(session);
-        markChanged(session);
+    /** {@code disconnect} is the one that a request must name, or 0. */
+    public void onUnguarded(long connection, long disconnect) {
+        Member member = byConnection.get(connection);
+        if (member == null) {
+            return;
+        }
+        member.isGuarded = false;
+        if (disconnect > member.disconnect && member.entry.kind != Kind.PRESENT) {
+            settle(member); // Its orders have been cancelled, and the guard must not run out twice.
+        } else {
+            member.disconnect = Math.max(member.disconnect, disconnect);
+            refused.add(member);
+        }
     }
 
-    public void onUnguarded(int session) {
-        if (owedGuards.onUnheard(session) || entries.containsKey(session)) {
-            unguarded.addInt(session);
+    public void onHolder(int session, long holder) {
+        Member member = closed.get(session);
+        if (member != null && member.entry.generation < holder) {
+            settle(member);
         }
     }
 
     public void work(@Nullable ReplicaLink primary) {
-        if (primary == null) {
-            return;
-        }
         long nowNs = context.clock().turnNs();
-        if (nowNs >= renewalNs && !(entries.isEmpty() && unguarded.isEmpty())) {
+        boolean isDue = nowNs >= renewalNs && !byConnection.isEmpty();
+        if (isDue) {
             renewalNs = nowNs + RENEWAL_NS;
-            unguarded.forEachInt(this::markChanged);
-            unguarded.clear();
-            send(primary);
-        } else {
-            sendChanges(primary);
+            refused.forEach(this::markUntold);
+            refused.clear();
         }
-        owedGuards.dropSettled();
+        if (primary == null && isDue) {
+            forgetUntold();
+        } else if (primary != null && (isDue || !untold.isEmpty() || !hasTold(primary))) {
+            send(primary);
+        }
         departures.dropExpired(nowNs);
     }
 
-    public void sendChanges(ReplicaLink primary) {
-        if (!changed.isEmpty() || !hasTold(primary)) {
-            send(primary);
+    private void keepLatest(Member member) {
+        Member other = closed.get(member.entry.session);
+        if (other != null && other.entry.generation > member.entry.generation) {
+            member.isOwed = false;
+            return;
         }
+        if (other != null) {
+            settle(other);
+        }
+        closed.put(member.entry.session, member);
+    }
+
+    private void settle(Member member) {
+        member.isOwed = false;
+        closed.remove(member.entry.session, member);
+        if (!member.isUntold) {
+            forgetIfOver(member);
+        }
+    }
+
+    private void forgetIfOver(Member member) {
+        if (member.entry.kind == Kind.CLOSED && !member.isOwed) {
+            byConnection.remove(member.entry.connection);
+        }
+    }
+
+    /** So that connections which come and go while the shard is away take no memory. Its primary is then told anew. */
+    private void forgetUntold() {
+        told = untold.isEmpty() ? told : null;
+        for (Member member : untold) {
+            member.isUntold = false;
+            forgetIfOver(member);
+        }
+        untold.clear();
     }
 
     private boolean hasTold(ReplicaLink primary) {
         return primary.equals(told) && primary.generation == toldGeneration && primary.epoch == toldEpoch;
     }
 
-    private void markChanged(int session) {
-        if (isChanged.add(session)) {
-            changed.addInt(session);
+    private void markUntold(Member member) {
+        if (!member.isUntold) {
+            member.isUntold = true;
+            untold.add(member);
         }
     }
 
     private void send(ReplicaLink primary) {
         boolean startsAnew = !hasTold(primary);
+        var changes = new ArrayList<PresenceEntry>();
         if (startsAnew) {
+            for (Member member : byConnection.values()) {
+                member.disconnect = primary.epoch == toldEpoch ? member.disconnect : 0; // It may not have been final.
+                markUntold(member);
+            }
+            departures.tellAll(changes);
             told = primary;
             toldGeneration = primary.generation;
             toldEpoch = primary.epoch;
-            entries.forEachInt((session, entry) -> markChanged(session));
-            departures.forEachSession(this::markChanged);
-            owedGuards.oweAllAgain(this::markChanged);
         }
-        var changes = new ArrayList<PresenceEntry>();
-        for (int i = 0; i < changed.size(); i++) {
-            int session = changed.getInt(i);
-            isChanged.remove(session);
-            departures.tell(session, changes);
-            addChanges(session, primary, changes);
+        for (Member member : untold) {
+            if (!startsAnew && member.entry.kind != Kind.PRESENT) {
+                departures.tell(member.entry.session, changes);
+            }
+            if (member.entry.access.hasEnded()) {
+                settle(member);
+            }
+            changes.add(describe(member));
+            member.isUntold = false;
+            forgetIfOver(member);
         }
-        changed.clear();
+        untold.clear();
 
         long asOfNs = context.loop().nanoTime();
         int next = 0;
@@ -134,60 +208,16 @@ public final class ShardLease {
         } while (next < changes.size());
     }
 
-    private void addChanges(int session, ReplicaLink primary, List<PresenceEntry> changes) {
-        OwedGuards.Guard owed = owedGuards.of(session);
-        if (owed != null && owed.request != null) {
-            if (owed.access.hasEnded() || !takesDates(primary)) {
-                owedGuards.drop(session);
-            } else {
-                add(owed.request, changes);
-            }
-        }
-        add(describe(session, primary), changes);
-    }
-
-    private void add(PresenceEntry change, List<PresenceEntry> changes) {
-        changes.add(change);
-        if (change.kind() == PresenceEntry.Kind.ARMS || change.kind() == PresenceEntry.Kind.ASKED) {
-            owedGuards.onSent(change.session());
-        }
-    }
-
-    /**
-     * A connection that its session may have left must not bring back an option that the next one has dropped, and one that
-     * may have a name's number must not give it one. Both still keep an option from running out.
-     */
-    private PresenceEntry describe(int session, ReplicaLink primary) {
-        Presence.Entry entry = entries.get(session);
-        if (entry == null) {
-            return PresenceEntry.gone(session);
-        }
-        boolean arms = entry.graceMs != 0
-                && entry.session.hasItsNumber()
-                && connectionFence.judge(entry.session, primary) == ConnectionFence.Verdict.GO;
-        return describe(
-                entry,
-                arms ? PresenceEntry.Kind.ARMS : PresenceEntry.Kind.HERE,
-                entry.graceMs,
-                entry.graceMs != 0 && takesDates(primary));
-    }
-
-    private static boolean takesDates(ReplicaLink primary) {
-        return primary.requests.replicaKnows(FeatureLevel.SESSION_HOLDERS);
-    }
-
-    private PresenceEntry describe(Presence.Entry entry, PresenceEntry.Kind kind, int graceMs, boolean isDated) {
-        long askedNs = entry.askedNs(context.loop().nanoTime());
-        long heardNs = Math.max(
-                askedNs, kind == PresenceEntry.Kind.ASKED ? entry.leftNs : entry.session.livenessProof.lastNs());
+    private static PresenceEntry describe(Member member) {
+        Presence.Entry entry = member.entry;
+        boolean asks = member.isOwed || (entry.asksForGuard && entry.kind == Kind.PRESENT);
         return new PresenceEntry(
-                entry.session.key,
-                kind,
-                graceMs,
-                entry.logonNs,
-                0,
-                entry.session.generations.own(),
-                entry.session.generations.start(),
-                isDated ? new PresenceEntry.Dates(askedNs, heardNs) : null);
+                entry.kind,
+                entry.session,
+                entry.connection,
+                entry.generation,
+                entry.graceMs,
+                asks ? new PresenceEntry.Request(member.disconnect) : null,
+                0);
     }
 }

@@ -25,7 +25,7 @@ final class Audience {
                     .computeIfAbsent(SessionKey.firm(reader.session.key), absent -> new ArrayList<>())
                     .add(reader);
         } else if (!reader.isFeed) {
-            reportsBySession.put(reader.session.key, reader);
+            reader.sibling = reportsBySession.put(reader.session.key, reader);
         } else if (reader.instruments == null) {
             wholeFeeds.add(reader);
         } else {
@@ -46,7 +46,7 @@ final class Audience {
                 copiesByFirm.remove(SessionKey.firm(reader.session.key));
             }
         } else if (!reader.isFeed) {
-            reportsBySession.remove(reader.session.key);
+            removeReports(reader);
         } else if (reader.instruments == null) {
             wholeFeeds.remove(reader);
         } else {
@@ -59,6 +59,7 @@ final class Audience {
         }
     }
 
+    /** The first of them. The others are its {@link Reader#sibling}s. */
     @Nullable
     Reader reportsOf(int session) {
         return reportsBySession.get(session);
@@ -89,6 +90,21 @@ final class Audience {
         readers.addAll(feedsOf(instrument));
         readers.addAll(watchersByInstrument.getOrDefault(instrument, NOBODY));
         return readers;
+    }
+
+    private void removeReports(Reader reader) {
+        int session = reader.session.key;
+        for (Reader each = reportsOf(session); each != null; each = each.sibling) {
+            if (reader.equals(each.sibling)) {
+                each.sibling = reader.sibling;
+                return;
+            }
+        }
+        if (reader.sibling == null) {
+            reportsBySession.remove(session, reader);
+        } else {
+            reportsBySession.replace(session, reader, reader.sibling);
+        }
     }
 
     private Int2ObjectHashMap<List<Reader>> tableOf(Reader feed) {

@@ -79,7 +79,12 @@ public final class Reader {
     /** It must leave its scan at the end of the block. */
     boolean backedUp;
 
+    /** The next that reads the same session's reports in the same scan. */
+    @Nullable
+    Reader sibling;
+
     private final int shard;
+    private long ackedPosition = Session.NO_POSITION;
     // The last position that a read of history failed at, and when one first did.
     private long unreadPosition = Session.NO_POSITION;
     private long unreadSinceNs;
@@ -164,8 +169,14 @@ public final class Reader {
         }
     }
 
+    /** Whether that action's ack is the last that has gone to its client. */
+    public boolean hasJustSent(EventReader event) {
+        return ackedPosition == event.position;
+    }
+
     void tellAck(EventReader event) {
         if (event.beginsAnswer()) {
+            ackedPosition = event.position;
             session.reportAck(shard, event);
         } else {
             session.client.onAck(event, false);

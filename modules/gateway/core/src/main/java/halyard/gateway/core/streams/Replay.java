@@ -2,7 +2,6 @@ package halyard.gateway.core.streams;
 
 import halyard.events.EventBlock;
 import halyard.events.EventReader;
-import halyard.orders.Action;
 import halyard.shardprotocol.Topic;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,7 +49,7 @@ final class Replay {
     boolean isStuck;
 
     private final Scan scan;
-    private final Consumer<Action> onLateAck;
+    private final Consumer<EventReader> onLateAck;
     private final Set<Reader> readers = new LinkedHashSet<>();
     private int @Nullable [] topics;
     private int feedWeight;
@@ -67,7 +66,7 @@ final class Replay {
             Kind kind,
             long serial,
             Function<Scan.Observer, Scan> newScan,
-            Consumer<Action> onLateAck,
+            Consumer<EventReader> onLateAck,
             Reader first,
             long livePosition) {
         this.kind = kind;
@@ -177,7 +176,7 @@ final class Replay {
 
     private void onEvent(EventReader event, DirectBuffer buffer, int start) {
         if (event.beginsAnswer() && scan.sentAck()) {
-            onLateAck.accept(event.action);
+            onLateAck.accept(event);
         }
     }
 

@@ -1,8 +1,8 @@
 package halyard.gateway.core.streams;
 
+import halyard.events.EventReader;
 import halyard.gateway.core.AwakeClock;
 import halyard.gateway.core.queries.Queries;
-import halyard.orders.Action;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,7 +29,7 @@ final class Replays {
     private final RecentHistory recent;
     private final Pages pages;
     private final Function<Scan.Observer, Scan> newScan;
-    private final Consumer<Action> onLateAck;
+    private final Consumer<EventReader> onLateAck;
     private final Consumer<Reader> onLeft;
     private final List<Reader> newcomers = new ArrayList<>();
     private final Rotation<Replay> due = new Rotation<>();
@@ -50,7 +50,7 @@ final class Replays {
             Scan live,
             RecentHistory recent,
             BiFunction<Scan.Observer, Consumer<Reader>, Scan> newScan,
-            Consumer<Action> onLateAck,
+            Consumer<EventReader> onLateAck,
             Consumer<Reader> onLeft) {
         this.clock = clock;
         this.live = live;

@@ -43,6 +43,7 @@ public final class Scan {
     private long offset = Place.NO_OFFSET;
     private boolean insideGroup;
     private boolean sentAck;
+
     private long updates;
     private @Nullable Place place;
 
@@ -69,7 +70,7 @@ public final class Scan {
         return insideGroup;
     }
 
-    /** Whether the ack of the latest action went to its session. */
+    /** Whether the ack of the latest action went to any connection of its session. */
     boolean sentAck() {
         return sentAck;
     }
@@ -148,11 +149,13 @@ public final class Scan {
         if (event.kind == EventKind.ACTION && event.stepKind == StepKind.UNCROSS) {
             sentAck = false;
         } else if (event.kind == EventKind.ACTION) {
-            Reader reader = audience.reportsOf(event.action.session);
-            sentAck = reader != null && takes(reader, event.reportNumber);
-            if (reader != null && sentAck) {
-                reader.tellAck(event);
-                checkBacklog(reader);
+            sentAck = false;
+            for (Reader reader = audience.reportsOf(event.action.session); reader != null; reader = reader.sibling) {
+                if (takes(reader, event.reportNumber)) {
+                    sentAck = true;
+                    reader.tellAck(event);
+                    checkBacklog(reader);
+                }
             }
             copy(event.action.session, null);
         } else if (event.kind == EventKind.CUT) {
@@ -182,10 +185,11 @@ public final class Scan {
     }
 
     private void sendRare(int session, long reportNumber, Consumer<Client> report) {
-        Reader reader = audience.reportsOf(session);
-        if (reader != null && takes(reader, reportNumber)) {
-            report.accept(reader.session.client);
-            checkBacklog(reader);
+        for (Reader reader = audience.reportsOf(session); reader != null; reader = reader.sibling) {
+            if (takes(reader, reportNumber)) {
+                report.accept(reader.session.client);
+                checkBacklog(reader);
+            }
         }
     }
 
@@ -206,10 +210,11 @@ public final class Scan {
     }
 
     private void sendFill(OwnFill own) {
-        Reader reader = audience.reportsOf(own.session);
-        if (reader != null && takes(reader, own.reportNumber)) {
-            reader.session.client.onFill(event, own, false);
-            checkBacklog(reader);
+        for (Reader reader = audience.reportsOf(own.session); reader != null; reader = reader.sibling) {
+            if (takes(reader, own.reportNumber)) {
+                reader.session.client.onFill(event, own, false);
+                checkBacklog(reader);
+            }
         }
     }
 

@@ -24,6 +24,7 @@ public final class SessionStart implements HeldStarts.Hold {
     private boolean isFromNow;
     private boolean mayBeRefused;
     private boolean awaitsOffer;
+    private boolean needsOffer;
     private boolean awaitsListings;
     private boolean isPatient = true;
 
@@ -44,9 +45,10 @@ public final class SessionStart implements HeldStarts.Hold {
         shard.cursors.starts.begin(reader, !isFromNow, () -> onShardPlaced(shard.index));
     }
 
-    /** Holds the logon's answer for a generation's offer too. */
-    public void awaitOffer() {
+    /** Holds the logon's answer for its generation's offer too. One that {@code isNeeded} is of no use after the answer. */
+    public void awaitOffer(boolean isNeeded) {
         awaitsOffer = true;
+        needsOffer = isNeeded;
         hold();
     }
 
@@ -58,7 +60,10 @@ public final class SessionStart implements HeldStarts.Hold {
 
     public void onOffer() {
         awaitsOffer = false;
-        core.heldStarts.soon(this::advance);
+        needsOffer = false;
+        if (isHeld) {
+            core.heldStarts.soon(this::advance);
+        }
     }
 
     /** Whether the adapter must hold the logon's answer, and all else that it would send, until {@link Client#onHoldEnded}. */
@@ -112,6 +117,7 @@ public final class SessionStart implements HeldStarts.Hold {
 
     @Override
     public void onLimit() {
+        needsOffer = false;
         advance();
         if (mayBeRefused && session.isOpen()) {
             session.end(
@@ -141,7 +147,7 @@ public final class SessionStart implements HeldStarts.Hold {
             sendWaitingActions();
         }
         boolean hasAll = unplacedShards.isEmpty() && !awaitsOffer && !awaitsListings;
-        if (isHeld && !mayBeRefused && (hasAll || !isPatient)) {
+        if (isHeld && !mayBeRefused && !needsOffer && (hasAll || !isPatient)) {
             isHeld = false;
             session.client.onHoldEnded();
         }

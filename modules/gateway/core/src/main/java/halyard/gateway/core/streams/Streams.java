@@ -9,7 +9,6 @@ import halyard.gateway.core.queries.Queries;
 import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.EventFilter;
-import halyard.orders.Action;
 import halyard.orders.SessionRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -64,7 +63,7 @@ public final class Streams {
             EventFilter eventFilter,
             ShardRules rules,
             Scan.Observer observer,
-            Consumer<Action> onLateAck) {
+            Consumer<EventReader> onLateAck) {
         this.clock = context.clock();
         this.records = records;
         coverage = new Coverage(eventFilter);
@@ -165,11 +164,6 @@ public final class Streams {
     /** Whether the reader has been sent nothing of the position after its own. */
     boolean isBetweenGroups(Reader reader) {
         return reader.live ? !live.isInsideGroup() : placeOf(reader).group() == null;
-    }
-
-    /** Whether the ack of the live stream's current action has gone to its session. */
-    public boolean sentLiveAck() {
-        return live.sentAck();
     }
 
     /** Whether the live stream's current action is likely to reach the reader without a trip to a replica. */

@@ -58,16 +58,6 @@ public final class EventFilter {
         return version <= covered;
     }
 
-    /** Keeps a topic until it is {@link #release}d. Returns false if no reader has asked for it. */
-    public boolean keep(int topic) {
-        Wish wish = wishes.get(topic);
-        if (wish != null) {
-            wish.readers++;
-            unwanted.remove(topic);
-        }
-        return wish != null;
-    }
-
     public void release(int topic) {
         if (--wishes.get(topic).readers == 0) {
             unwanted.add(topic);

@@ -8,15 +8,12 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsDecoder;
-import halyard.shardprotocol.sbe.FenceDecoder;
-import halyard.shardprotocol.sbe.FencedDecoder;
-import halyard.shardprotocol.sbe.FencesToldDecoder;
 import halyard.shardprotocol.sbe.FilteredDecoder;
+import halyard.shardprotocol.sbe.GuardedDecoder;
 import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.Phase;
@@ -40,7 +37,7 @@ public final class ReplicaLink {
     final Site site;
     public final ReplicaRequests requests;
     /** Drawn at random, so that the replica can tell this worker's channels from others'. */
-    public final long dialer;
+    private final long dialer;
 
     Phase phase = Phase.RECOVERING;
     public int epoch;
@@ -61,12 +58,6 @@ public final class ReplicaLink {
     public boolean hasHandedOver;
     /** Counts the channels that have ended. What was asked on one is never answered on the next. */
     public int generation;
-    /** It has told of every fence since this time on the loop's clock. */
-    public long fencesSinceNs = Long.MIN_VALUE;
-    /** By this position, a stream in its epoch has shown all that was sequenced before that time. */
-    public long fencesPosition;
-    /** When its epoch began to take attempts, on the loop's clock. */
-    public long openedNs = Long.MIN_VALUE;
 
     private final Context context;
     private final AwakeClock clock;
@@ -208,22 +199,18 @@ public final class ReplicaLink {
                 reject.wrapAndApplyHeader(frame, 0, header);
                 listener.onReject(this, reject.attempt(), ByteReader.constant(CAUSES, reject.cause()));
             }
-            case FenceDecoder.TEMPLATE_ID -> onFence(new FenceDecoder().wrapAndApplyHeader(frame, 0, header));
-            case UnguardedDecoder.TEMPLATE_ID ->
-                listener.onUnguarded(new UnguardedDecoder()
-                        .wrapAndApplyHeader(frame, 0, header)
-                        .session());
+            case GuardedDecoder.TEMPLATE_ID -> {
+                var guarded = new GuardedDecoder().wrapAndApplyHeader(frame, 0, header);
+                listener.onGuarded(guarded.connection(), guarded.graceMs());
+            }
+            case UnguardedDecoder.TEMPLATE_ID -> {
+                var unguarded = new UnguardedDecoder().wrapAndApplyHeader(frame, 0, header);
+                listener.onUnguarded(unguarded.connection(), unguarded.disconnect());
+            }
             case LaterGenerationDecoder.TEMPLATE_ID -> {
                 var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, header);
-                listener.onLaterGeneration(
-                        later.session(),
-                        later.passed(),
-                        new RivalProgram(
-                                later.generation(), later.isConnectedRaw() != 0, later.startedEarlierRaw() != 0));
+                listener.onHolder(later.session(), later.generation());
             }
-            case FencedDecoder.TEMPLATE_ID ->
-                listener.onFenced(
-                        new FencedDecoder().wrapAndApplyHeader(frame, 0, header).attempt());
             case AmbiguousDecoder.TEMPLATE_ID ->
                 listener.onAmbiguous(new AmbiguousDecoder()
                         .wrapAndApplyHeader(frame, 0, header)
@@ -231,8 +218,6 @@ public final class ReplicaLink {
             case UndecidedDecoder.TEMPLATE_ID ->
                 listener.onUndecided(
                         undecided.wrapAndApplyHeader(frame, 0, header).attempt());
-            case FencesToldDecoder.TEMPLATE_ID ->
-                onFencesTold(new FencesToldDecoder().wrapAndApplyHeader(frame, 0, header));
             case FilteredDecoder.TEMPLATE_ID -> {
                 filterVersion = Math.max(filterVersion, EventFilter.versionEchoedBy(header, frame));
                 listener.onFiltered(filterVersion);
@@ -241,28 +226,6 @@ public final class ReplicaLink {
             case ShardRulesDecoder.TEMPLATE_ID -> onRules(new ShardRulesDecoder().wrapAndApplyHeader(frame, 0, header));
             default -> listener.onQueryAnswer(header, frame);
         }
-    }
-
-    private void onFence(FenceDecoder fence) {
-        requests.onFence(fence.number());
-        listener.onFence(
-                this,
-                fence.session(),
-                fence.connection(),
-                fence.hasGenerationRaw() != 0,
-                fence.epoch(),
-                Math.min(fence.raisedNs(), timeAgo(0)));
-    }
-
-    private void onFencesTold(FencesToldDecoder told) {
-        openedNs = timeAgo(told.openForNs());
-        fencesSinceNs = timeAgo(told.ageNs());
-        fencesPosition = told.position();
-    }
-
-    /** It is late by the message's trip, which only makes more input doubtful. */
-    private long timeAgo(long ageNs) {
-        return context.loop().nanoTime() - Math.max(0, ageNs);
     }
 
     private void onStatus(DirectBuffer frame) {

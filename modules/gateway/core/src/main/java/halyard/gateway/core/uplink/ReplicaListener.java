@@ -2,7 +2,6 @@ package halyard.gateway.core.uplink;
 
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
-import halyard.shardprotocol.RivalProgram;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import org.agrona.DirectBuffer;
@@ -36,16 +35,14 @@ public interface ReplicaListener {
 
     void onRepeat(long attempt, RepeatedGroup group);
 
-    /** Another connection has acted for a session, at {@code raisedNs} on the loop's clock. */
-    void onFence(ReplicaLink from, int session, long connection, boolean hasGeneration, int epoch, long raisedNs);
+    /** The grace period that a connection has asked for is final. */
+    void onGuarded(long connection, int graceMs);
 
-    /** An attempt was sent before this gateway had heard of a fence. */
-    void onFenced(long attempt);
+    /** The journal lacks it. A request for it must name the {@code disconnect} at that position, unless that is 0. */
+    void onUnguarded(long connection, long disconnect);
 
-    /** The journal lacks the grace period that the session asked for. */
-    void onUnguarded(int session);
-
-    void onLaterGeneration(int session, long passed, RivalProgram rival);
+    /** The primary has journaled that generation, so the session's lower ones are over. */
+    void onHolder(int session, long generation);
 
     /** An amendment's names lead to two orders. */
     void onAmbiguous(long attempt);

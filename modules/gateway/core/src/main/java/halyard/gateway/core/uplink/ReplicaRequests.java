@@ -13,6 +13,8 @@ import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.sbe.AskRanksEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsEncoder;
 import halyard.shardprotocol.sbe.ChangeRiskEncoder;
@@ -51,7 +53,7 @@ public final class ReplicaRequests extends LinkRequests {
     private CreditAccount orderCredit;
     private CreditAccount urgentCredit;
     private long sentSinceTake;
-    private long fencesSeen;
+
     private DirectoryMark heeded = DirectoryMark.START;
     private boolean hasToldHeeded;
 
@@ -69,7 +71,7 @@ public final class ReplicaRequests extends LinkRequests {
         use(channel);
         orderCredit = new CreditAccount(orders, loop::wake);
         urgentCredit = new CreditAccount(urgent, loop::wake);
-        fencesSeen = 0;
+
         hasToldHeeded = false;
     }
 
@@ -80,12 +82,6 @@ public final class ReplicaRequests extends LinkRequests {
         orderCredit.close();
         urgentCredit.close();
         use(null);
-    }
-
-    /** What is sent from now on has been judged with that fence in mind. */
-    void onFence(long number) {
-        flushAttempts();
-        fencesSeen = Math.max(fencesSeen, number);
     }
 
     /** What is sent from now on has been let in by that much of the shard's directory. */
@@ -149,7 +145,7 @@ public final class ReplicaRequests extends LinkRequests {
         if (attempt.names != null) {
             attempt.names.fitToLevel(levelOfReplica);
         }
-        batch.add(attempt, nowNs, fencesSeen);
+        batch.add(attempt, nowNs);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
         if (paidBy != null) {
             paidBy.spend();
@@ -181,8 +177,7 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
-    public void massCancel(
-            long number, int epoch, int session, MassCancel cancel, long connection, long generation, boolean follows) {
+    public void massCancel(long number, int epoch, int session, MassCancel cancel, long generation, boolean follows) {
         tellHeeded();
         flushAttempts();
         MutableDirectBuffer frame = claim(ROOM);
@@ -192,8 +187,6 @@ public final class ReplicaRequests extends LinkRequests {
                 .epoch(epoch)
                 .sentNs(loop.nanoTime())
                 .session(session)
-                .fencesSeen(fencesSeen)
-                .connection(connection)
                 .generation(generation)
                 .followsMassCancel(follows ? Bool.YES : Bool.NO);
         cancel.write(out.wrap(frame, message.limit() + LENGTH_PREFIX));
@@ -213,10 +206,19 @@ public final class ReplicaRequests extends LinkRequests {
 
         commit(new PresenceEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
-                .fencesSeen(fencesSeen)
                 .startsAnew(startsAnew ? Bool.YES : Bool.NO)
                 .asOfNs(asOfNs)
                 .putChanges(bytes, 0, bytes.length)
+                .limit());
+    }
+
+    public void askRanks(long request, List<Ranking> least) {
+        tellHeeded();
+        byte[] bytes = EncodedLists.encode(least, Ranking::write);
+        commit(new AskRanksEncoder()
+                .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
+                .request(request)
+                .putRankings(bytes, 0, bytes.length)
                 .limit());
     }
 

@@ -21,9 +21,8 @@ public class Submission {
     // As in SubmitEntry, for its latest sending.
     public boolean resubmission;
     public int graceMs;
-    public long connection;
     public long generation;
-    public boolean isShared;
+    public boolean keepsGuard;
     public boolean followsMassCancel;
     public @Nullable NameList names;
 }

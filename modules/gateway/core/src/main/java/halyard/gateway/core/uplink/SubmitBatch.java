@@ -34,18 +34,17 @@ final class SubmitBatch {
         return isEmpty() || attempt.epoch == epoch;
     }
 
-    void add(Submission attempt, long nowNs, long fencesSeen) {
+    void add(Submission attempt, long nowNs) {
         if (isEmpty()) {
             epoch = attempt.epoch;
             sentNs = nowNs;
-            message.epoch(epoch).sentNs(sentNs).fencesSeen(fencesSeen);
+            message.epoch(epoch).sentNs(sentNs);
         }
         entry.attempt = attempt.number;
         entry.resubmission = attempt.resubmission;
         entry.graceMs = attempt.graceMs;
-        entry.connection = attempt.connection;
         entry.generation = attempt.generation;
-        entry.isShared = attempt.isShared;
+        entry.keepsGuard = attempt.keepsGuard;
         entry.followsMassCancel = attempt.followsMassCancel;
         entry.names = attempt.names;
         entry.lifeNs = attempt.expiresNs - sentNs;

@@ -1,0 +1,173 @@
+package halyard.engine.sequencer;
+
+import halyard.book.SessionRows;
+import halyard.book.SessionRows.Column;
+import halyard.orders.Control;
+import halyard.orders.Generation;
+import halyard.orders.SessionValue;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * On the primary: who holds each session, as of the journal's end. That is the highest {@link Generation} that has been journaled,
+ * and nothing overrules it. It keeps only what the matcher lacks and reads the rest in place, so neither its memory nor a takeover
+ * grows with the sessions that there have been.
+ *
+ * <p>Its invariants stop the replica if they fail: a session's generation only rises, and the matcher comes to the same one.
+ */
+final class Holders {
+    /** What a connection's generation makes it. */
+    enum Standing {
+        /** It has none. It acts beside the holder, in no order with it. */
+        SHARER,
+        /** A higher one has been journaled, so only its cancels are taken. */
+        PASSED,
+        HOLDER,
+        /** It is the highest yet, and is journaled ahead of whatever it does first. */
+        SUCCESSOR
+    }
+
+    /** A session as the entry at {@code position} left it. {@code since} and {@code disconnect} are positions too. */
+    private record Holding(int session, long position, long generation, long since, long disconnect, long rank) {}
+
+    private final Members members;
+    private final Int2ObjectHashMap<Holding> unmatched = new Int2ObjectHashMap<>();
+    private final ArrayDeque<Holding> inOrder = new ArrayDeque<>();
+    private @Nullable SessionRows matched;
+
+    Holders(Members members) {
+        this.members = members;
+    }
+
+    void reset(SessionRows rows) {
+        matched = rows;
+        unmatched.clear();
+        inOrder.clear();
+    }
+
+    Standing standingOf(int session, long generation) {
+        if (generation == Generation.NONE) {
+            return Standing.SHARER;
+        }
+        long holder = generationOf(session);
+        return generation == holder ? Standing.HOLDER : generation < holder ? Standing.PASSED : Standing.SUCCESSOR;
+    }
+
+    long generationOf(int session) {
+        Holding holding = unmatched.isEmpty() ? null : unmatched.get(session);
+        return holding != null ? holding.generation : read(session, Column.GENERATION);
+    }
+
+    /** Of the entry that journaled the holder's generation. */
+    long generationPositionOf(int session) {
+        return holdingOf(session).since;
+    }
+
+    /** The position of the last disconnect since that generation became the holder, or 0. Its guard requests must name it. */
+    long disconnectOf(int session, long generation) {
+        Holding holding = holdingOf(session);
+        boolean isSince =
+                generation != Generation.NONE && generation == holding.generation && holding.disconnect > holding.since;
+        return isSince ? holding.disconnect : 0;
+    }
+
+    /** Whether an action is not the holding program's, once it has been sequenced. */
+    boolean isShared(Attempt attempt) {
+        return switch (attempt.standing) {
+            case SHARER -> true;
+            case PASSED -> !Generation.areOfOneProgram(attempt.generation, generationOf(attempt.action.session));
+            case HOLDER, SUCCESSOR -> false;
+        };
+    }
+
+    /** The entry that makes a successor the holder. */
+    Control succession(int session, long generation) {
+        long holder = generationOf(session);
+        require(generation > holder, "a generation that doesn't rise was to be journaled");
+        SessionValue value = SessionValue.generation(session, generation);
+        return new Control.SetSessionValues(
+                holder != Generation.NONE && Generation.areOfOneProgram(generation, holder)
+                        ? List.of(value)
+                        : List.of(value, SessionValue.program(session, generation)));
+    }
+
+    /** For a new program: above every rank that this shard has given or has seen act. */
+    long nextRankOf(int session) {
+        Holding holding = holdingOf(session);
+        return Math.max(holding.rank, Generation.rankOf(holding.generation)) + 1;
+    }
+
+    /** Hears each control that follows the matched ones. While those are being inherited, the matcher may be ahead. */
+    void note(Control control, long position) {
+        if (control instanceof Control.SetSessionValues set) {
+            set.values().forEach(value -> note(value, position));
+        } else if (control instanceof Control.Disconnect gone) {
+            for (int session : gone.sessions()) {
+                Holding last = holdingOf(session);
+                keep(new Holding(session, position, last.generation, last.since, position, last.rank));
+            }
+        }
+    }
+
+    void onMatched(long position) {
+        while (!inOrder.isEmpty() && inOrder.getFirst().position <= position) {
+            Holding holding = inOrder.removeFirst();
+            require(
+                    read(holding.session, Column.GENERATION) >= holding.generation,
+                    "the matcher has missed a generation");
+            unmatched.remove(holding.session, holding);
+        }
+    }
+
+    private void note(SessionValue value, long position) {
+        int session = value.session();
+        if (value.slot() == SessionValue.Slot.RANK) {
+            Holding last = holdingOf(session);
+            long rank = Math.max(last.rank, value.version());
+            keep(new Holding(session, position, last.generation, last.since, last.disconnect, rank));
+        } else if (value.slot() == SessionValue.Slot.GENERATION && value.version() > generationOf(session)) {
+            keep(new Holding(session, position, value.version(), position, 0, holdingOf(session).rank));
+            dismissBelow(session, value.version());
+        }
+    }
+
+    /** A connection that has been passed must not trade on other shards, or keep its session's guard alive. */
+    private void dismissBelow(int session, long generation) {
+        for (Lease.Member member = members.firstOf(session); member != null; member = member.next) {
+            if (member.generation != Generation.NONE && member.generation < generation) {
+                member.lease.replies.laterGeneration(session, generation);
+            }
+        }
+    }
+
+    private void keep(Holding holding) {
+        unmatched.put(holding.session, holding);
+        inOrder.add(holding);
+    }
+
+    /** The matcher writes a generation last, so one that is read first comes with its position. */
+    private Holding holdingOf(int session) {
+        Holding holding = unmatched.get(session);
+        return holding != null
+                ? holding
+                : new Holding(
+                        session,
+                        0,
+                        read(session, Column.GENERATION),
+                        read(session, Column.GENERATION_POSITION),
+                        read(session, Column.GUARD_MARK),
+                        read(session, Column.RANK));
+    }
+
+    private long read(int session, Column column) {
+        return matched == null ? 0 : matched.get(session, column);
+    }
+
+    private static void require(boolean invariant, String breach) {
+        if (!invariant) {
+            throw new IllegalStateException(breach);
+        }
+    }
+}
