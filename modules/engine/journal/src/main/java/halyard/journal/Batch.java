@@ -99,6 +99,9 @@ public final class Batch {
 
     /** One that has yet to be stamped. It fills its buffer. */
     public static MutableDirectBuffer newStartRecord(int featureLevel, int positionsInDoubt, boolean barsOrders) {
+        if (featureLevel == FeatureLevel.FIRST) {
+            return new UnsafeBuffer(new byte[HEADER_LENGTH]);
+        }
         var record = new UnsafeBuffer(new byte[MAX_START_RECORD_LENGTH]);
         record.putByte(HEADER_LENGTH, (byte) (FIRST_START_TAG + featureLevel - FeatureLevel.TRAILS));
         record.putInt(HEADER_LENGTH + 1, positionsInDoubt | (barsOrders ? BARS_ORDERS : 0));

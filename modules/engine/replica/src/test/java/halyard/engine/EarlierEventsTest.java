@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.fakeruntime.FakeWorld;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Control;
@@ -22,7 +21,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A replayed event is all that FIX has for an order that its session hasn't followed. */
+/** What an event says of its order, so that FIX need not read the history for it. */
 class EarlierEventsTest {
     private static final Predicate<EventReader> HAS_PRICE = event -> event.result.orderPrice > 0;
     private static final Predicate<EventReader> HAS_AVERAGE_PRICE =
@@ -35,20 +34,8 @@ class EarlierEventsTest {
     }
 
     @Test
-    @KnownBug("old-cancels-lack-fields")
-    void soHasOneOfAnEarlierRelease(@TempDir Path folder) throws IOException {
-        assertThat(testCancels(FeatureLevel.TRAILS, folder, HAS_PRICE)).doesNotContain(false);
-    }
-
-    @Test
     void aCancelHasItsOrdersAveragePrice(@TempDir Path folder) throws IOException {
         assertThat(testCancels(FeatureLevel.TRAILS, folder, HAS_AVERAGE_PRICE)).containsOnly(true);
-    }
-
-    @Test
-    @KnownBug("known-07-reports-lack-history")
-    void soHasOneFromBeforeTrails(@TempDir Path folder) throws IOException {
-        assertThat(testCancels(FeatureLevel.FIRST, folder, HAS_AVERAGE_PRICE)).doesNotContain(false);
     }
 
     @Test

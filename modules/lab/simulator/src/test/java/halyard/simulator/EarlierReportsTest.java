@@ -24,10 +24,12 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** After the raise, FIX reports a bust from before level 7 as it does a later one. Session 1 hears of it only then. */
-final class EarlierBustTest {
-    private static final List<String> ORDER_TAGS = List.of("11", "54", "39", "38", "44", "151", "14", "6", "111");
+/** FIX reports an event of an earlier feature level as it does a later one. Session 1 hears of it only after the raise. */
+final class EarlierReportsTest {
+    private static final List<String> ORDER_TAGS = List.of("11", "41", "54", "39", "38", "44", "151", "14", "6", "111");
 
     @Test
     void itHasNoneOfItsOrdersLaterFills() {
@@ -103,6 +105,31 @@ final class EarlierBustTest {
         assertThat(heard).doesNotContain("|150=D|");
     }
 
+    /** Session 1 lacks what session 3 did, so nothing but the history can tell it. */
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.FIRST, FeatureLevel.TRAILS, FeatureLevel.DESCRIBED_ORDERS})
+    void everyOtherReportIsAsAtThePresentLevel(int level) {
+        var earlier = new Day(level);
+        var later = new Day(FeatureLevel.CURRENT);
+        for (Day day : List.of(earlier, later)) {
+            day.send(1, buy(1, "a", 100, 90), buy(1, "b", 10, 80), buy(1, "c", 10, 70));
+            day.send(3, amend(ActionKind.REPLACE, "a", "a1", 120, 91), amend(ActionKind.REPLACE, "c", "c1", 20, 71));
+            day.send(2, sell(2, "hit", 30, 91), sell(2, "offer", 10, 95));
+            day.send(3, amend(ActionKind.REPLACE, "a", "a2", 120, 95));
+            day.send(1, amend(ActionKind.REDUCE, "a", "a3", 5, 0), amend(ActionKind.REPLACE, "c", "c2", 30, 72));
+            day.send(2, sell(2, "again", 5, 95));
+            day.send(1, amend(ActionKind.CANCEL, "a", "a4", 0, 0), amend(ActionKind.CANCEL, "b", "b1", 0, 0));
+            day.send(3, amend(ActionKind.CANCEL, "c", "c3", 0, 0));
+            day.send(1, amend(ActionKind.CANCEL, "c", "late", 0, 0));
+        }
+
+        for (String target : List.of("HALYARD", Logon.DROP_COPY)) {
+            assertThat(reportsIn(earlier.replay(target), "|20002="))
+                    .contains("11=a4 39=4 54=1 38=115 44=95 151=0 14=45 6=92.333333 41=a3")
+                    .isEqualTo(reportsIn(later.replay(target), "|20002="));
+        }
+    }
+
     /** Also checks that a session and a drop copy get the same at both levels. */
     private static List<String> bustsOf(Consumer<Day> story) {
         var earlier = new Day(FeatureLevel.MARKETS);
@@ -116,8 +143,12 @@ final class EarlierBustTest {
     }
 
     private static List<String> bustsIn(String heard) {
+        return reportsIn(heard, "|150=H|");
+    }
+
+    private static List<String> reportsIn(String heard, String sign) {
         return Stream.of(heard.split("8=FIX"))
-                .filter(report -> report.contains("|150=H|"))
+                .filter(report -> report.contains(sign))
                 .map(report -> Stream.of(report.split("\\|"))
                         .filter(field -> ORDER_TAGS.contains(field.split("=", 2)[0]))
                         .collect(Collectors.joining(" ")))
@@ -156,7 +187,7 @@ final class EarlierBustTest {
             var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
             caller.fixTarget = target;
             run(5);
-            caller.sendFix(1, "A", "98=0|108=30|141=Y|20030=Y|20037=Y|554=" + SimulatedVenue.KEY);
+            caller.sendFix(1, "A", "98=0|108=30|141=Y|20030=Y|554=" + SimulatedVenue.KEY);
             run(3000);
             return caller.heard.toString();
         }
