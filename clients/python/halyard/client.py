@@ -5,13 +5,12 @@ import contextlib
 import json
 import os
 import ssl
-import time
-from collections.abc import Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from pathlib import Path
 from typing import Literal
 
 from .amounts import Amount, Quote, text, texts
-from .errors import Invalid, Rejected, Unanswered
+from .errors import HalyardError, Invalid, Unanswered
 from .ids import new_id
 from .listeners import checked
 from .messages import (
@@ -39,11 +38,12 @@ from .messages import (
 from .risk import Risk
 from .session import Session
 from .streams import Feed
-from .submission import Submission, mass_cancel, mass_quote
 from .websocket import Endpoint
 
 # A shard that is down must not hold up the rest.
-_CURSOR_WAIT_S = 1
+_READINESS_WAIT_S = 1
+# A program that keeps naming a symbol which doesn't exist must not fetch the listing each time.
+_RELISTING_PAUSE_S = 1
 
 
 class Client:
@@ -56,7 +56,7 @@ class Client:
         session: int = 0,
         *,
         ca_file: str | os.PathLike[str] | None = None,
-        on_report: Callable[[Ack | Fill], object] = lambda report: None,
+        on_report: Callable[[Ack | Fill], object] | None = None,
         on_restatement: Callable[[Restated | Bust], object] | None = None,
         on_save: Callable[[str], object] | None = None,
         resume_from: str | None = None,
@@ -66,42 +66,38 @@ class Client:
         retry_rejected: bool = False,
         silence_s: float = 0.5,
         share_session: bool = False,
+        starts_late: bool = False,
     ) -> None:
         if isinstance(gateways, str) or not gateways:
             raise ValueError("give a list of the gateways' URLs, nearest first")
+        if not session and any(each is not None for each in (on_report, on_restatement, on_save)):
+            raise ValueError("session 0 has no reports, so its listeners would hear nothing; give a session")
         logon = {"type": "logon", "key": key, "session": session, "cancel_on_disconnect_ms": cancel_on_disconnect_ms}
-        logon["started_micros"] = time.time_ns() // 1000
-        logon["restatements"] = True
+        logon |= {name: True for name, on in (("shares_session", share_session), ("starts_late", starts_late)) if on}
         endpoints = [Endpoint.parse(url) for url in gateways]
         tls = ssl.create_default_context(cadata=Path(ca_file).read_text("utf-8-sig") if ca_file else None)
-        saves = on_save is not None
-        self._session = Session(endpoints, tls, logon, silence_s, checked("on_report", on_report, saves), share_session)
+        self._session = Session(endpoints, tls, logon, silence_s, patience_s, retry_rejected)
+        reports = self._session.reports
+        if on_report is not None:
+            reports.on_report = checked("on_report", on_report, must_finish=on_save is not None)
         if on_restatement is not None:
-            self._session.reports.on_restatement = checked("on_restatement", on_restatement, saves)
+            reports.on_restatement = checked("on_restatement", on_restatement, must_finish=on_save is not None)
         if on_save is not None:
             save = checked("on_save", on_save, must_finish=True)
-            self._session.save_points.on_save = lambda: save(self._session.save(self._session.reports))
-        self.risk = Risk(self._send)
-        self._patience_s = patience_s
-        self._query_patience_s = query_patience_s
-        self._retry_rejected = retry_rejected
-        self._listing: dict[str, Instrument] = {}
-        self._listing_is_whole = False
-        # As acks have shown them, for the symbols that the listing lacks.
-        self._new_symbols_shards: dict[str, int] = {}
-        # The latest answer alone, and the logon that gave it. A resume may lose a listing, and ends every logon.
-        self._latest_listing: dict[str, Instrument] = {}
-        self._listed_in_logon = 0
+            self._session.save_points.on_save = lambda: save(self._session.save(reports))
         if resume_from:
             saved = json.loads(resume_from)
-            self._session.logon["venue_id"] = saved["venue_id"]
-            self._session.reports.resume(saved)
-            self._session.stakes.on_resume()
+            logon["venue_id"] = saved["venue_id"]
+            reports.resume(saved)
+        self.risk = Risk(self._send)
+        self._listing = self._session.listing
+        self._query_patience_s = query_patience_s
+        self._relisting: asyncio.Task[None] | None = None
 
     async def __aenter__(self) -> "Client":
         self._task = asyncio.create_task(self._session.run())
         try:
-            await self._await_cursors({listed.shard for listed in await self.instruments()})
+            await self._await_readiness({listed.shard for listed in await self.instruments()})
         except BaseException:
             await self.__aexit__()
             raise
@@ -109,8 +105,10 @@ class Client:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        self._task.cancel()
-        await asyncio.wait([self._task])
+        tasks = [task for task in (self._task, self._relisting) if task]
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
 
     async def new(
         self,
@@ -158,11 +156,10 @@ class Client:
         self, account: int, quotes: Sequence[Quote], *, client_id: str | None = None
     ) -> list[QuoteAnswer]:
         """Sets up to 100 instruments' quotes. Each succeeds or fails by itself, and none is sent again."""
-        if not self._session.logon["session"]:
-            raise Invalid("only a client with a session can send actions")
         request: Json = {"type": "mass_quote", "account": account, "quotes": [quote.to_json() for quote in quotes]}
-        parts = await self._send(request | {"client_id": _id_or_fresh(client_id)})
-        return [decode(QuoteAnswer, answer) for answer in parts[0]["quotes"]]
+        answer = await self._call(request, client_id, [entry["instrument"] for entry in request["quotes"]])
+        assert not isinstance(answer, Ack)
+        return [decode(QuoteAnswer, entry) for entry in answer["quotes"]]
 
     async def mass_cancel(
         self,
@@ -174,11 +171,10 @@ class Client:
         client_id: str | None = None,
     ) -> int:
         """Returns how many orders it cancelled."""
-        client_id = _id_or_fresh(client_id)
-        parts = await self._ask(
-            "mass_cancel", scope=scope, account=account, session=session, instrument=instrument, client_id=client_id
-        )
-        return int(parts[0]["cancelled"])
+        request = dict(type="mass_cancel", scope=scope, account=account, session=session, instrument=instrument)
+        answer = await self._call(request, client_id, [instrument] if instrument else [])
+        assert not isinstance(answer, Ack)
+        return int(answer["cancelled"])
 
     async def status(self, account: int, instrument: str, client_id: str) -> OrderStatus:
         parts = await self._ask("order_status", account=account, instrument=instrument, client_id=client_id)
@@ -200,18 +196,12 @@ class Client:
         return [decode(Trade, trade) for trade in parts[0]["trades"]]
 
     async def instruments(self) -> list[Instrument]:
-        answer = (await self._ask("instruments"))[0]
-        listed = [decode(Instrument, entry) for entry in answer["instruments"]]
-        self._listing_is_whole = not answer.get("missing_shards")
-        self._latest_listing = {entry.instrument.upper(): entry for entry in listed}
-        self._listed_in_logon = self._session.logon_count
-        self._listing.update(self._latest_listing)
-        return listed
+        async with self._query_limit():
+            return await self._listing.fetch()
 
     async def instrument(self, symbol: str) -> Instrument:
-        if self._listed_in_logon != self._session.logon_count or symbol.upper() not in self._latest_listing:
-            await self.instruments()
-        return self._find(self._latest_listing, symbol)
+        async with self._query_limit():
+            return await self._listing.find(symbol)
 
     async def trading_status(self, instrument: str | None = None) -> list[TradingStatus]:
         """The state and limits of one instrument, or of all."""
@@ -230,67 +220,60 @@ class Client:
         on_notice = None if on_notice is None else checked("on_notice", on_notice)
         feed = Feed(instruments, checked("listener", listener), on_status, on_notice)
         for symbol in instruments:
-            await self._look_up(symbol)
+            if self._listing.shard_of(symbol) is None:
+                await self.instrument(symbol)
         self._session.follow(feed)
+
+    def guarded_shards(self) -> frozenset[int]:
+        """The shards that have journaled the request for cancel-on-disconnect, as of the latest heartbeat."""
+        return self._session.guarded_shards
 
     async def wait_until_stopped(self) -> None:
         """For a program that only listens. Raises Refused once the client has stopped."""
         await self._session.wait_until(lambda: False)
 
-    async def _await_cursors(self, shards: set[int]) -> None:
-        """Orders for a shard are rejected until its cursor has come."""
-        if self._session.logon["session"]:
+    async def _await_readiness(self, shards: set[int]) -> None:
+        """Orders are rejected until the client has its generation, and their shard's cursor."""
+        if self._session.number:
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_CURSOR_WAIT_S):
-                    await self._session.wait_until(lambda: shards <= self._session.reports.cursors.keys())
-
-    async def _look_up(self, symbol: str) -> Instrument:
-        if symbol.upper() not in self._listing:
-            await self.instruments()  # It may have been listed since.
-        return self._find(self._listing, symbol)
-
-    def _find(self, listing: dict[str, Instrument], symbol: str) -> Instrument:
-        if symbol.upper() in listing:
-            return listing[symbol.upper()]
-        if self._listing_is_whole:
-            raise Invalid(f"there is no instrument {symbol!r}")
-        raise Rejected("unreachable", "")
+                async with asyncio.timeout(_READINESS_WAIT_S):
+                    await self._session.wait_until(lambda: not self._session.obstacle(list(shards), is_cancel=False))
 
     async def _act(self, kind: str, account: int, symbol: str, client_id: str | None, terms: Json) -> Ack:
-        if not self._session.logon["session"]:
+        ack = await self._call(terms | dict(type=kind, account=account, instrument=symbol), client_id, [symbol])
+        assert isinstance(ack, Ack)
+        return ack
+
+    async def _call(self, request: Json, client_id: str | None, symbols: Sequence[str]) -> Ack | Json:
+        """The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup."""
+        if not self._session.number and request["type"] != "mass_cancel":
             raise Invalid("only a client with a session can send actions")
-        request = terms | dict(type=kind, account=account, instrument=symbol, client_id=_id_or_fresh(client_id))
-        with self._session.overtaking.place_for(request) as place:
-            # The gateway judges a symbol that is new to us, since later calls would pass this one during a lookup.
-            listed = self._listing.get(symbol.upper())
-            shard = listed.shard if listed else self._new_symbols_shards.get(symbol.upper())
-            submission = Submission(self._session, request, place, shard, self._patience_s, self._retry_rejected)
-            try:
-                async with asyncio.timeout(self._session.lateness.shorten(self._patience_s)):
-                    ack = await submission.run()
-            except TimeoutError:
-                raise submission.failure() from None
-            self._session.overtaking.on_ack(request, place, ack)
-            if not listed:
-                self._new_symbols_shards[symbol.upper()] = ack.shard
-            return ack
+        request["client_id"] = new_id() if client_id is None else str(client_id)
+        shards = [shard for symbol in symbols if (shard := self._listing.shard_of(symbol)) is not None]
+        if len(shards) < len(symbols) and (not self._relisting or self._relisting.done()):
+            self._relisting = asyncio.create_task(self._relist())
+        are_known = shards and len(shards) == len(symbols)
+        answer = await self._session.outbox.call(request, sorted(set(shards)) if are_known else self._session.shards)
+        self._session.save_points.require_saved()
+        return answer
+
+    async def _relist(self) -> None:
+        with contextlib.suppress(HalyardError):
+            await self.instruments()
+            await asyncio.sleep(_RELISTING_PAUSE_S)
 
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
         return await self._send({"type": kind, **fields})
 
     async def _send(self, request: Json) -> list[Json]:
-        kind = request["type"]
-        is_action = kind in ("mass_cancel", "mass_quote")
-        client_id = str(request["client_id"]) if is_action or kind == "change_risk" else None
-        patience_s = self._patience_s if is_action else self._query_patience_s
+        async with self._query_limit(request["client_id"] if request["type"] == "change_risk" else None):
+            return await self._session.ask(request)
+
+    @contextlib.asynccontextmanager
+    async def _query_limit(self, client_id: str | None = None) -> AsyncIterator[None]:
         try:
-            async with asyncio.timeout(self._session.lateness.shorten(patience_s) if is_action else patience_s):
-                if kind == "mass_quote":
-                    return await mass_quote(self._session, request, patience_s)
-                return await (mass_cancel(self._session, request) if is_action else self._session.ask(request))
+            async with asyncio.timeout(self._query_patience_s):
+                yield
         except TimeoutError:
-            raise Unanswered(f"no answer in {patience_s} s ({self._session.last_problem})", client_id) from None
-
-
-def _id_or_fresh(client_id: str | None) -> str:
-    return new_id() if client_id is None else str(client_id)
+            reason = f"no answer in {self._query_patience_s} s ({self._session.last_problem})"
+            raise Unanswered(reason, client_id) from None

@@ -2,10 +2,8 @@
 
 import asyncio
 import logging
-import math
 import random
 import ssl
-import time
 from collections.abc import Sequence
 
 from .errors import Refused
@@ -17,11 +15,6 @@ LOGON_LIMIT_S = 2.0
 # A session stays where it lands, so a gateway that is preferred for a reason gets longer.
 _HEAD_START_S, _PREFERRED_HEAD_START_S = 0.1, 0.5
 _MOST_PAUSES = 3
-_LINGER_S = 20
-# How long the network may still deliver the bytes of a closed connection.
-_RETRANSMISSION_S = 100
-# A late logon's answer and the close that it causes travel on different connections.
-_SKEW_S = 2
 
 
 async def dial(gateway: Endpoint, tls: ssl.SSLContext) -> WebSocket:
@@ -40,8 +33,6 @@ class Finder:
         self._head_start_s = _PREFERRED_HEAD_START_S
         self._key_refusal: str | None = None
         self._failed_since_refusal: set[Endpoint] = set()
-        self._strays: set[asyncio.Task[None]] = set()
-        self._strays_read_by = -math.inf
         self._failed_dials = 0
 
     async def connect(self) -> tuple[Endpoint, WebSocket]:
@@ -82,29 +73,6 @@ class Finder:
         self._head_start_s = _PREFERRED_HEAD_START_S if isinstance(problem, Moving) else _HEAD_START_S
         self._note(gateway, problem)
 
-    def abandon_logon(self, socket: WebSocket) -> None:
-        """A gateway that reads it late takes it for the session's newest. Its answer shows when that was."""
-        stray = asyncio.create_task(self._await_answer(socket))
-        self._strays.add(stray)
-        stray.add_done_callback(self._strays.discard)
-        stray.add_done_callback(lambda _: socket.close())
-
-    def may_have_superseded_itself(self, dialled_at: float) -> bool:
-        return bool(self._strays) or self._strays_read_by >= max(dialled_at, time.monotonic() - _SKEW_S)
-
-    def close(self) -> None:
-        for stray in self._strays:
-            stray.cancel()
-
-    async def _await_answer(self, socket: WebSocket) -> None:
-        socket.silence_s = _LINGER_S
-        try:
-            await socket.receive()
-            later_s = 0
-        except OSError:
-            later_s = _RETRANSMISSION_S  # A connection that broke may deliver its logon all the same.
-        self._strays_read_by = max(self._strays_read_by, time.monotonic() + later_s)
-
     async def _dial_again(self, gateway: Endpoint) -> WebSocket:
         """Each round in which all have failed lengthens the pause, so a gateway that comes back meets no storm."""
         rounds = self._failed_dials // len(self._gateways)
@@ -123,10 +91,6 @@ class Finder:
 
 class Moving(ConnectionError):
     """The client has found a better gateway."""
-
-
-class Taken(ConnectionError):
-    """Another client that shares the session has this gateway."""
 
 
 def _close_loser(dialling: asyncio.Task[WebSocket]) -> None:

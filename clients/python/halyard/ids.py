@@ -1,8 +1,11 @@
-"""Client IDs."""
+"""Client IDs and tags."""
 
 import secrets
 import time
 import uuid
+
+# An attempt's tag is from 1 to this.
+TAGS = (1 << 29) - 1
 
 
 def new_id() -> str:

@@ -106,6 +106,7 @@ class Ack:
     self_trade: SelfTrade | None = None
     auction_only: bool | None = None
     quote: bool | None = None
+    shared: bool | None = None
 
 
 @dataclass(frozen=True)
@@ -327,17 +328,16 @@ class Notice:
 def decode(kind: type[_T], message: Json) -> _T:
     """Builds one of the classes above, and ignores the fields that it doesn't have."""
     fields = _fields_of(typing.cast(Hashable, kind))
-    values = [
-        None if (value := message.get(exact) or message.get(name)) is None else convert(value)
-        for name, exact, convert in fields
-    ]
-    return kind(*values)
+    return kind(*[None if (value := message.get(name)) is None else convert(value) for name, convert in fields])
+
+
+def era_of(epoch: int) -> int:
+    return epoch // 1_000_000
 
 
 @functools.cache
-def _fields_of(kind: Any) -> list[tuple[str, str, Callable[[Any], Any]]]:
-    """A code that is newer than release 0.2.0 comes in a second field."""
-    return [(name, "exact_" + name, _converter(hint)) for name, hint in kind.__annotations__.items()]
+def _fields_of(kind: Any) -> list[tuple[str, Callable[[Any], Any]]]:
+    return [(name, _converter(hint)) for name, hint in kind.__annotations__.items()]
 
 
 def _converter(hint: Any) -> Callable[[Any], Any]:

@@ -1,9 +1,10 @@
 """A firm's own risk limits, blocks and market-maker protection."""
 
+import secrets
 from collections.abc import Awaitable, Callable
 
 from .amounts import Amount, limits
-from .ids import new_id
+from .ids import TAGS, new_id
 from .messages import AccountRisk, Json, decode
 
 
@@ -61,5 +62,5 @@ class Risk:
     ) -> bool:
         request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
         request["client_id"] = new_id() if client_id is None else client_id
-        answer = (await self._ask(request))[0]
-        return client_id is None or not answer["repeat"]  # Only this call's own resend can repeat an ID that it made.
+        request["attempt_tag"] = 1 + secrets.randbelow(TAGS)  # By this the venue knows the call's own resend.
+        return not (await self._ask(request))[0]["repeat"]

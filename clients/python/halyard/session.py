@@ -9,22 +9,22 @@ import random
 import ssl
 import time
 from collections import deque
-from collections.abc import Callable, Iterator, Sequence
-from dataclasses import dataclass, field, replace
-from typing import Any
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass, field
 
 from . import pings
+from .calls import LONGEST_PAUSE_S, pauses
 from .errors import Cut, HistoryChanged, Invalid, Refused
-from .finder import Finder, Moving, Taken, log
+from .exposure import Exposure
+from .finder import Finder, Moving, log
+from .gateway_watch import GatewayWatch
 from .generations import Generations
-from .messages import Ack, Fill, Json
 from .lateness import Lateness
-from .overtaking import Overtaking
-from .resends import Resends
+from .listing import Listing
+from .messages import Json
+from .outbox import Outbox
 from .saves import SavePoints
-from .scout import Scout
-from .stakes import Stakes
-from .streams import DRIFT_PARTS, Feed, Reports
+from .streams import Feed, Reports
 from .websocket import Endpoint, WebSocket, require_sendable
 
 _RESUBSCRIBE_S = 1.0
@@ -32,54 +32,21 @@ _RESUBSCRIBE_S = 1.0
 _RELISTING_S = 5.0
 # Longer than a takeover, which no other gateway would get through sooner.
 _CUT_OFF_LIMIT_S = 1.0
-# No caller waits, and thousands of sessions may be asking while a shard is down.
-_STAKES_RETRY_S = 1.0
-_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.01, 0.25
-
-# Account, instrument in upper case, and client ID.
-ActionName = tuple[int, str, str]
-Answer = Ack | list[Json]
+# About 20,000 actions. Cancels may take as much again.
+_MAX_UNSENT_BYTES = 4 << 20
+# Two clocks drift apart by less than one part in this many.
+_DRIFT_PARTS = 1000
 
 
-@dataclass(frozen=True)
-class Setback:
-    """An attempt that ended without a final answer. It was rejected, or without a cause it is in doubt."""
-
-    cause: str | None = None
-    retry_after_s: float = 0
-
-
-def pauses() -> Iterator[float]:
-    """How long to wait before each attempt after the first."""
-    pause_s = _FIRST_PAUSE_S
-    while True:
-        yield pause_s * random.uniform(0.5, 1)
-        pause_s = min(2 * pause_s, _LONGEST_PAUSE_S)
-
-
-@dataclass(eq=False)
-class _Attempt:
+@dataclass
+class _Question:
     parts: list[Json] = field(default_factory=list)
-    outcome: asyncio.Future[Answer | Setback] = field(default_factory=asyncio.Future)
-    # It may come after a setback, before the caller has run again.
-    ack: Ack | None = None
-    # An earlier attempt of the same call may have been sequenced.
-    in_doubt: bool = False
-    # Its request's, if it sent one.
-    number: str | None = None
+    # With the message that ends it, or None if its connection does.
+    ended: asyncio.Future[Json | None] = field(default_factory=asyncio.Future)
 
-    def can_take_an_ack(self) -> bool:
-        if self.ack or self.outcome.cancelled():
-            return False
-        return not self.outcome.done() or (self.in_doubt and not self.outcome.exception())
-
-    def settle(self, outcome: Answer | Setback | Exception) -> None:
-        if self.outcome.done():
-            return
-        if isinstance(outcome, Exception):
-            self.outcome.set_exception(outcome)
-        else:
-            self.outcome.set_result(outcome)
+    def end(self, message: Json | None) -> None:
+        if not self.ended.done():
+            self.ended.set_result(message)
 
 
 class Session:
@@ -89,23 +56,27 @@ class Session:
         tls: ssl.SSLContext,
         logon: Json,
         silence_s: float,
-        on_report: Callable[[Ack | Fill], object],
-        is_shared: bool,
+        patience_s: float,
+        retry_rejected: bool,
     ) -> None:
-        self.reports = Reports(self._on_ack, on_report)
         self.logon = logon
-        self.logon_count = 0
-        self.overtaking = Overtaking(logon["session"])
-        self.resends = Resends(lambda: self._socket is not None)
+        self.number: int = logon["session"]
+        self.shards: Sequence[int] = ()
+        self.guarded_shards: frozenset[int] = frozenset()
         self.lateness = Lateness()
+        self.outbox = Outbox(self, patience_s, retry_rejected)
+        self.reports = Reports(self.outbox.on_ack)
+        self.listing = Listing(self.ask)
         self.save_points = SavePoints()
         self._finder = Finder(gateways, tls)
         self._generations = Generations()
-        self._sends_generations = bool(logon["session"]) and not is_shared
-        self._is_shared = is_shared
-        self.stakes = Stakes(self.reports.cursors, bool(logon.get("cancel_on_disconnect_ms")))
-        self._scout = Scout(gateways, tls, logon, self.stakes)
+        self._needs_generation = bool(self.number) and not logon.get("shares_session")
+        self._exposure = Exposure(bool(logon.get("cancel_on_disconnect_ms")), self._list_own_orders)
+        self._watch = GatewayWatch(gateways, tls, logon, self._exposure)
         self._dialled_at = self._lost_at = time.monotonic()
+        # Why a gateway last refused the logon, which a dead one's problem must not hide.
+        self._refusal = ""
+        self._eras: dict[int, int] = {}
         # What the report stream brings before the program has its client, which its listeners may use.
         self._held: deque[Json] | None = deque()
         self._handed_over = False
@@ -115,8 +86,7 @@ class Session:
         self._changed = asyncio.Event()
         self._failure: Refused | None = None
         self._numbers = itertools.count(1)
-        self._attempts: dict[str, _Attempt] = {}
-        self._by_name: dict[ActionName, list[_Attempt]] = {}
+        self._questions: dict[str, _Question] = {}
         self._feed: Feed | None = None
         self._feed_request = self._listing_request = ""
         self._feed_started = False
@@ -127,7 +97,7 @@ class Session:
 
     @property
     def last_problem(self) -> str:
-        return self._finder.last_problem
+        return self._refusal or self._finder.last_problem
 
     def hand_over(self) -> None:
         """Reports are delivered from the next message on."""
@@ -139,8 +109,8 @@ class Session:
 
     async def run(self) -> None:
         """Ends when it is cancelled or refused, or when a listener raises."""
-        listing = asyncio.create_task(self._list_stakes())
-        checking = asyncio.create_task(self.stakes.check_doubted(self._list_shard_of))
+        listing = asyncio.create_task(self._list_earlier_orders())
+        checking = asyncio.create_task(self._exposure.check_doubted())
         try:
             while True:
                 gateway, socket = await self._finder.connect()
@@ -149,10 +119,8 @@ class Session:
                 except OSError as problem:
                     if isinstance(problem, TimeoutError):
                         self._pings.on_silent_gateway()
-                    elif isinstance(problem, Taken):
-                        self._scout.on_taken(gateway)
-                    self._finder.on_left(gateway, problem, self._scout.live_gateways())
-                if time.monotonic() - self._dialled_at < _LONGEST_PAUSE_S:
+                    self._finder.on_left(gateway, problem, self._watch.live_gateways())
+                if time.monotonic() - self._dialled_at < LONGEST_PAUSE_S:
                     await asyncio.sleep(random.uniform(0.02, 0.06))
         except Refused as refusal:
             self._failure = refusal
@@ -162,92 +130,77 @@ class Session:
         finally:
             listing.cancel()
             checking.cancel()
-            self._finder.close()
-            self._scout.close()
+            self._watch.close()
             self._failure = self._failure or Refused("the client is closed")
-            self._wake_those_in_doubt()
+            self.outbox.stop(self._failure)
             self._announce()
 
-    async def wait_until(self, condition: Callable[[], bool]) -> WebSocket:
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
         while not self._failure:
             if self._socket and condition():
-                return self._socket
+                return
             await self._changed.wait()
         raise self._failure
 
-    def socket_for(self, shard: int | None) -> WebSocket | None:
-        """Without a cursor, a broken connection could lose an action's reports for good."""
-        if self._failure:
-            raise self._failure
-        return self._socket if shard is None or shard in self.reports.cursors else None
+    def has_generation(self) -> bool:
+        return self._socket is not None and self._generations.is_told
 
-    def deadline_fields(self, deadline_ns: int) -> Json:
-        """What an order needs so that it is not sequenced after a time of time.monotonic_ns."""
-        offset_ns = self._clock_offset_ns
-        return {} if offset_ns is None else {"deadline_ns": str(max(1, deadline_ns + offset_ns))}
+    def obstacle(self, shards: Sequence[int], is_cancel: bool) -> str | None:
+        """Without a cursor, a broken connection could lose an action's reports for good."""
+        if not self._socket or not all(shard in self.reports.cursors for shard in shards):
+            return "unreachable"
+        if self._needs_generation and not (is_cancel or self._generations.is_told):
+            return "no_primary"
+        return "overload" if self._socket.unsent_bytes() > _MAX_UNSENT_BYTES * (1 + is_cancel) else None
+
+    def send(self, request: Json, deadline_ns: int | None = None) -> str:
+        """An order is not sequenced after the deadline, which is a time of time.monotonic_ns."""
+        assert self._socket
+        number = str(next(self._numbers))
+        request = {**request, "request": number}
+        if deadline_ns is not None and self._clock_offset_ns is not None:
+            request["deadline_ns"] = str(max(1, deadline_ns + self._clock_offset_ns))
+        self._socket.send(json.dumps(request))
+        self._on_busy(self._socket)
+        return number
 
     async def ask(self, request: Json) -> list[Json]:
         """Sends a request that is safe to repeat, until it is answered."""
         pause = pauses()
         while True:
-            outcome = await self.attempt(await self.wait_until(lambda: True), request)
-            if not isinstance(outcome, Setback):
-                assert isinstance(outcome, list)
-                return outcome
-            await asyncio.sleep(max(outcome.retry_after_s, next(pause)))
-
-    async def await_ack(self, name: ActionName, *until: asyncio.Future[None]) -> Ack | None:
-        """Sends nothing. The report stream may bring the ack of an attempt in doubt."""
-        if self._failure:
-            raise self._failure
-        with self._listening(name, in_doubt=True) as attempt:
-            ends: list[asyncio.Future[Any]] = [attempt.outcome, *until]
-            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
-            return attempt.ack
+            parts, retry_after_s = await self._ask_once(request)
+            if parts:
+                return parts
+            await asyncio.sleep(max(retry_after_s, next(pause)))
 
     def follow(self, feed: Feed) -> None:
         require_sendable(json.dumps(feed.restart()))
         self._feed = feed
         self._subscribe()
 
-    async def attempt(
-        self, socket: WebSocket, request: Json, name: ActionName | None = None, in_doubt: bool = False
-    ) -> Answer | Setback:
-        number = str(next(self._numbers))
-        with self._listening(name, in_doubt) as attempt:
-            attempt.number = number
-            self._attempts[number] = attempt
-            try:
-                socket.send(json.dumps({**request, "request": number}))
-                self._on_busy(socket)
-                outcome = await attempt.outcome
-                return attempt.ack or outcome
-            finally:
-                del self._attempts[number]
-
-    @contextlib.contextmanager
-    def _listening(self, name: ActionName | None, in_doubt: bool) -> Iterator[_Attempt]:
-        attempt = _Attempt(in_doubt=in_doubt)
-        if name:
-            self._by_name.setdefault(name, []).append(attempt)
+    async def _ask_once(self, request: Json) -> tuple[list[Json] | None, float]:
+        """Returns the answer's parts, or else how long to wait."""
+        await self.wait_until(lambda: True)
+        number = self.send(request)
+        question = self._questions[number] = _Question()
         try:
-            yield attempt
+            last = await question.ended
         finally:
-            if name:
-                self._by_name[name].remove(attempt)
-                if not self._by_name[name]:
-                    del self._by_name[name]
+            del self._questions[number]
+        if last and last["type"] == "invalid":
+            raise Invalid(last["reason"])
+        if not last or last["type"] in ("reject", "unknown"):
+            return None, (last or {}).get("retry_after_ms", 0) / 1000
+        return question.parts, 0
 
     async def _visit(self, gateway: Endpoint, socket: WebSocket) -> None:
         self._dialled_at = self._pinged_at = self._punctual_since = time.monotonic()
         pinging = asyncio.create_task(self._ping())
-        answered = False
         try:
-            generation = self._generations.for_logon() if self._sends_generations else {}
+            generation = self._generations.for_logon() if self._needs_generation else {}
             socket.send(json.dumps({**self.logon, **generation, **self.reports.for_logon()}))
             while True:
                 message = _parse(await socket.receive())
-                answered = True
                 if "clock_ns" in message:
                     self._read_clock(int(message["clock_ns"]))
                 if self._handed_over and self._held is not None:
@@ -262,33 +215,18 @@ class Session:
                     self.save_points.save_if_due()  # Before any other task can hear an ack or send an order.
         finally:
             pinging.cancel()
-            if answered:
-                socket.close()
-            else:
-                self._finder.abandon_logon(socket)
+            socket.close()
             self._on_left()
             self.save_points.save_if_due()
 
-    async def _list_stakes(self) -> None:
-        with contextlib.suppress(Invalid, Refused):
-            while self.logon.get("cancel_on_disconnect_ms"):
-                socket = await self.wait_until(lambda: True)
-                self.stakes.on_asked()
-                try:
-                    outcome = await self.attempt(socket, {"type": "open_orders", "own_session": True})
-                    if isinstance(outcome, list):
-                        return self.stakes.on_listed(outcome)
-                finally:
-                    self.stakes.on_asking_ended()
-                await asyncio.sleep(_STAKES_RETRY_S * random.uniform(1, 2))
+    async def _list_earlier_orders(self) -> None:
+        with contextlib.suppress(Refused):
+            await self.wait_until(lambda: self.listing.is_of_this_logon)
+            await self._exposure.list_earlier_orders(set(self.shards), self.listing.symbols_by_shard)
 
-    async def _list_shard_of(self, instrument: str) -> list[Json] | None:
-        """Tries once, since a doubt that still matters comes up again."""
+    async def _list_own_orders(self, instrument: str | None) -> list[Json] | None:
         with contextlib.suppress(Invalid, Refused):
-            request = {"type": "open_orders", "own_session": True, "instrument": instrument}
-            outcome = await self.attempt(await self.wait_until(lambda: True), request)
-            if isinstance(outcome, list):
-                return outcome
+            return (await self._ask_once({"type": "open_orders", "own_session": True, "instrument": instrument}))[0]
         return None
 
     async def _end_run(self) -> None:
@@ -307,7 +245,7 @@ class Session:
             self.lateness.on_timer(due)
             self._punctual_since = time.monotonic() - self._punctual_for_s()
             self._pinged_at = time.monotonic()
-            if self._feed or self._attempts or self._by_name:
+            if self._feed or self._questions or self.outbox.is_busy():
                 self._pings.on_busy()
             if self._socket and (message := self._pings.on_turn()):
                 self._socket.send(message)
@@ -329,7 +267,7 @@ class Session:
         now_ns = time.monotonic_ns()
         offset_ns = clock_ns - now_ns
         if self._clock_offset_ns is not None:
-            offset_ns = max(offset_ns, self._clock_offset_ns - (now_ns - self._clock_read_ns) // DRIFT_PARTS)
+            offset_ns = max(offset_ns, self._clock_offset_ns - (now_ns - self._clock_read_ns) // _DRIFT_PARTS)
         self._clock_offset_ns, self._clock_read_ns = offset_ns, now_ns
 
     def _on_left(self) -> None:
@@ -338,23 +276,24 @@ class Session:
         self._socket = self._clock_offset_ns = None
         if self._held:
             self._held.clear()  # The cursors don't cover them, so they come again.
-        for attempt in self._attempts.values():
-            attempt.in_doubt = True
-            attempt.settle(Setback())
+        self.outbox.on_disconnect()
+        for question in self._questions.values():
+            question.end(None)
 
     def _on_accepted(self, gateway: Endpoint, socket: WebSocket, message: Json) -> None:
         log.info("connected to %s in %s", gateway, message["site"])
         self.logon["venue_id"] = message["venue_id"]
-        if self.logon["session"] and (start := self.reports.on_accepted(message)):
+        if self.number and (start := self.reports.on_accepted(message)):
             socket.send(json.dumps(start))
         self._finder.on_accepted()
-        self._scout.on_accepted(gateway, message)
+        self._watch.on_accepted(gateway, message)
         self._on_busy(socket)
         self._socket = socket
         self._answer_offer()
-        self.logon_count += 1
+        self.shards, self._refusal = range(message["shard_count"]), ""
+        self.listing.is_of_this_logon = False
         self.save_points.on_progress()
-        self.resends.on_logon()
+        self.outbox.on_logon()
         self._reached_at = time.monotonic()
         self._subscribe()
         self._announce()
@@ -362,13 +301,13 @@ class Session:
     def _answer_offer(self) -> None:
         if self._socket and (answer := self._generations.answer_to_offer()):
             self._socket.send(json.dumps(answer))
+            self._announce()
 
     def _on_message(self, message: Json) -> None:
         feed = self._feed if self._feed_started else None
         match message["type"]:
             case "ack" | "fill" | "restated" | "bust":
-                self._generations.on_report(message)
-                self.stakes.on_report(message)
+                self._exposure.on_report(message)
                 self._take_report(message)
             case "heartbeat":
                 self._take_report(message)
@@ -392,30 +331,26 @@ class Session:
                 self._generations.on_offer(message)
                 self._answer_offer()
             case "later_generation":
-                if not self._generations.start_again(message):
-                    raise Refused("another client has taken the session over")
-                raise ConnectionError("an earlier client of the session had a higher generation")
-            case "close" if self._is_shared and message["cause"] == "superseded":
-                raise Taken(message["reason"])
+                raise Refused("another client has taken the session over")
             case "close":
                 raise (Refused if self._is_final(message) else ConnectionError)(message["reason"])
             case _ if self._feed and message.get("request") == self._feed_request:
                 self._on_feed_answer(self._feed, message)
             case "instruments" if self._feed and message["request"] == self._listing_request:
                 self._on_listing(self._feed, message)
-            case _ if message.get("request") in self._attempts:
-                self._on_answer(self._attempts[message["request"]], message)
+            case _ if "request" in message:
+                self._on_answer(message)
 
     def _is_final(self, close: Json) -> bool:
         match close["cause"]:
             case "bad_key" if not self._socket:
                 self._finder.on_key_refused(close["reason"])
                 return False
-            case "superseded":
-                return not self._finder.may_have_superseded_itself(self._dialled_at)
+            case "unavailable" if not self._socket:
+                self._refusal = close["reason"]
             case "malformed":
                 return not self._handed_over  # Only the logon's own settings can be at fault for good.
-        return close["cause"] in ("bad_key", "bad_cursor")
+        return close["cause"] in ("bad_key", "bad_cursor", "superseded")
 
     def _take_report(self, message: Json) -> None:
         if self._held is not None and (self._held or message["type"] != "heartbeat"):
@@ -445,46 +380,34 @@ class Session:
             raise
 
     def _on_heartbeat(self, shards: list[Json], feed: Feed | None) -> None:
-        if feed:
-            for shard in shards:
+        self.guarded_shards = frozenset(shard["shard"] for shard in shards if shard.get("guarded"))
+        for shard in shards:
+            if self._eras.setdefault(shard["shard"], shard["era"]) < shard["era"]:
+                self._eras[shard["shard"]] = shard["era"]
+                self.listing.on_new_era()
+            if feed:
                 feed.on_heartbeat(shard)
         self._announce()
         if not all(shard["reachable"] for shard in shards):
             self._pings.on_busy()
-        if better := self._scout.judge(shards):
+        if better := self._watch.judge(shards):
             raise Moving(f"{better} reaches more of the shards that it needs")
         if any(shard["reachable"] for shard in shards):
             self._reached_at = time.monotonic()
         elif time.monotonic() - self._reached_at > _CUT_OFF_LIMIT_S:
             raise ConnectionError("it reaches no primary")
 
-    def _on_answer(self, attempt: _Attempt, message: Json) -> None:
-        match message["type"]:
-            case "invalid":
-                attempt.settle(Invalid(message["reason"]))
-            case "reject" | "unknown":
-                cause = (message.get("exact_cause") or message["cause"]) if message["type"] == "reject" else None
-                self._finder.last_problem = cause or "no answer from the primary"
-                attempt.in_doubt |= cause is None
-                attempt.settle(Setback(cause, message.get("retry_after_ms", 0) / 1000))
-                if message.get("try_site"):
-                    self._scout.on_other_site_suggested()
-            case _:
-                attempt.parts.append(message)
-                if message.get("last", True):
-                    attempt.settle(attempt.parts)
-
-    def _on_ack(self, ack: Ack, is_earlier: bool, request: str | None) -> None:
-        """An attempt in flight gets an answer of its own, which says whether it is a repeat. Any ack ends a doubt."""
-        self.overtaking.on_report(ack)
-        waiting = [attempt for attempt in self._by_name.get(_name_of(ack), []) if attempt.can_take_an_ack()]
-        in_flight = [attempt for attempt in waiting if attempt.number and not attempt.outcome.done()]
-        takers = [] if is_earlier else [attempt for attempt in in_flight if request in (None, attempt.number)]
-        for attempt in takers + [attempt for attempt in waiting if attempt.in_doubt and attempt not in takers]:
-            attempt.ack = ack
-            attempt.settle(ack)
-            if len(waiting) > 1:
-                ack = replace(ack, repeat=True)  # Only one call was the first with its ID.
+    def _on_answer(self, message: Json) -> None:
+        if message["type"] in ("reject", "unknown"):
+            self._finder.last_problem = message.get("cause", "no answer from the primary")
+        if message.get("try_site"):
+            self._watch.on_other_site_suggested()
+        if question := self._questions.get(message["request"]):
+            question.parts.append(message)
+            if message.get("last", True):
+                question.end(message)
+        else:
+            self.outbox.on_answer(message)
 
     def _on_feed_answer(self, feed: Feed, message: Json) -> None:
         if message["type"] == "subscribed":
@@ -501,8 +424,7 @@ class Session:
     def _ask_what_is_listed(self) -> None:
         self._resubscribe_at = time.monotonic() + (_RELISTING_S if self._feed_started else _RESUBSCRIBE_S)
         if self._socket:
-            self._listing_request = str(next(self._numbers))
-            self._socket.send(json.dumps({"type": "instruments", "request": self._listing_request}))
+            self._listing_request = self.send({"type": "instruments"})
 
     def _on_listing(self, feed: Feed, listing: Json) -> None:
         listed = {entry["instrument"].upper() for entry in listing["instruments"]}
@@ -515,21 +437,12 @@ class Session:
     def _subscribe(self) -> None:
         self._feed_started, self._resubscribe_at = False, math.inf
         if self._feed and self._socket:
-            self._feed_request = str(next(self._numbers))
-            self._socket.send(json.dumps({**self._feed.restart(), "request": self._feed_request}))
-
-    def _wake_those_in_doubt(self) -> None:
-        for attempts in self._by_name.values():
-            for attempt in attempts:
-                attempt.settle(Setback())
+            self._feed_request = self.send(self._feed.restart())
 
     def _announce(self) -> None:
+        self.outbox.on_news()
         self._changed.set()
         self._changed = asyncio.Event()
-
-
-def _name_of(ack: Ack) -> ActionName:
-    return ack.account, ack.instrument.upper(), ack.client_id or ""
 
 
 def _parse(text: str) -> Json:

@@ -2,14 +2,10 @@
 
 import copy
 import logging
-import time
 from collections.abc import Callable, Sequence
 from dataclasses import asdict, dataclass, replace
 
 from .messages import Ack, BookOrder, Bust, Fill, Json, Notice, Restated, Snapshot, StatusChange, Update, decode
-
-# Two clocks drift apart by less than one part in this many.
-DRIFT_PARTS = 1000
 
 
 @dataclass
@@ -53,24 +49,18 @@ class Cursors(dict[int, Cursor]):
 
 
 class Reports:
-    def __init__(
-        self, on_ack: Callable[[Ack, bool, str | None], object], on_report: Callable[[Ack | Fill], object]
-    ) -> None:
-        """on_ack hears every ack once it has all its fills, and whether it is from before its connection's actions.
-
-        on_report hears what no call has asked for.
-        """
+    def __init__(self, on_ack: Callable[[Ack], object]) -> None:
+        """on_ack hears every action's ack once it has all its fills, and on_report what no call has asked for."""
         self.cursors = Cursors()
+        self.on_report: Callable[[Ack | Fill], object] = lambda report: None
         self.on_restatement: Callable[[Restated | Bust], object] = _warn_of_a_bust
         self._shard_count: int | None = None
-        # Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if we made it.
+        # Where a shard with no cursor starts: the first logon as its gateway gave it.
         self._first_logon = ""
-        self._since_ns: int | None = None
         self._undone: list[Undone] = []
         # By shard, an undone ack that the venue has kept, and what has followed it. No cursor covers them yet.
         self._kept: dict[int, list[Json]] = {}
         self._on_ack = on_ack
-        self._on_report = on_report
         # Acks that await fills: one for each shard's stream, and one for its repeats.
         self._unfinished: dict[tuple[int, bool], Json] = {}
 
@@ -104,19 +94,11 @@ class Reports:
 
     def on_accepted(self, accepted: Json) -> Json | None:
         """Returns the message that starts the unheard shards, if an earlier logon has fixed their start."""
-        now_ns = time.monotonic_ns()
         self._kept.clear()
         is_deferred = self._defers_start()
         self._shard_count = accepted["shard_count"]
-        if not self._first_logon:
-            self._first_logon, self._since_ns = accepted["first_logon"], now_ns
-        if not is_deferred:
-            return None
-        start = {"type": "start_from", "first_logon": self._first_logon}
-        if self._since_ns is not None:
-            age_ns = now_ns - self._since_ns
-            start["clock_ns"] = str(int(accepted["clock_ns"]) - age_ns - age_ns // DRIFT_PARTS)
-        return start
+        self._first_logon = self._first_logon or accepted["first_logon"]
+        return {"type": "start_from", "first_logon": self._first_logon} if is_deferred else None
 
     def _defers_start(self) -> bool:
         return bool(self._first_logon) and len(self.cursors) != self._shard_count
@@ -147,7 +129,7 @@ class Reports:
         if len(own) == ack["fill_count"]:
             del self._kept[ack["shard"]]
             self._take(ack)
-            self._on_report(decode(Ack, {**ack, "fills": own}))
+            self.on_report(decode(Ack, {**ack, "fills": own}))
             for fill in fills:
                 self._take(fill)
 
@@ -161,7 +143,7 @@ class Reports:
         slot = (message["shard"], message["repeat"])
         match message["type"]:
             case "ack":
-                ack: Json = {**message, "fills": [], "repeat": message["repeat"] and not message.get("original")}
+                ack: Json = {**message, "fills": []}
                 if ack["fill_count"]:
                     self._unfinished[slot] = ack
                 else:  # It may lie among another's fills.
@@ -175,18 +157,17 @@ class Reports:
 
     def _on_fill(self, fill: Json, slot: tuple[int, bool]) -> None:
         if not fill["repeat"]:
-            self._on_report(decode(Fill, fill))
+            self.on_report(decode(Fill, fill))
         if not fill["maker"] and (ack := self._unfinished.get(slot)):
             ack["fills"].append(fill)
             if len(ack["fills"]) == ack["fill_count"]:
                 self._finish(self._unfinished.pop(slot))
 
     def _finish(self, ack: Json) -> None:
-        is_of_mass_quote = "quote" in ack and "request" not in ack  # That has an answer of its own.
-        if ack["client_id"] is not None and not is_of_mass_quote:
-            self._on_ack(decode(Ack, ack), "earlier" in ack, ack.get("request"))
         if ack["client_id"] is None:
-            self._on_report(decode(Ack, ack))
+            self.on_report(decode(Ack, ack))
+        elif "quote" not in ack:  # A mass quote has an answer of its own.
+            self._on_ack(decode(Ack, ack))
 
 
 def _warn_of_a_bust(report: Restated | Bust) -> None:

@@ -44,7 +44,6 @@ class ScriptedGateway:
         self.missing_shards: list[Json] = []
         # The session's open orders, by shard.
         self.own_orders: dict[int, list[Json]] = {}
-        self.lists_one_shard = True
         self.before_own_orders: Callable[[], object] = lambda: None
         self.stale_ns = 0
         self.frozen = False
@@ -52,8 +51,13 @@ class ScriptedGateway:
         self.cursors: list[Json] = []
         self.defers_start = False
         self.generations: list[int] = []
-        self.ages_micros: list[int] = []
-        self.offers_from_every_shard = True
+        self.logons: list[Json] = []
+        self.offers = True
+        self.guarded: set[int] = set()
+        self.era = 0
+        self.barriers: list[Json] = []
+        self.on_barrier: Callable[[Json], object] = self.pass_barrier
+        self._tags: dict[str, int] = {}
         self.on_logon: Callable[[Peer], object] = self.accept
         self.on_request: Callable[[Json], object] = lambda request: None
         self._peers: list[Peer] = []
@@ -93,22 +97,27 @@ class ScriptedGateway:
         place: Json = {"shard": 0, "era": 0, "position": self._reports, "report_number": self._reports}
         self.send(place | {"type": kind, "account": 1, "instrument": "X", "repeat": False} | fields)
 
-    def ack(self, client_id: str) -> None:
-        self.report("ack", client_id=client_id, fill_count=0)
+    def ack(self, client_id: str, **fields: object) -> None:
+        """Of the first attempt with that ID, unless the fields say otherwise."""
+        ack = {"client_id": client_id, "fill_count": 0, "epoch": 1, "attempt_tag": self._tags.get(client_id, 0)}
+        self.report("ack", **ack | fields)
+
+    def pass_barrier(self, barrier: Json, program_position: int = 0) -> None:
+        self.send(barrier | {"type": "barrier_passed", "era": self.era, "program_position": str(program_position)})
 
     def drop(self) -> None:
         self.sessions[-1].writer.close()
 
     def _heartbeat(self, peer: Peer) -> None:
-        place: Json = {"era": 0, "report_position": "0", "feed_position": None}
-        shards = [{"shard": shard, "reachable": reachable, **place} for shard, reachable in enumerate(self.reachable)]
+        place: Json = {"era": self.era, "report_position": "0", "feed_position": None}
+        shards = [
+            {"shard": shard, "reachable": reachable, "guarded": shard in self.guarded, **place}
+            for shard, reachable in enumerate(self.reachable)
+        ]
         clock_ns = str(time.monotonic_ns() - self.stale_ns)
         peer.send({"type": "heartbeat", "shards": shards, "clock_ns": clock_ns, "silence_ms": self.silence_ms})
 
     def _list_own_orders(self, peer: Peer, request: str, instrument: str | None) -> None:
-        if instrument is not None and not self.lists_one_shard:
-            peer.send({"type": "invalid", "request": request, "reason": "it can't name an instrument"})
-            return
         named: list[int] = [listed["shard"] for listed in self.listing if listed["instrument"] == instrument]
         shards = named or list(range(len(self.reachable)))
         if not all(self.reachable[shard] for shard in shards):
@@ -148,21 +157,23 @@ class ScriptedGateway:
             peer.is_probe = not request["session"]
             self.cursors = request.get("cursors", [])
             self.defers_start = request.get("defers_start", False)
-            if "age_micros" in request:
-                self.ages_micros.append(int(request["age_micros"]))
+            self.logons += [] if peer.is_probe else [request]
             if "generation" in request:
                 self.generations.append(int(request["generation"]))
-            if request.get("wants_generation") and any(self.reachable):
-                generation = str(len(self._peers) << 32)
-                offer = {"generation": generation, "from_every_shard": self.offers_from_every_shard}
-                peer.send({"type": "generation_offer", **offer})
+            if request.get("wants_generation") and self.offers:
+                peer.send({"type": "generation_offer", "generation": str(len(self._peers) << 32)})
             self.on_logon(peer)
         elif request["type"] == "generation":
             self.generations.append(int(request["generation"]))
+        elif request["type"] == "barrier":
+            self.barriers.append(request)
+            self.on_barrier(request)
         elif request["type"] == "instruments":
             peer.send({**request, "instruments": self.listing, "missing_shards": self.missing_shards})
         elif request.get("own_session"):
             self._list_own_orders(peer, request["request"], request.get("instrument"))
         elif request["type"] != "ping":
             self.requests.append(request)
+            if "attempt_tag" in request:
+                self._tags.setdefault(request["client_id"], request["attempt_tag"])
             self.on_request(request)

@@ -55,30 +55,49 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
         options = {"ca_file": self.cluster.ca_file, "patience_s": 30, "retry_rejected": True, **options}
         return Client(self.cluster.gateways, self.cluster.key(firm), session, **options)
 
-    async def test_a_long_run_of_failed_actions_reaches_its_own_order_or_none(self) -> None:
+    async def test_a_long_run_of_failed_actions_reaches_its_own_order(self) -> None:
         async with self.client(1, 71) as client, self.client(1, 72) as other:
             listed = await client.instrument("I0039")
             symbol, terms = listed.instrument, (listed.lot, listed.tick)
-            for account, reused in enumerate((None, "a1", "a10", "a39", "a55", "a99"), 710):
+            for account, reused in enumerate((None, "a1", "a55", "a99", "a100"), 710):
                 for first_id in ("a0", "z"):
                     await client.new(account, symbol, "buy", *terms, client_id=first_id)
-                if reused == "a55":
-                    await other.new(account, symbol, "buy", *terms, client_id=reused)
-                elif reused:
-                    await other.replace(account, symbol, "z", *terms, client_id=reused)
-                before = len(await client.open_orders(account))
-                with mock.patch("halyard.session.Session.socket_for", side_effect=Invalid):
-                    for n in range(100):
-                        with self.assertRaises(Invalid):
-                            await client.replace(account, symbol, f"a{n}", *terms, client_id=f"a{n + 1}")
-
+                for n in range(100):
+                    with self.assertRaises(Invalid):
+                        await client.replace(account, symbol, f"a{n}", 1, "1.005", client_id=f"a{n + 1}")
                 if reused:
-                    with self.assertRaisesRegex(Invalid, "ambiguous"):
-                        await client.cancel(account, symbol, "a100")
-                else:
-                    ack = await client.cancel(account, symbol, "a100")
-                    self.assertEqual((ack.outcome, ack.ref_id), ("cancelled", "a0"))
-                self.assertEqual(await client.mass_cancel("account", account=account), before - (not reused))
+                    await other.replace(account, symbol, "z", *terms, client_id=reused)
+
+                ack = await client.cancel(account, symbol, "a100")
+
+                self.assertEqual((ack.outcome, ack.ref_id), ("cancelled", "a0"))
+                self.assertEqual([order.client_id for order in await client.open_orders(account)], ["z"])
+
+    async def test_a_restarted_program_with_the_same_ids_and_tags_hears_of_repeats(self) -> None:
+        repeats = []
+        for session in (73, 73, 74):
+            with mock.patch("secrets.randbelow", return_value=0):
+                client = self.client(1, session)
+            async with client:
+                repeats.append((await client.new(720, "I0039", "buy", 1, 1, client_id="same")).repeat)
+
+        self.assertEqual(repeats, [False, True, True])
+
+    async def test_its_guard_is_confirmed_and_its_own_resend_of_a_block_is_no_repeat(self) -> None:
+        receive, lost = WebSocket.receive, list[str]()
+
+        async def lose_the_first_answer(socket: WebSocket) -> str:
+            if "risk_changed" in (text := await receive(socket)) and not lost:
+                lost.append(text)
+                raise ConnectionError("it broke")
+            return text
+
+        with mock.patch.object(WebSocket, "receive", lose_the_first_answer):
+            async with self.client(1, 75, cancel_on_disconnect_ms=5000) as client:
+                await until(lambda: client.guarded_shards() == {0, 1})
+                changes = [await client.risk.block(721, client_id="block") for _ in range(2)]
+
+        self.assertEqual((len(lost), changes), (1, [True, False]))
 
     async def test_a_quote_a_stop_a_limit_and_a_bust(self) -> None:
         news: list[Restated | Bust] = []
@@ -141,9 +160,10 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
             inexact: Any = 0.1
             with self.assertRaises(TypeError):
                 await client.new(2, "I0003", "buy", 1, inexact)
-            async with self.client(1, 3):
-                with self.assertRaisesRegex(Refused, "logged on again"):
-                    await client.wait_until_stopped()
+            async with self.client(1, 3) as later:
+                await later.new(2, "I0003", "buy", 1, 1)
+                with self.assertRaises(Refused):
+                    await asyncio.wait_for(client.wait_until_stopped(), 30)
         with self.assertRaisesRegex(Refused, "no firm has this key"):
             await Client(self.cluster.gateways, "wrong", ca_file=self.cluster.ca_file).__aenter__()
         with self.assertRaisesRegex(Unanswered, "CERTIFICATE_VERIFY_FAILED"):

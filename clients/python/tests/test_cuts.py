@@ -17,11 +17,15 @@ class CutsTest(unittest.TestCase):
     def setUp(self) -> None:
         self.enterContext(mock.patch("halyard.streams.decode", lambda kind, message: message["client_id"]))
         self.heard: list[Ack | Fill] = []
-        self.reports = Reports(lambda *_: None, self.heard.append)
+        self.start()
+
+    def start(self) -> None:
+        self.reports = Reports(lambda ack: None)
+        self.reports.on_report = self.heard.append
 
     def restart(self, *cuts: Json) -> None:
         saved = json.dumps(self.reports.rewound(cuts).save())
-        self.reports = Reports(lambda *_: None, self.heard.append)
+        self.start()
         self.reports.resume(json.loads(saved))
 
     def ack(self, client_id: str, position: int, **fields: object) -> None:

@@ -57,6 +57,10 @@ class ListenersTest(unittest.IsolatedAsyncioTestCase):
                 with self.subTest(name), self.assertRaisesRegex(TypeError, name):
                     await client.subscribe(["X"], **{"listener": print, name: listener})
 
+    async def test_so_is_one_for_a_session_that_has_no_reports(self) -> None:
+        with self.assertRaisesRegex(ValueError, "session 0"):
+            Client([self.gateway.url], "key", on_report=print)
+
     async def test_one_that_returns_its_work_stops_the_client_before_the_save(self) -> None:
         for listener in (*map(wrapped, NEVER_RUN[:3]), in_a_task):
             for name, kind in (("on_report", "fill"), ("on_restatement", "bust")):

@@ -19,7 +19,7 @@ class MarketTest(unittest.IsolatedAsyncioTestCase):
     async def test_a_cancel_among_an_orders_fills_loses_neither(self) -> None:
         call = asyncio.create_task(self.client.new(1, "X", "buy", 2, 5, client_id="a", self_trade="cancel_resting"))
         await until(lambda: self.gateway.requests)
-        self.gateway.report("ack", client_id="a", fill_count=2)
+        self.gateway.ack("a", fill_count=2)
         self.gateway.report("fill", maker=False)
         self.gateway.report("ack", client_id=None, ref_id="own", fill_count=0)
         self.gateway.report("fill", maker=False)

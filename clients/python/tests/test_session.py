@@ -7,7 +7,7 @@ import unittest
 from typing import Any
 from unittest import mock
 
-from halyard import Ack, Client, Cut, Fill, HistoryChanged, Invalid, Refused, Rejected, Snapshot, Update, messages
+from halyard import Client, Cut, HistoryChanged, Invalid, Refused, Rejected, Snapshot, Unanswered, Update, messages
 from halyard.streams import Feed
 
 from .scripted import LISTING, Peer, ScriptedGateway, until
@@ -60,58 +60,70 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertTrue(self.north.sessions)
         self.assertEqual(self.north.generations, [])
+        self.assertTrue(self.north.logons[0]["shares_session"])
 
-    async def test_it_goes_above_an_ended_programs_generation_and_stops_for_a_rivals(self) -> None:
-        self.north.offers_from_every_shard = False
+    async def test_any_later_generation_stops_it(self) -> None:
+        for message in ({"type": "later_generation", "generation": str(2**62)}, SUPERSEDED):
+            client = await self.connect([self.north.url])
+            self.north.send(message)
+            with self.assertRaises(Refused):
+                await asyncio.wait_for(client.wait_until_stopped(), 10)
+
+    async def test_until_the_offer_it_only_cancels_and_each_logon_asks_again(self) -> None:
+        self.north.offers = False
+        self.north.on_request = lambda request: self.north.ack(request["client_id"], shared=True)
         client = await self.connect([self.north.url])
-        order = asyncio.ensure_future(client.new(1, "X", "buy", 1, 1, client_id="a"))
-        await until(lambda: self.north.requests)
-        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**61), "connected": False})
-        await until(lambda: len(self.north.requests) == 2)
-        self.assertGreater(self.north.generations[1] >> 32, self.north.generations[0] >> 32)
-        self.north.report("ack", client_id="a", fill_count=0, request=self.north.requests[-1]["request"])
-        await order
+        with self.assertRaises(Rejected):
+            await client.new(1, "X", "buy", 1, 1)
+        self.assertFalse((await client.cancel(1, "X", "a", client_id="c")).repeat)
+        await self.log_on_again(client)
+        self.north.send({"type": "generation_offer", "generation": "77"})
+        await until(lambda: self.north.generations)
+        await client.new(1, "X", "buy", 1, 1, client_id="a")
 
-        await self.assert_stops_for_a_later_generation(client, is_connected=False)
+        self.assertEqual([logon.get("wants_generation") for logon in self.north.logons], [True, True])
+        self.assertEqual((self.north.generations, self.north.ids()), ([77], ["c", "a"]))
 
-    async def test_it_stops_without_having_acted_if_every_shard_has_ranked_it(self) -> None:
-        await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=False)
+    async def test_a_logon_that_it_gave_up_never_answers_its_offer(self) -> None:
+        def break_the_first(peer: Peer) -> None:
+            peer.writer.close()
+            self.north.on_logon = self.north.accept
 
-    async def test_it_never_takes_the_session_from_a_connected_program(self) -> None:
-        self.north.offers_from_every_shard = False
-        await self.assert_stops_for_a_later_generation(await self.connect([self.north.url]), is_connected=True)
-
-    async def test_it_goes_above_a_connected_rival_that_started_earlier(self) -> None:
+        self.north.on_logon = break_the_first
         await self.connect([self.north.url])
-        rival = {"generation": str(2**61), "connected": True, "started_earlier": True}
-        self.north.send({"type": "later_generation", "shard": 0, **rival})
-        await until(lambda: len(self.north.generations) > 1)
 
-        self.assertGreater(self.north.generations[-1] >> 32, self.north.generations[0] >> 32)
+        self.assertEqual(self.north.generations, [int(self.north.logons[1]["generation"])])
 
-    async def test_without_an_offer_it_dials_a_cut_off_address_again_and_keeps_its_age(self) -> None:
-        gateways = self.north, self.south
-        self.north.reachable = self.south.reachable = [False, False]
-        await self.connect([self.north.url, self.south.url])
-        await until(lambda: any(len(each.ages_micros) > 1 and each.ages_micros[-1] > 1_000_000 for each in gateways))
-        self.assertEqual(self.north.generations + self.south.generations, [])
-
-        other = self.south if self.north.sessions else self.north
-        other.reachable = [True, True]
-        await until(lambda: other.generations)
-        self.assertGreater(other.ages_micros[-1], 1_000_000)
-
-    async def test_it_does_so_with_a_single_address_too(self) -> None:
-        self.north.reachable = [False, False]
+    async def test_a_refused_logon_is_tried_again_and_its_reason_is_told(self) -> None:
+        refusal = {"type": "close", "cause": "unavailable", "reason": "shard 1 gives no position"}
+        self.north.on_logon = lambda peer: self.north.accept(peer) if self.north.logons[2:] else peer.send(refusal)
         await self.connect([self.north.url])
-        await until(lambda: len(self.north.ages_micros) > 1 and self.north.ages_micros[-1] > 1_000_000)
+        self.assertEqual(len(self.north.logons), 3)
 
-        self.assertEqual(self.north.generations, [])
+        self.west.on_logon = lambda peer: peer.send(refusal)
+        self.south.on_logon = lambda peer: peer.writer.close()
+        with self.assertRaisesRegex(Unanswered, "shard 1 gives no position"):
+            await self.connect([self.west.url, self.south.url], query_patience_s=1)
 
-    async def assert_stops_for_a_later_generation(self, client: Client, is_connected: bool) -> None:
-        self.north.send({"type": "later_generation", "shard": 0, "generation": str(2**62), "connected": is_connected})
-        with self.assertRaisesRegex(Refused, "taken the session over"):
-            await asyncio.wait_for(client.wait_until_stopped(), 10)
+    async def test_it_starts_late_only_if_asked_and_sends_nothing_to_a_shard_without_a_cursor(self) -> None:
+        await self.connect([self.south.url])
+        self.north.reachable, self.north.listing = [True], [*LISTING, dict(LISTING[0], instrument="Y", shard=1)]
+        client = await self.connect([self.north.url], starts_late=True)
+        for symbol in ("Y", "unlisted"):
+            with self.assertRaises(Rejected):
+                await client.new(1, symbol, "buy", 1, 1)
+        await self.log_on_again(client)
+
+        logons = self.south.logons + self.north.logons
+        self.assertEqual([logon.get("starts_late") for logon in logons], [None, True, True])
+        self.assertNotIn("new", [request["type"] for request in self.north.requests])
+
+    async def test_it_shows_which_shards_have_its_guard(self) -> None:
+        client = await self.connect([self.north.url], cancel_on_disconnect_ms=3000)
+        self.assertEqual(client.guarded_shards(), set())
+        self.north.guarded = {1}
+
+        await until(lambda: client.guarded_shards() == {1})
 
     async def test_but_not_for_a_silence_of_its_own(self) -> None:
         await self.connect([self.north.url, self.south.url], silence_s=3)
@@ -145,21 +157,15 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual(self.north.requests, [{"type": "start_from", "first_logon": "first"}])
         self.assertEqual(json.loads(saved[-1])["first_logon"], "first")
 
-    async def test_so_does_a_second_logon_before_it_was_heard_whatever_the_time_of_day(self) -> None:
+    async def test_so_does_a_second_logon_before_it_was_heard(self) -> None:
         self.north.reachable = [True]
-        heard: list[Ack | Fill] = []
-        before_ns = time.monotonic_ns()
-        await self.connect([self.north.url], on_report=heard.append)
-        connected_ns = time.monotonic_ns()
+        await self.connect([self.north.url])
 
         self.north.drop()
-        await until(lambda: len(self.north.sessions) == 2)
-        self.north.report("fill", shard=1, maker=True, time_micros="499")
-        await until(lambda: heard and self.north.requests)
+        await until(lambda: self.north.requests)
 
         self.assertEqual(([each["shard"] for each in self.north.cursors], self.north.defers_start), ([0], True))
-        earliest_ns = before_ns - (time.monotonic_ns() - before_ns)
-        self.assertIn(int(self.north.requests[0]["clock_ns"]), range(earliest_ns, connected_ns))
+        self.assertEqual(self.north.requests, [{"type": "start_from", "first_logon": "first"}])
 
     async def test_the_gateways_of_a_silent_site_are_not_waited_for_in_turn(self) -> None:
         await self.connect()
@@ -178,8 +184,8 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual([len(gateway.sessions) for gateway in self.gateways], [1, 0, 0, 0, 1])
 
     async def test_it_goes_where_its_open_orders_are_reached(self) -> None:
-        self.north.lists_one_shard = False
         await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000)
+        self.north.own_orders = {0: [{"instrument": "X", "order_id": "1"}]}  # So only the fill tells of its end.
         rested = {"kind": "new", "client_id": "a", "order_id": "1", "open_quantity": "5", "fill_count": 0}
         for shard in 0, 1:
             self.north.report("ack", shard=shard, **rested)
@@ -199,36 +205,24 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         await until(lambda: self.south.sessions)
 
-    async def test_or_those_that_it_may_have_from_before_a_restart(self) -> None:
-        saved = {"venue_id": "1", "cursors": [{"shard": 2, "position": 7, "report_number": 1}]}
+    async def test_a_shard_that_is_silent_about_earlier_orders_may_have_some(self) -> None:
         self.north.reachable, self.south.reachable = [True, True, False], [False, False, True]
+        self.north.listing = [dict(LISTING[0], instrument=symbol, shard=shard) for shard, symbol in enumerate("XYZ")]
 
-        await self.connect(
-            [self.north.url, self.south.url], cancel_on_disconnect_ms=3000, resume_from=json.dumps(saved)
-        )
+        await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000)
 
         await until(lambda: self.south.sessions)
 
     async def test_after_a_restart_it_learns_which_shards_still_have_orders(self) -> None:
-        self.north.lists_one_shard = False
-        saved = {"venue_id": "1", "cursors": [{"shard": shard, "report_number": 1} for shard in (0, 1)]}
         self.north.own_orders = {0: [{"instrument": "X", "order_id": "1"}], 1: [{"instrument": "Y", "order_id": "1"}]}
         self.north.before_own_orders = lambda: self.north.report("fill", order_id="1", open_quantity="0", maker=True)
-        await self.connect(
-            [self.north.url, self.south.url], cancel_on_disconnect_ms=3000, resume_from=json.dumps(saved)
-        )
+        heard: list[object] = []
+        await self.connect([self.north.url, self.south.url], cancel_on_disconnect_ms=3000, on_report=heard.append)
+        await until(lambda: heard[1:])
 
         self.north.reachable, self.south.reachable = [True, False], [False, True]
 
         await until(lambda: self.south.sessions)
-
-    async def test_one_that_shares_its_session_leaves_a_gateway_to_the_other(self) -> None:
-        await self.connect([self.north.url, self.south.url, self.west.url], share_session=True)
-        self.south.on_logon = lambda peer: self.south.accept(peer) if peer.is_probe else peer.send(SUPERSEDED)
-
-        self.north.reachable[0] = False
-
-        await until(lambda: self.west.sessions)
 
     async def test_a_slow_message_is_no_silence(self) -> None:
         client = await self.connect()
@@ -242,38 +236,6 @@ class SessionTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(await asyncio.wait_for(asked, 1), [])
         self.assertEqual(sum(len(gateway.sessions) for gateway in self.gateways), 1)
-
-    async def test_its_own_late_logon_does_not_stop_it_but_a_rival_does(self) -> None:
-        client = await self.connect([self.north.url])
-        held: list[Peer] = []
-        self.north.on_logon = lambda peer: self.north.accept(peer) if held else held.append(peer)
-        self.north.drop()
-        await until(lambda: len(self.north.sessions) == 2)
-        self.north.send(SUPERSEDED)
-        self.north.accept(held[0])
-        await until(lambda: len(self.north.sessions) == 4)
-
-        self.north.send(SUPERSEDED)
-
-        with self.assertRaisesRegex(Refused, "logged on again"):
-            await asyncio.wait_for(client.wait_until_stopped(), 5)
-
-    async def test_a_logon_whose_connection_broke_may_be_the_one_that_supersedes_it(self) -> None:
-        await self.connect([self.north.url])
-        broken: list[Peer] = []
-
-        def break_the_first(peer: Peer) -> None:
-            broken.append(peer)
-            peer.writer.close()
-            self.north.on_logon = self.north.accept
-
-        self.north.on_logon = break_the_first
-        self.north.drop()
-        await until(lambda: len(self.north.sessions) == 2)
-        self.north.send(SUPERSEDED)
-
-        await until(lambda: len(self.north.sessions) == 3)
-        self.assertEqual(len(broken), 1)
 
     async def test_a_key_is_refused_only_if_no_gateway_takes_it(self) -> None:
         for gateway in self.gateways[:4]:

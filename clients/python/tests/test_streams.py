@@ -19,7 +19,8 @@ class StreamsTest(unittest.TestCase):
     def test_an_ack_waits_for_its_own_fills_while_a_repeat_passes(self) -> None:
         acks: list[Ack] = []
         heard: list[Ack | Fill] = []
-        reports = Reports(lambda ack, *_: acks.append(ack), heard.append)
+        reports = Reports(acks.append)
+        reports.on_report = heard.append
         ack = message("ack", 7, client_id="a", fill_count=2)
 
         for each in ({**ack, "report_number": "1", "repeat": False}, fill(2, 0), fill(3, 0, maker=True)):

@@ -26,11 +26,12 @@ class ScriptedSocket:
     def send(self, text: str) -> None:
         request = json.loads(text)
         if request["type"] == "logon":
+            self._inbox.put_nowait({"type": "generation_offer", "generation": "1"})
             venue = {"venue_id": "1", "shard_count": 1, "first_logon": "first"}
             self._inbox.put_nowait({"type": "logon_accepted", "site": "north", **venue})
         elif request["type"] == "instruments":
             self._inbox.put_nowait({"type": "instruments", "request": request["request"], "instruments": LISTING})
-        elif request["type"] != "ping":
+        elif request["type"] not in ("ping", "generation", "barrier"):
             self.actions.append(request)
             if answer := self.answer():
                 self._inbox.put_nowait(answer | {"request": request["request"]})
@@ -75,8 +76,8 @@ class SubmissionTest(unittest.IsolatedAsyncioTestCase):
         self.assertEqual((rejected.cause, rejected.client_id, rejected.retry_after_s), ("overload", "a", 0.02))
         self.assertEqual(len(self.gateway.actions), 2)
 
-    async def test_a_reject_has_its_exact_cause(self) -> None:
-        self.gateway.answer = lambda: REJECT | {"exact_cause": "recovering"}
+    async def test_a_reject_has_its_cause(self) -> None:
+        self.gateway.answer = lambda: REJECT | {"cause": "recovering"}
         with self.assertRaises(Rejected) as raised:
             await self.client.new(1, "X", "buy", 1, 1)
 

@@ -1,26 +1,29 @@
 """The orders that cancel-on-disconnect would take: those listed at the start, as the reports have changed them.
 
-No report tells of another session's cancel, so a shard's are checked when they keep the client from moving, and when
-they pile up.
+A shard that has yet to list them may have some. No report tells of another session's cancel, so a shard's are checked
+when they keep the client from moving, and when they pile up.
 """
 
 import asyncio
+import random
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Set
 
 from .messages import Json
-from .streams import Cursors
 
 # Fewer orders than this on a shard aren't worth a query to forget.
 _PILE = 4096
+# No caller waits, and thousands of sessions may be asking while a shard is down.
+_RETRY_S = 1.0
 
 
-class Stakes:
-    def __init__(self, cursors: Cursors, is_counting: bool) -> None:
-        self._cursors = cursors
+class Exposure:
+    def __init__(self, is_counting: bool, list_orders: Callable[[str | None], Awaitable[list[Json] | None]]) -> None:
+        """list_orders tries once to list the session's orders on a symbol's shard, or on every shard."""
         self._is_counting = is_counting
+        self._list_orders = list_orders
         self._open_orders: defaultdict[int, set[tuple[str, str]]] = defaultdict(set)
-        self._inherited: set[int] = set()
+        self._listed: set[int] = set()
         # While a list is awaited, which may be older than the reports.
         self._ended_since_asked: set[tuple[str, str]] | None = None
         self._doubted: set[int] = set()
@@ -28,20 +31,21 @@ class Stakes:
         # How many orders each shard had after its last check.
         self._checked_sizes: dict[int, int] = {}
 
-    def on_resume(self) -> None:
-        """An earlier program may have left orders wherever it had reports, until the venue has listed them."""
-        self._inherited = self._used()
+    async def list_earlier_orders(self, shards: Set[int], symbols_by_shard: Callable[[], dict[int, str]]) -> None:
+        """Asks each shard by itself, so that one which is away hides no other's."""
+        while self._is_counting and (silent := shards - self._listed):
+            symbols = symbols_by_shard()
+            ended: set[tuple[str, str]] = set()
+            self._ended_since_asked = ended
+            await asyncio.gather(*(self._list(symbol, ended) for symbol in {symbols.get(shard) for shard in silent}))
+            self._ended_since_asked = None
+            if shards - self._listed:
+                await asyncio.sleep(_RETRY_S * random.uniform(1, 2))
 
-    def on_asked(self) -> None:
-        self._ended_since_asked = set()
-
-    def on_asking_ended(self) -> None:
-        self._ended_since_asked = None
-
-    def on_listed(self, parts: list[Json]) -> None:
-        for part in parts:
-            self._open_orders[part["shard"]] |= _orders_in(part) - (self._ended_since_asked or set())
-        self._inherited = set()
+    async def _list(self, symbol: str | None, ended: Set[tuple[str, str]]) -> None:
+        for part in await self._list_orders(symbol) or ():
+            self._open_orders[part["shard"]] |= _orders_in(part) - ended
+            self._listed.add(part["shard"])
 
     def on_report(self, report: Json) -> None:
         if not self._is_counting or report["repeat"] or "open_quantity" not in report:
@@ -63,7 +67,7 @@ class Stakes:
         self._doubted |= shards
         self._has_doubts.set()
 
-    async def check_doubted(self, list_shard_of: Callable[[str], Awaitable[list[Json] | None]]) -> None:
+    async def check_doubted(self) -> None:
         """Never ends. An order that was known before the venue was asked, and that it doesn't list, has ended."""
         while True:
             while not self._doubted:
@@ -71,18 +75,15 @@ class Stakes:
                 await self._has_doubts.wait()
             for shard in sorted(self._doubted):
                 known = set(self._open_orders[shard])
-                if known and (parts := await list_shard_of(next(iter(known))[0])):
+                if known and (parts := await self._list_orders(next(iter(known))[0])):
                     self._open_orders[shard] -= known.difference(*map(_orders_in, parts))
                 self._checked_sizes[shard] = len(self._open_orders[shard])
                 self._doubted.remove(shard)
 
-    def worth_of(self, reached: Set[int]) -> tuple[int, int, int, int]:
+    def worth_of(self, reached: Set[int]) -> tuple[int, int, int]:
         """Ranks a gateway by the shards that it reaches, and first by those where orders are, or may be."""
         with_orders = sum(bool(self._open_orders[shard]) for shard in reached)
-        return with_orders, len(reached & self._inherited), len(reached), len(reached & self._used())
-
-    def _used(self) -> set[int]:
-        return {shard for shard, cursor in self._cursors.items() if cursor.report_number and self._is_counting}
+        return with_orders, len(reached - self._listed) * self._is_counting, len(reached)
 
 
 def _orders_in(part: Json) -> set[tuple[str, str]]:

@@ -10,9 +10,9 @@ import time
 from collections.abc import Sequence
 from dataclasses import dataclass
 
+from .exposure import Exposure
 from .finder import dial
 from .messages import Json
-from .stakes import Stakes
 from .websocket import Endpoint
 
 # Longer than a takeover, which no other gateway would get through sooner.
@@ -24,8 +24,6 @@ _FRESH_S = 0.3
 _FIRST_CHECK_S = 0.2
 _SHORTEST_CHECK_PAUSE_S = 1.0
 _PING_INTERVAL_S = 1
-# How long a gateway that a sharing client has taken is left alone. Only a logon there can show that it is free again.
-_TAKEN_S = 5
 
 
 @dataclass
@@ -35,11 +33,11 @@ class _Sighting:
     better_since: float = math.inf
 
 
-class Scout:
+class GatewayWatch:
     """With cancel-on-disconnect it always watches a gateway in each other site: waking an idle one takes too long."""
 
-    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext, logon: Json, stakes: Stakes) -> None:
-        self._stakes = stakes
+    def __init__(self, gateways: Sequence[Endpoint], tls: ssl.SSLContext, logon: Json, exposure: Exposure) -> None:
+        self._exposure = exposure
         self._gateways = gateways
         self._tls = tls
         self._key = logon["key"]
@@ -49,7 +47,6 @@ class Scout:
         self._sites: dict[Endpoint, str] = {}
         self._watches: dict[Endpoint, asyncio.Task[None]] = {}
         self._sightings: dict[Endpoint, _Sighting] = {}
-        self._taken_until: dict[Endpoint, float] = {}
         self._short_since = self._next_check_at = math.inf
         self._suggested = self._troubled = False
 
@@ -61,9 +58,6 @@ class Scout:
 
     def on_other_site_suggested(self) -> None:
         self._suggested = True
-
-    def on_taken(self, gateway: Endpoint) -> None:
-        self._taken_until[gateway] = time.monotonic() + _TAKEN_S
 
     def judge(self, shards: list[Json]) -> Endpoint | None:
         """Takes each heartbeat of the current gateway. Returns the gateway to move to, if it is time."""
@@ -78,8 +72,9 @@ class Scout:
         for gateway in self._gateways:
             if gateway not in self._watches and self._is_wanted(gateway):
                 self._watches[gateway] = asyncio.create_task(self._watch(gateway))
+        worth_of = self._exposure.worth_of
         for sighting in self._sightings.values():
-            is_better = self._troubled and self._stakes.worth_of(sighting.reached) > self._stakes.worth_of(reached)
+            is_better = self._troubled and worth_of(sighting.reached) > worth_of(reached)
             sighting.better_since = min(sighting.better_since, now) if is_better else math.inf
         for gateway in self.live_gateways():
             # Each has spoken since it could have learned what the other knew.
@@ -87,25 +82,24 @@ class Scout:
             if min(now - sighting.better_since, sighting.heard_at - self._short_since) >= _SKEW_S:
                 return gateway
         if self._troubled:
-            self._check_stakes(reached, now)
+            self._check_exposure(reached, now)
         return None
 
     def live_gateways(self) -> list[Endpoint]:
         """The best come first, and among equals the nearest."""
         now = time.monotonic()
         reached = {other: seen.reached for other, seen in self._sightings.items() if seen.heard_at > now - _FRESH_S}
-        free = [gateway for gateway in self._gateways if self._taken_until.get(gateway, now) <= now]
-        live = [gateway for gateway in free if reached.get(gateway) and gateway != self._current]
-        return sorted(live, key=lambda gateway: self._stakes.worth_of(reached[gateway]), reverse=True)
+        live = [gateway for gateway in self._gateways if reached.get(gateway) and gateway != self._current]
+        return sorted(live, key=lambda gateway: self._exposure.worth_of(reached[gateway]), reverse=True)
 
     def close(self) -> None:
         for watch in self._watches.values():
             watch.cancel()
 
-    def _check_stakes(self, reached: frozenset[int], now: float) -> None:
+    def _check_exposure(self, reached: frozenset[int], now: float) -> None:
         """If the client stays for some orders at the cost of others, it makes sure of the former, ever more rarely."""
         others = (self._sightings[gateway] for gateway in self.live_gateways())
-        rivals = [other for other in others if self._stakes.has_orders_on(other.reached - reached)]
+        rivals = [other for other in others if self._exposure.has_orders_on(other.reached - reached)]
         if not rivals or any(rival.better_since < math.inf for rival in rivals):
             return
         if self._next_check_at == math.inf:
@@ -113,7 +107,7 @@ class Scout:
         elif now >= self._next_check_at:
             self._next_check_at = now + max(_SHORTEST_CHECK_PAUSE_S, now - self._short_since)
             for rival in rivals:
-                self._stakes.doubt(reached - rival.reached)
+                self._exposure.doubt(reached - rival.reached)
 
     def _is_wanted(self, gateway: Endpoint) -> bool:
         if gateway == self._current or not (self._troubled or self._hurried):

@@ -3,25 +3,24 @@
 import asyncio
 import unittest
 
+from halyard.exposure import _PILE, Exposure
 from halyard.messages import Json
-from halyard.stakes import _PILE, Stakes
-from halyard.streams import Cursors
 
 
-class StakesTest(unittest.IsolatedAsyncioTestCase):
+class ExposureTest(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
-        self.stakes = Stakes(Cursors(), is_counting=True)
+        self.exposure = Exposure(True, self.list_shard_of)
         self.answer: asyncio.Future[list[Json] | None] = asyncio.Future()
         self.asked = 0
-        self.addCleanup(asyncio.create_task(self.stakes.check_doubted(self.list_shard_of)).cancel)
+        self.addCleanup(asyncio.create_task(self.exposure.check_doubted()).cancel)
 
-    async def list_shard_of(self, instrument: str) -> list[Json] | None:
+    async def list_shard_of(self, instrument: str | None) -> list[Json] | None:
         self.asked += 1
         return await self.answer
 
     async def rest(self, order_id: int) -> None:
         order = {"shard": 0, "instrument": "X", "order_id": str(order_id), "open_quantity": "1"}
-        self.stakes.on_report({"kind": "new", "repeat": False, **order})
+        self.exposure.on_report({"kind": "new", "repeat": False, **order})
         await asyncio.sleep(0)
 
     async def pile_up(self) -> None:
@@ -38,7 +37,7 @@ class StakesTest(unittest.IsolatedAsyncioTestCase):
 
         await self.list_orders(-1)
 
-        self.assertFalse(self.stakes.has_orders_on({0}))
+        self.assertFalse(self.exposure.has_orders_on({0}))
 
     async def test_an_order_that_is_newer_than_the_question_stays(self) -> None:
         await self.pile_up()
@@ -46,7 +45,7 @@ class StakesTest(unittest.IsolatedAsyncioTestCase):
 
         await self.list_orders(-1)
 
-        self.assertTrue(self.stakes.has_orders_on({0}))
+        self.assertTrue(self.exposure.has_orders_on({0}))
 
     async def test_open_orders_stay_and_are_not_checked_again_until_they_have_doubled(self) -> None:
         await self.pile_up()

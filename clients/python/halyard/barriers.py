@@ -1,0 +1,59 @@
+"""Has each shard journal the connection's generation, behind which no earlier connection's order can be sequenced."""
+
+import asyncio
+from collections.abc import Callable, Iterable
+
+from .messages import Json
+
+_SHORTEST_PAUSE_S = 0.02
+
+
+class Barriers:
+    def __init__(self, send: Callable[[Json], str], on_news: Callable[[], None]) -> None:
+        self._send = send
+        self._on_news = on_news
+        self._shards_by_request: dict[str, int] = {}
+        # Those whose barrier is on its way, or must not be sent again yet.
+        self._busy: set[int] = set()
+        self._passed: set[int] = set()
+        # By shard, an era and where this program's first generation stands in it.
+        self._program_positions: dict[int, tuple[int, int]] = {}
+
+    def have_passed(self, shards: Iterable[int]) -> bool:
+        """On this connection. The answer follows the reports, so an earlier one's order without an ack has none."""
+        return self._passed.issuperset(shards)
+
+    def program_position(self, shard: int, era: int = 0) -> int | None:
+        """Every action of this program lies above it, and every earlier program's below. Lost history moves it."""
+        known_era, position = self._program_positions.get(shard, (-1, 0))
+        return position if known_era >= era else None
+
+    def ask(self, shard: int) -> None:
+        if shard not in self._busy:
+            self._busy.add(shard)
+            self._shards_by_request[self._send({"type": "barrier", "shard": shard})] = shard
+
+    def ask_those_unpassed(self, shards: Iterable[int]) -> None:
+        for shard in shards:
+            if shard not in self._passed:
+                self.ask(shard)
+
+    def on_answer(self, answer: Json) -> None:
+        if (shard := self._shards_by_request.pop(answer["request"], None)) is None:
+            return
+        if answer["type"] == "barrier_passed":
+            self._passed.add(shard)
+            if self.program_position(shard, answer["era"]) is None:
+                self._program_positions[shard] = answer["era"], int(answer["program_position"])
+            self._free(self._busy, shard)
+        else:
+            pause_s = max(_SHORTEST_PAUSE_S, answer.get("retry_after_ms", 0) / 1000)
+            asyncio.get_running_loop().call_later(pause_s, self._free, self._busy, shard)
+
+    def on_disconnect(self) -> None:
+        self._shards_by_request, self._busy, self._passed = {}, set(), set()
+
+    def _free(self, busy: set[int], shard: int) -> None:
+        """The set may be that of a connection which has ended."""
+        busy.discard(shard)
+        self._on_news()

@@ -1,0 +1,106 @@
+"""What a request tells the venue of the order that it names."""
+
+import asyncio
+from unittest import mock
+
+from halyard import Ack, Unanswered
+
+from .calling import CallingTest
+from .scripted import until
+
+
+class ChainsTest(CallingTest):
+    async def assert_cancel_names(self, ref_id: str, first_id: str | None) -> None:
+        await self.acked(self.cancel(ref_id, f"cancel-{len(self.gateway.requests)}"))
+        request = self.gateway.requests[-1]
+        self.assertEqual((request["ref_id"], request.get("first_id")), (ref_id, first_id))
+
+    async def test_an_amendment_with_no_ack_is_named_by_its_first_id_in_every_attempt(self) -> None:
+        ends = await self.send(self.replace("a", "a1"), self.replace("a1", "a2"), self.cancel("a2", "c"))
+        first_ids = {request["client_id"]: request.get("first_id") for request in self.gateway.requests}
+
+        await self.break_and_ack("a2")
+
+        self.assertEqual(first_ids, {"a1": None, "a2": "a", "c": "a"})
+        self.assertEqual({each["client_id"]: each.get("first_id") for each in self.gateway.requests}, first_ids)
+        await ends
+
+    async def test_so_is_one_that_was_invalid_or_given_up(self) -> None:
+        await self.refused(self.replace("a", "a1"), "invalid")
+        given_up = asyncio.create_task(self.replace("b", "b1"))
+        await until(lambda: "b1" in self.gateway.ids())
+        given_up.cancel()
+
+        await self.assert_cancel_names("a1", "a")
+        await self.assert_cancel_names("b1", "b")
+
+    async def test_and_the_end_of_a_long_run_whatever_became_of_the_ids_between(self) -> None:
+        await self.acked(self.new("a0"))
+        for n in range(40):
+            await self.refused(self.replace(f"a{n}", f"a{n + 1}"))
+        await self.acked(self.replace("z", "a2"))
+        await self.refused(self.replace("z", "a35"))
+
+        await self.assert_cancel_names("a40", "a0")
+
+    async def test_the_venue_alone_says_what_an_acked_id_means(self) -> None:
+        await self.acked(self.replace("a", "refused"), outcome="refused_no_open_order")
+        await self.refused(self.replace("z", "refused"))
+
+        await self.assert_cancel_names("refused", None)
+
+    async def test_a_failed_id_names_the_order_that_it_was_given_to_last(self) -> None:
+        for kind in ("reject", "invalid"):
+            await self.refused(self.replace("a", kind), kind)
+            await self.refused(self.replace("z", kind))
+            await self.assert_cancel_names(kind, "z")
+            ends = await self.send(self.new(kind))
+            await self.assert_cancel_names(kind, None)
+            self.gateway.ack(kind)
+            await ends
+
+    async def test_an_id_that_two_orders_may_get_is_left_to_the_journal(self) -> None:
+        ends = await self.send(self.replace("a", "b"))
+        await self.refused(self.replace("z", "b"), "invalid")
+
+        await self.assert_cancel_names("b", None)
+        self.gateway.ack("b")
+        await ends
+
+    async def test_a_first_id_that_failed_or_has_gone_to_another_order_is_not_given(self) -> None:
+        await self.refused(self.replace("old", "r"))
+        await self.acked(self.replace("z", "old"))
+        await self.assert_cancel_names("r", None)
+
+        ends = await self.send(self.new("a"), self.replace("a", "b"))
+        self.answer(-2, "reject")
+        self.answer(-1, "reject")
+        await ends
+        await self.assert_cancel_names("b", None)
+        await self.acked(self.new("a"))
+        await self.assert_cancel_names("b", None)
+
+    async def test_a_ref_id_keeps_the_meaning_that_it_had_at_the_call(self) -> None:
+        await self.refused(self.replace("a", "b"))
+        ends = await self.send(self.cancel("b", "c"))
+        await self.refused(self.replace("z", "b"))
+
+        await self.break_and_ack("c")
+
+        self.assertEqual([request["first_id"] for request in self.gateway.requests], ["a"])
+        await ends
+
+    async def test_nothing_goes_again_once_its_orders_only_id_names_another_order(self) -> None:
+        self.enterContext(mock.patch("halyard.outbox._ANSWER_LIMIT_S", 0))
+        await self.refused(self.new("a"))
+        ends = await self.send(self.cancel("a", "c"), self.replace("z", "a"))
+
+        self.assertEqual(await self.break_and_ack("a"), ["a"])
+        await self.assert_end_as(ends, Unanswered, Ack)
+
+    async def test_a_chain_is_forgotten_before_its_first_id_is(self) -> None:
+        self.enterContext(mock.patch("halyard.chains._REMEMBERED_IDS", 4))
+        for n in range(10):
+            await self.refused(self.replace(f"a{n}", f"a{n + 1}"))
+        await self.assert_cancel_names("a10", "a0")
+        await self.assert_cancel_names("a1", None)
