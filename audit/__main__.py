@@ -18,6 +18,7 @@ from .controls import halt_now_and_then
 from .cursors import CursorTrials
 from .market import MarketTrial
 from .record import Record, Trouble
+from .rivals import RivalTrials
 from .verdict import judge, print_verdict
 from .workload import Workload
 
@@ -88,6 +89,7 @@ async def exercise(arguments: argparse.Namespace, cluster: Cluster, log: Record)
         await workload.finish()
         workload.stop()
     try:
+        await RivalTrials(venue).run()
         heard = await MarketTrial(venue, cluster).run()
         print(f"{log.now():6.1f} s  order types and auctions gave the reports foretold: {heard}", flush=True)
     except ClusterError as error:

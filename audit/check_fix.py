@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from .evidence import Evidence, Promise, Sequenced, Violations
-from .record import CANCEL_REJECT, Execution, FixReport
+from .record import CANCEL_REJECT, NO_ORDER, Execution, FixReport
 from .wire import Ack, Fill, Key, Kind, Outcome, is_refused_amendment, key_of
 
 _REST_CANCELLED = (Outcome.CANCELLED_UNFILLED, Outcome.CANCELLED_SELF_TRADE, Outcome.CANCELLED_ON_ARRIVAL)
@@ -65,7 +65,9 @@ class _Narrator:
             cancel_cause=ack.cancel_cause,
         )
         if is_refused_amendment(ack):
-            return told._replace(exec_type=CANCEL_REJECT, exec_id="", order_id="")
+            new = self._evidence.sequenced.get((ack.account, ack.instrument, ack.ref_id))
+            is_known = new and new.ack.kind == Kind.NEW and new.ack.position < ack.position
+            return told._replace(exec_type=CANCEL_REJECT, exec_id="", order_id="" if is_known else NO_ORDER)
         if ack.outcome >= Outcome.REFUSED_WOULD_CROSS:
             return told._replace(exec_type="8")
         if ack.outcome == Outcome.CANCELLED:

@@ -1,15 +1,16 @@
 """Clients that keep a connection to some gateway, resume their streams and record every message."""
 
 import asyncio
+import contextlib
 import itertools
 import random
 import struct
-from collections.abc import Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
 from . import wire
-from .dialect import Dialect, Gateway
+from .dialect import Dialect, Gateway, Holding
 from .record import Connected, Disconnected, LoggedOn, Record, Scope, Trouble
 from .wire import Key, Submit, key_of
 
@@ -91,6 +92,15 @@ class Client:
                 continue
             await self._converse(gateway, reader, writer)
 
+    @contextlib.asynccontextmanager
+    async def running(self) -> AsyncIterator[None]:
+        task = asyncio.create_task(self.run())
+        try:
+            yield
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
     def _saw(self, shard: int, era: int, position: int, repeat: bool = False) -> None:
         if not repeat:
             self.eras[shard] = max(self.eras[shard], era)
@@ -103,7 +113,8 @@ class Client:
     async def _converse(self, gateway: Gateway, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self.gateway, self._writer, self._connection = gateway, writer, next(self.venue.numbers)
         self._dialect.write = lambda data: None if self.away or writer.is_closing() else writer.write(data)
-        self._note(Connected(gateway.name, gateway.site, self._dialect.interface, self._dialect.hears_status))
+        interface, is_sharer = self._dialect.interface, self._dialect.holding is Holding.SHARES
+        self._note(Connected(gateway.name, gateway.site, interface, self._dialect.hears_status, is_sharer))
         self._log_on()
         pinger = asyncio.create_task(self._ping(writer))
         why = "closed"
@@ -192,12 +203,15 @@ class Trader(Client):
 
     def on_connected(self) -> None:
         self._requests.clear()
+        if self._dialect.holding is Holding.COUNTS and self.pending:
+            for shard in self.positions:
+                self.send(wire.Barrier(0, shard))
         for pending in self.pending.values():
             self._attempt(pending)
 
     def on_message(self, message: object) -> None:
         if isinstance(message, wire.Heartbeat):
-            for shard, position, number, _, _, era in message.shards:
+            for shard, position, number, _, _, era, _ in message.shards:
                 self._saw(shard, era, 0)
                 self._advance(shard, position, number)
         elif isinstance(message, (wire.Ack, wire.Fill)):
@@ -254,7 +268,7 @@ class Subscriber(Client):
 
     def on_message(self, message: object) -> None:
         if isinstance(message, wire.Heartbeat):
-            for shard, _, _, position, _, era in message.shards:
+            for shard, _, _, position, _, era, _ in message.shards:
                 if position >= 0:
                     self._saw(shard, era, 0)
                     self._advance(shard, position)

@@ -1,14 +1,13 @@
 """Offers gateways cursors that they must refuse, and some that they must not. Only the verdicts are recorded."""
 
 import asyncio
-import contextlib
 import dataclasses
 import shutil
-from collections.abc import AsyncIterator
 
 from . import wire
 from .clients import Client, Trader, Venue
 from .cluster import Cluster, ClusterError
+from .dialect import Dialect, Holding
 from .record import Record, Trial
 from .wire import SITES, Kind, Side, Submit, Tif
 
@@ -18,21 +17,11 @@ _LATE_REFUSAL_S = 5
 _SHARD = 0
 
 
-@contextlib.asynccontextmanager
-async def _running(client: Client) -> AsyncIterator[None]:
-    task = asyncio.create_task(client.run())
-    try:
-        yield
-    finally:
-        task.cancel()
-        await asyncio.wait([task])
-
-
 class _Bearer(Client):
     """Offers one cursor, for a session's reports or else for the feed."""
 
     def __init__(self, venue: Venue, session: int, site: str, cursor: tuple[int, ...]) -> None:
-        super().__init__(venue, "bearer", session, site, False)
+        super().__init__(venue, "bearer", session, site, False, Dialect(Holding.SHARES))
         self.started, self.refused = False, False
         self._cursor = cursor
 
@@ -40,7 +29,7 @@ class _Bearer(Client):
         """Listens on after the stream has started, because a refusal may take 2 s."""
         record = self.venue.record
         deadline = record.now() + _PATIENCE_S
-        async with _running(self):
+        async with self.running():
             while not self.refused and record.now() < deadline:
                 if self.started:
                     deadline = min(deadline, record.now() + _LATE_REFUSAL_S)
@@ -98,7 +87,7 @@ class CursorTrials:
             name = f"cursor-{next(self._venue.numbers)}"
             trader.submit(Submit(0, 1, 1, account, self._instrument, Kind.NEW, Side.BUY, Tif.GTC, False, name, ""))
         deadline = self._record.now() + _PATIENCE_S
-        async with _running(trader):
+        async with trader.running():
             while trader.pending or trader.behind():
                 if self._record.now() > deadline:
                     raise ClusterError(f"{site} acked no order for the cursor trials in {_PATIENCE_S} s")

@@ -8,7 +8,7 @@ from typing import TypeVar
 
 from .matcher import is_well_formed
 from .record import Connected, Entry, FixReport, Scope, Span
-from .wire import Ack, FeedUpdate, Invalid, Key, Logon, Reject, Submit, Unknown, key_of
+from .wire import FIRST_TAG, Ack, FeedUpdate, Invalid, Key, Logon, Origin, Reject, Submit, Unknown, key_of
 
 Message = TypeVar("Message")
 
@@ -17,6 +17,9 @@ class Promise(Enum):
     DURABLE = "Every accepted action and fill survives"
     SEQUENCE = "Each instrument has one gap-free sequence"
     ORDERED = "A session's actions are sequenced in the order sent"
+    HELD = "The latest program that acts holds a session, and sharers displace nobody"
+    BARRED = "A barrier ends the doubts of earlier connections"
+    OWNED = "An ack says whose attempt was sequenced"
     STREAMS = "Reports and feeds show it in order, across resumes"
     ONCE = "A resubmitted ID gets its first outcome"
     FENCED = "Nothing from a fenced epoch is reported"
@@ -47,6 +50,7 @@ class Connection:
     site: str
     interface: str
     hears_status: bool
+    is_sharer: bool
     session: int = 0
     entries: list[Entry] = field(default_factory=list)
 
@@ -67,6 +71,7 @@ class Sequenced:
     seen: Entry
     public_at: float  # when any client first heard of its sequence number
     sessions: set[int] = field(default_factory=set)  # those that got it as a report
+    tagged: Attempt | None = None  # the attempt that its tag names
 
 
 def as_told(ack: Ack) -> Ack:
@@ -118,7 +123,7 @@ class Evidence:
         """The attempts that could have been the one that was sequenced."""
         return [
             attempt
-            for attempt in self.attempts.get(key_of(action.ack), ())
+            for attempt in ([action.tagged] if action.tagged else self.attempts.get(key_of(action.ack), []))
             if attempt.sent.time < action.public_at
             and not attempt.refused
             and self.is_valid(attempt.action)
@@ -151,6 +156,10 @@ class Evidence:
             if not message.repeat:
                 action.sessions.add(connection.session)
             self._answer(key_of(message), entry)
+        elif isinstance(message, Origin):
+            named = self._requests.get(message.attempt_tag - FIRST_TAG)
+            if named and key_of(named.action) == message.key:
+                self.sequenced[message.key].tagged = named
         elif isinstance(message, FixReport):
             self._published.setdefault((message.execution.instrument, message.execution.sequence), entry.time)
             self._answer(message.execution.key, entry)

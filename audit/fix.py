@@ -8,8 +8,9 @@ from collections.abc import Iterator
 from . import wire
 from .clients import Client, Trader, Venue
 from .decimals import instrument_of, lots_in, price_text, quantity_text, symbol_of, ticks_in
-from .dialect import Dialect, Gateway
-from .record import CANCEL_REJECT, Execution, FixReport, LoggedOn, Logout
+from .dialect import Dialect, Gateway, Holding
+from .naming import Naming
+from .record import CANCEL_REJECT, NO_ORDER, Execution, FixReport, LoggedOn, Logout
 from .wire import SITES, CancelCause, Cause, Kind, Outcome, Submit, Tif
 
 Fields = dict[int, str]
@@ -40,7 +41,7 @@ def take_frames(unread: bytearray) -> Iterator[Fields]:
         yield {int(tag): value for tag, value in pairs}
 
 
-def request_for(action: Submit) -> tuple[str, Fields]:
+def request_for(action: Submit, naming: Naming) -> tuple[str, Fields]:
     """The MsgType and the fields."""
     fields = {97: "Y"} if action.resubmission else {}
     fields |= {11: action.client_id, 1: str(action.account), 55: symbol_of(action.instrument)}
@@ -48,10 +49,21 @@ def request_for(action: Submit) -> tuple[str, Fields]:
     terms |= {40: "2", 44: price_text(action.price)} if action.price else {40: "1"}
     if action.kind == Kind.NEW:
         return "D", fields | {54: str(action.side + 1)} | terms | _TIMES_IN_FORCE[action.tif]
-    fields[41] = action.ref_id
+    fields[41], first_id = naming.of(action)
+    fields |= {20010: first_id} if first_id else {}
     if action.kind == Kind.REPLACE:
         return "G", fields | terms
     return "F", fields | ({20012: quantity_text(action.quantity)} if action.kind == Kind.REDUCE else {})
+
+
+def _order_id_in(told: Fields) -> str:
+    """Of a cancel reject, only whether it knows the order."""
+    if told[35] != "9":
+        return told[37]
+    is_unknown = told[37] == NO_ORDER
+    if is_unknown != (told[102] == "1") or (is_unknown and told[39] != "8"):
+        raise ValueError(f"OrderID NONE, OrdStatus 8 and CxlRejReason 1 go together: {told}")
+    return NO_ORDER if is_unknown else ""
 
 
 def report_in(told: Fields) -> FixReport:
@@ -59,7 +71,7 @@ def report_in(told: Fields) -> FixReport:
     instrument = instrument_of(told[20013 if refusal else 55])
     execution = Execution(
         instrument, int(told[20002]), int(told[20003]), int(told[20001]), int(told[20005]), int(told[1]), told[20010],
-        CANCEL_REJECT if refusal else told[150], told.get(17, ""), "" if refusal else told[37],
+        CANCEL_REJECT if refusal else told[150], told.get(17, ""), _order_id_in(told),
         lots_in(told.get(151)), lots_in(told.get(14)), ticks_in(told.get(31)), lots_in(told.get(32)),
     )
     if 20006 in told:
@@ -83,32 +95,34 @@ class Fix(Dialect):
     """Either it starts its message numbers again at each logon, or it keeps them and resends as a stock engine does."""
 
     interface = "fix"
-    awaits_logon = True
     silence_s = 2.5
 
     def __init__(self, keeps_numbers: bool, target: str = "HALYARD", replays_all: bool = False) -> None:
-        super().__init__()
+        super().__init__(Holding.ANEW)
+        self._naming = Naming()
         self._keeps_numbers, self._target, self._replays_all = keeps_numbers, target, replays_all
         self._session = 0
         self._history_changed = False
         self._next_out, self._next_in, self._logon_number = 1, 1, 1
-        self._sent: dict[int, Submit] = {}
+        self._sent: dict[int, tuple[int, str, Fields]] = {}  # the request's number, MsgType and fields
 
     async def connect(self, gateway: Gateway) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         return await asyncio.open_connection(gateway.host, gateway.fix_port)
 
     def log_on(self, logon: wire.Logon, key: str, grace_ms: int) -> None:
-        fields = {98: "0", 108: "1", 554: key, 20037: "Y"} | ({20032: str(grace_ms)} if grace_ms else {})
+        fields = {98: "0", 108: "1", 554: key} | ({20032: str(grace_ms)} if grace_ms else {})
         if not self._keeps_numbers:
             self._next_out, self._next_in, self._sent = 1, 1, {}
         fields |= {789: str(self._next_in)} if self._keeps_numbers else {141: "Y"}
+        self._naming.on_new_connection()
         self._session, self._logon_number = logon.session, self._next_out
         self._say("A", fields | ({20030: "Y"} if self._replays_all else {}))
 
     def send(self, request: wire.Request) -> None:
         assert isinstance(request, Submit)
-        self._sent[self._next_out] = request
-        self._say(*request_for(request))
+        kind, fields = request_for(request, self._naming)
+        self._sent[self._next_out] = request.request, kind, fields
+        self._say(kind, fields)
 
     def ping(self) -> None:
         self._say("0", {})
@@ -130,14 +144,16 @@ class Fix(Dialect):
             elif told[35] == "5":
                 yield Logout(told.get(58, ""))
             elif 20002 in told:
-                yield report_in(told)
+                yield (report := report_in(told))
+                if report.execution.kind == Kind.NEW and report.report_number:
+                    self._naming.on_own_order(report.execution.key)
             elif told[35] != "0":
                 yield from self._on_refusal(told)
 
     def _on_refusal(self, told: Fields) -> Iterator[object]:
         number = int(told.get(20023) or told[45])
         if number > self._logon_number:  # An earlier one was an attempt of another connection, which has ended.
-            yield refusal_in(told, self._sent[number].request)
+            yield refusal_in(told, self._sent[number][0])
 
     def _resend(self, first: int) -> None:
         """These are no attempts, so the record shows it if one is sequenced."""
@@ -146,7 +162,7 @@ class Fix(Dialect):
             if number < request_number:
                 self._write_again(number, "4", {123: "Y", 36: str(request_number)})
             if request_number in self._sent:
-                self._write_again(request_number, *request_for(self._sent[request_number]))
+                self._write_again(request_number, *self._sent[request_number][1:])
             number = request_number + 1
 
     def _write_again(self, number: int, kind: str, fields: Fields) -> None:
@@ -167,7 +183,7 @@ class FixTrader(Trader):
 
     def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool, dialect: Fix) -> None:
         super().__init__(venue, name, session, site, roams, dialect)
-        self.twin = Trader(venue, f"{name}-twin", session, site, True)
+        self.twin = Trader(venue, f"{name}-twin", session, site, True, Dialect(Holding.SHARES))
 
     def behind(self) -> int:
         return sum(max(0, number - self.report_numbers[s]) for s, number in self.twin.report_numbers.items())

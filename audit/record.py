@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 from .wire import MESSAGES, Key
 
-CANCEL_REJECT = "cancel reject"
+CANCEL_REJECT, NO_ORDER = "cancel reject", "NONE"
 
 
 class Scope(NamedTuple):
@@ -32,6 +32,7 @@ class Connected(NamedTuple):
     site: str
     interface: str = "binary"
     hears_status: bool = False  # whether its feed has trading status
+    is_sharer: bool = False
 
 
 class Disconnected(NamedTuple):
@@ -39,7 +40,7 @@ class Disconnected(NamedTuple):
 
 
 class LoggedOn(NamedTuple):
-    """A FIX Logon was answered."""
+    """The connection holds its session, so orders may follow."""
 
 
 class Logout(NamedTuple):
@@ -126,6 +127,14 @@ class Trial(NamedTuple):
     answer: str
 
 
+class Contest(NamedTuple):
+    """What became of a program that met another on its session."""
+
+    story: str
+    expected: str
+    outcome: str
+
+
 class Entry(NamedTuple):
     time: float
     client: str
@@ -136,7 +145,7 @@ class Entry(NamedTuple):
         return f"{self.message}, of {self.client} on connection {self.connection} at {self.time:.3f} s"
 
 
-_OWN = (Scope, Connected, Disconnected, LoggedOn, Logout, FixReport, Span, Trouble, Flood, Trial)
+_OWN = (Scope, Connected, Disconnected, LoggedOn, Logout, FixReport, Span, Trouble, Flood, Trial, Contest)
 _TYPES = {kind.__name__: kind for kind in (*MESSAGES, *_OWN)}
 
 

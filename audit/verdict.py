@@ -3,19 +3,20 @@
 from collections import Counter
 
 from . import (
-    check_controls, check_fix, check_history, check_leavers, check_matching, check_order, check_service, check_status,
-    check_streams,
+    check_controls, check_fix, check_history, check_holders, check_leavers, check_matching, check_order, check_service,
+    check_status, check_streams,
 )
 from .evidence import Evidence, Promise
-from .record import Entry, Logout, Trial
+from .record import Contest, Entry, Logout, Trial
 from .wire import (
-    Ack, CancelCause, Cause, FeedState, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject, Unknown,
+    Ack, BarrierPassed, CancelCause, Cause, FeedState, FeedUpdate, Fill, Invalid, Kind, MassCancelled, Outcome, Reject,
+    Unknown,
 )
 
 Findings = dict[Promise, list[str]]
 _MODULES = (
     check_history, check_order, check_matching, check_streams, check_controls, check_status, check_leavers, check_fix,
-    check_service,
+    check_holders, check_service,
 )
 
 
@@ -70,6 +71,8 @@ def print_verdict(evidence: Evidence, findings: Findings) -> bool:
         + "order:    {:,} actions followed one that was not final, {:,} of them into a new epoch\n".format(
             *check_order.chances_to_overtake(evidence)
         )
+        + f"holders:  {kinds[BarrierPassed]:,} barriers, {kinds[Contest]} contests, "
+        f"{sum(bool(action.tagged) for action in evidence.sequenced.values()):,} actions known by their tag\n"
         + f"cursors:  {_tally(Counter(trial.answer for _, trial in evidence.each(Trial)))}\n"
         + f"longest:  {wait:.2f} s for an answer, {gap:.2f} s without an ack ({evidence.during(gap_start + gap / 2)})\n"
     )

@@ -8,7 +8,8 @@ from typing import Any
 from . import wire
 from .clients import Spawn, Trader, Venue
 from .decimals import instrument_of, lots_in, price_text, quantity_text, symbol_of, ticks_in
-from .dialect import Gateway
+from .dialect import Dialect, Gateway, Holding
+from .naming import Naming
 from .record import Connected, Disconnected, Trouble
 from .wire import SITES, Ack, CancelCause, Cause, Fill, Kind, Outcome, Side, Submit, Tif
 
@@ -16,7 +17,7 @@ _PATIENCE_S = 4
 _STATUSES = {"ack": (200,), "invalid": (400,), "reject": (429, 503), "unknown": (504,)}
 
 
-def fields_of(action: Submit) -> dict[str, object]:
+def fields_of(action: Submit, naming: Naming) -> dict[str, object]:
     body: dict[str, object] = {
         "account": action.account, "instrument": symbol_of(action.instrument), "client_id": action.client_id,
         "resubmission": action.resubmission,
@@ -26,14 +27,15 @@ def fields_of(action: Submit) -> dict[str, object]:
     if action.kind in (Kind.NEW, Kind.REPLACE):
         body["price"] = price_text(action.price) if action.price else "market"
     if action.kind != Kind.NEW:
-        return body | {"ref_id": action.ref_id}
+        ref_id, first_id = naming.of(action)
+        return body | {"ref_id": ref_id} | ({"first_id": first_id} if first_id else {})
     return body | {"side": Side(action.side).name.lower(), "time_in_force": Tif(action.tif).name.lower()}
 
 
-def request_for(action: Submit, session: int) -> tuple[str, dict[str, object]]:
+def request_for(action: Submit, session: int, naming: Naming) -> tuple[str, dict[str, object]]:
     """The path and the body."""
     path = "/v1/orders" if action.kind == Kind.NEW else f"/v1/orders/{Kind(action.kind).name.lower()}"
-    return path, fields_of(action) | {"session": session}
+    return path, fields_of(action, naming) | {"session": session}
 
 
 def refusal_in(told: Any, request: int) -> object:
@@ -79,8 +81,8 @@ class WebTrader(Trader):
     """It follows its session's reports on a binary connection, and posts to the gateway that this one is at."""
 
     def __init__(self, venue: Venue, name: str, session: int, site: str, roams: bool, spawn: Spawn) -> None:
-        super().__init__(venue, name, session, site, roams)
-        self._spawn = spawn
+        super().__init__(venue, name, session, site, roams, Dialect(Holding.SHARES))
+        self._spawn, self._naming = spawn, Naming()
 
     def send(self, request: wire.Request) -> int:
         if not isinstance(request, Submit):
@@ -96,7 +98,8 @@ class WebTrader(Trader):
         except OSError:
             return self.on_message(wire.Unknown(action.request))
         name, connection, why = f"{self.name}-http", next(self.venue.numbers), "closed"
-        for message in (Connected(gateway.name, gateway.site, "http"), wire.Logon(self.session, ()), action):
+        connected = Connected(gateway.name, gateway.site, "http", is_sharer=True)
+        for message in (connected, wire.Logon(self.session, ()), action):
             self.venue.record.add(message, name, connection)
         try:
             async with asyncio.timeout(_PATIENCE_S):
@@ -114,7 +117,7 @@ class WebTrader(Trader):
     async def _exchange(
         self, gateway: Gateway, action: Submit, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> tuple[int, bytes]:
-        path, fields = request_for(action, self.session)
+        path, fields = request_for(action, self.session, self._naming)
         body = json.dumps(fields)
         writer.write(
             f"POST {path} HTTP/1.1\r\nHost: {gateway.host}:{gateway.http_port}\r\nContent-Type: application/json\r\n"

@@ -11,7 +11,8 @@ from typing import Any
 
 from . import wire
 from .decimals import instrument_of, lots_in, symbol_of, ticks_in
-from .dialect import Dialect, Gateway
+from .dialect import Dialect, Gateway, Holding
+from .naming import Naming
 from .web import ack_in, fields_of, refusal_in
 from .wire import Change, Kind, Rows, Side
 
@@ -31,16 +32,18 @@ def _cursors(rows: Rows, names: tuple[str, ...]) -> list[dict[str, int]]:
     return [dict(zip(names, row, strict=True)) for row in rows]
 
 
-def json_for(request: wire.Request) -> dict[str, object]:
+def json_for(request: wire.Request, naming: Naming) -> dict[str, object]:
     body: dict[str, object] = {"request": request.request}
     if isinstance(request, wire.Submit):
-        return body | fields_of(request) | {"type": Kind(request.kind).name.lower()}
+        return body | fields_of(request, naming) | {"type": Kind(request.kind).name.lower()}
     if isinstance(request, wire.Subscribe):
         return body | {
             "type": "subscribe", "snapshot": request.snapshot,
             "instruments": [symbol_of(instrument) for instrument, in request.instruments],
             "cursors": _cursors(request.cursors, ("shard", "position", "era", "seen")),
         }
+    if isinstance(request, wire.Barrier):
+        return body | {"type": "barrier", "shard": request.shard}
     assert not isinstance(request, wire.MassCancel)
     body["instrument"] = symbol_of(request.instrument)
     if request.account:
@@ -70,7 +73,7 @@ def _fill(told: Any) -> wire.Fill:
 def _heartbeat(told: Any) -> wire.Heartbeat:
     return wire.Heartbeat(told["silence_ms"], tuple(
         (s["shard"], int(s["report_position"]), int(s["report_number"]), int(s["feed_position"] or -1),
-         s["reachable"], s["era"])
+         s["reachable"], s["era"], s["guarded"])
         for s in told["shards"]
     ))
 
@@ -118,6 +121,12 @@ _READERS: dict[str, Any] = {
     "fill": _fill, "heartbeat": _heartbeat, "order_status": _status, "open_orders_part": _open_orders,
     "snapshot": _snapshot, "update": _update,
     "feed_heartbeat": lambda told: wire.FeedHeartbeat(_sequences(told)),
+    "logon_accepted": lambda told: wire.LogonAccepted(
+        int(told["venue_id"]), 0, 0, told["shard_count"], wire.SITES.index(told["site"])
+    ),
+    "generation_offer": lambda told: wire.GenerationOffer(int(told["generation"])),
+    "later_generation": lambda told: wire.LaterGeneration(int(told["generation"]), told["shard"]),
+    "barrier_passed": lambda told: wire.BarrierPassed(*(int(told[field]) for field in wire.BarrierPassed._fields)),
     "close": lambda told: wire.Close(wire.Closing[told["cause"].upper()], told["reason"]),
 } | dict.fromkeys(("reject", "invalid", "unknown"), lambda told: refusal_in(told, int(told["request"])))
 
@@ -125,6 +134,10 @@ _READERS: dict[str, Any] = {
 class WebSocket(Dialect):
     interface = "websocket"
     silence_s = 0.5  # a gateway's first logon may take 350 ms
+
+    def __init__(self, holding: Holding = Holding.COUNTS) -> None:
+        super().__init__(holding)
+        self._naming = Naming()
 
     async def connect(self, gateway: Gateway) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         reader, writer = await asyncio.open_connection(gateway.host, gateway.http_port)
@@ -142,18 +155,27 @@ class WebSocket(Dialect):
             raise
         return reader, writer
 
-    def log_on(self, logon: wire.Logon, key: str, grace_ms: int) -> None:
+    def _send_logon(self, logon: wire.Logon, key: str, grace_ms: int, last_generation: int, wants_one: bool) -> None:
+        self._naming.on_new_connection()
         cursors = _cursors(logon.cursors, ("shard", "position", "report_number", "era", "seen"))
-        option = {"cancel_on_disconnect_ms": grace_ms} if grace_ms else {}
-        self._say({"type": "logon", "key": key, "session": logon.session, "cursors": cursors, **option})
+        options = {
+            "cancel_on_disconnect_ms": grace_ms, "generation": self._generation and str(self._generation),
+            "wants_generation": wants_one, "shares_session": self.holding is Holding.SHARES,
+        }
+        given = {name: value for name, value in options.items() if value}
+        self._say({"type": "logon", "key": key, "session": logon.session, "cursors": cursors, **given})
+
+    def _send_generation(self) -> None:
+        if self._is_offered:  # Otherwise the logon had it.
+            self._say({"type": "generation", "generation": str(self._generation)})
 
     def send(self, request: wire.Request) -> None:
-        self._say(json_for(request))
+        self._say(json_for(request, self._naming))
 
     def ping(self) -> None:
         self._say({"type": "ping"})
 
-    def take(self, unread: bytearray) -> Iterator[object]:
+    def _messages_in(self, unread: bytearray) -> Iterator[object]:
         while len(unread) >= 2:
             start = 2 + {126: 2, 127: 8}.get(unread[1], 0)
             end = start + (int.from_bytes(unread[2:start]) if start > 2 else unread[1])
@@ -164,7 +186,11 @@ class WebSocket(Dialect):
             if head == _FINAL | _TEXT:
                 told = json.loads(payload)
                 if told["type"] in _READERS:
-                    yield _READERS[told["type"]](told)
+                    yield (message := _READERS[told["type"]](told))
+                    if isinstance(message, wire.Ack):
+                        yield wire.Origin(wire.key_of(message), told["attempt_tag"], told.get("shared", False))
+                        if message.kind == Kind.NEW and not message.repeat:
+                            self._naming.on_own_order(wire.key_of(message))
             elif head == _FINAL | _PING:
                 self.write(_frame(_PONG, payload))
             elif head != _FINAL | _CLOSE:

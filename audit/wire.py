@@ -31,6 +31,8 @@ Change = IntEnum("Change", "ADD REMOVE RESIZE TRADE", start=0)
 Closing = IntEnum("Closing", "MALFORMED BAD_KEY BAD_CURSOR TOO_SLOW SILENT SUPERSEDED UNAVAILABLE", start=0)
 SITES = ("north", "south", "west")
 VERSION, OLDEST_VERSION = 5, 4
+FIRST_TAG = 1 << 28
+"""A binary attempt's tag is this plus its request's number, which no gateway's own count reaches."""
 
 Rows = tuple[tuple[Any, ...], ...]
 """A group's entries, each with its fields in the page's order."""
@@ -90,6 +92,32 @@ class CancelOnDisconnect(NamedTuple):
     grace_ms: int
 
 
+class Generation(NamedTuple):
+    generation: int
+
+
+class Barrier(NamedTuple):
+    request: int
+    shard: int
+
+
+class GenerationOffer(NamedTuple):
+    generation: int
+
+
+class LaterGeneration(NamedTuple):
+    generation: int
+    shard: int
+
+
+class BarrierPassed(NamedTuple):
+    request: int
+    position: int
+    program_position: int
+    shard: int
+    era: int
+
+
 class LogonAccepted(NamedTuple):
     venue_id: int
     first_account: int
@@ -126,6 +154,14 @@ class Ack(NamedTuple):
     cancel_cause: int
     client_id: str
     ref_id: str
+
+
+class Origin(NamedTuple):
+    """The fields of an ack that only some interfaces have."""
+
+    key: Key
+    attempt_tag: int
+    shared: bool
 
 
 class Fill(NamedTuple):
@@ -225,7 +261,7 @@ class FeedState(NamedTuple):
     state: int
 
 
-Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe | MassCancel
+Request = Submit | StatusRequest | OpenOrdersRequest | Subscribe | MassCancel | Barrier
 
 # Each message's ID, block and tail. A tail holds "id", "text" or a group's block, with "+id" if an ID ends each entry.
 _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
@@ -236,9 +272,11 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     Subscribe: (6, "q?", ("i", "HqHq")),
     MassCancel: (8, "qiiB", ("id",)),
     CancelOnDisconnect: (9, "i", ()),
+    Generation: (15, "q", ()),
+    Barrier: (16, "qH", ()),
     LogonAccepted: (21, "qiiHB", ()),
     Close: (22, "B", ("text",)),
-    Heartbeat: (23, "H", ("Hqqq?H",)),
+    Heartbeat: (23, "H", ("Hqqq?H?",)),
     Ack: (24, "qqqqqqqiiiiBB?B", ("id", "id")),
     Fill: (25, "qqqqqqqqiiiiB??", ("id",)),
     Reject: (26, "qiBB", ()),
@@ -252,8 +290,11 @@ _LAYOUTS: dict[Any, tuple[int, str, tuple[str, ...]]] = {
     MassCancelled: (35, "q?", ("qqqiH",)),
     SnapshotStatuses: (36, "H", ("qqqiB",)),
     FeedState: (38, "qqiiB", ()),
+    LaterGeneration: (55, "qH", ()),
+    GenerationOffer: (56, "q", ()),
+    BarrierPassed: (57, "qqqHH", ()),
 }
-MESSAGES = tuple(_LAYOUTS)
+MESSAGES = (*_LAYOUTS, Origin)
 _BY_ID = {layout[0]: message for message, layout in _LAYOUTS.items()}
 _STRING_LENGTHS = {"id": "<B", "text": "<H"}
 
@@ -290,7 +331,15 @@ def ping(version: int) -> bytes:
     return frame(2, b"", b"", version)
 
 
-def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, version: int = VERSION) -> bytes:
+def holding(last_generation: int, wants_generation: bool, shares_session: bool) -> bytes:
+    """The rest of a logon's block."""
+    return struct.pack("<17xq?8x?x", last_generation, wants_generation, shares_session)
+
+
+def encode(
+    message: Logon | CancelOnDisconnect | Generation | Request, *more_fields: str, more_block: bytes = b"",
+    version: int = VERSION,
+) -> bytes:
     """A logon's key comes in `more_fields`, so that no record holds it."""
     message_id, block, parts = _LAYOUTS[type(message)]
     fields: tuple[Any, ...] = (*message, *more_fields)
@@ -301,8 +350,11 @@ def encode(message: Logon | CancelOnDisconnect | Request, *more_fields: str, ver
         else:
             tail += struct.pack("<HH", struct.calcsize("<" + part), len(value))
             tail += b"".join(struct.pack("<" + part, *row) for row in value)
-    no_deadline_or_tag = bytes(12) if isinstance(message, Submit) else b""
-    return frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + no_deadline_or_tag, tail, version)
+    if isinstance(message, Submit):
+        more_block = struct.pack("<8xi", FIRST_TAG + message.request)
+    elif isinstance(message, Generation):
+        more_block = bytes(8)
+    return frame(message_id, struct.pack("<" + block, *fields[:len(block)]) + more_block, tail, version)
 
 
 def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:
@@ -322,6 +374,10 @@ def _read_part(part: str, body: bytes, at: int) -> tuple[str | Rows, int]:
             row += (text,)
         rows.append(row)
     return tuple(rows), at
+
+
+def origin_of(ack: Ack, body: bytes) -> Origin:
+    return Origin(key_of(ack), *struct.unpack_from("<i?", body, 8 + 86))
 
 
 def decode(body: bytes) -> object | None:

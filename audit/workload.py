@@ -7,9 +7,10 @@ from collections.abc import Callable
 
 from .clients import Client, Spawn, Subscriber, Trader, Venue
 from .controls import Canceller
-from .dialect import Dialect
+from .dialect import Dialect, Holding
 from .fix import DropCopy, Fix, FixTrader
 from .leavers import Leaver
+from .naming import LATE_PREFIX
 from .record import Span, Trouble
 from .web import WebTrader
 from .websocket import WebSocket
@@ -22,6 +23,9 @@ _PIPELINE_GAP_S = 0.005
 _WINDOW = 150
 _PATIENCE_S = 60
 _MID = 1000
+# By site. Of the versions, the second row is the roamers'.
+_HOLDINGS = (Holding.COUNTS, Holding.ANEW, Holding.COUNTS)
+_VERSIONS = ((VERSION, OLDEST_VERSION, VERSION), (VERSION, VERSION, VERSION))
 
 
 class Workload:
@@ -32,15 +36,15 @@ class Workload:
         self._id_counts: Counter[tuple[int, int]] = Counter()
         self._trading = True
         self._traders = [
-            Trader(venue, f"{site}-{name}", 1 + index + 3 * roams, site, roams, Dialect(version))
-            for name, roams, version in (("trader", False, VERSION), ("roamer", True, OLDEST_VERSION))
-            for index, site in enumerate(SITES)
+            Trader(venue, f"{site}-{name}", 1 + index + 3 * roams, site, roams, Dialect(holding, version))
+            for name, roams in (("trader", False), ("roamer", True))
+            for index, (site, holding, version) in enumerate(zip(SITES, _HOLDINGS, _VERSIONS[roams]))
         ]
         self._traders.append(WebTrader(venue, "north-web-trader", 7, "north", False, spawn))
         self._traders.append(WebTrader(venue, "web-roamer", 8, "south", True, spawn))
         self._readers: list[Client] = [
-            Subscriber(venue, f"{site}-feed", site, False, False, Dialect(version))
-            for site, version in zip(SITES, (VERSION, OLDEST_VERSION, VERSION))
+            Subscriber(venue, f"{site}-feed", site, False, False, Dialect(version=version))
+            for site, version in zip(SITES, _VERSIONS[False])
         ]
         self._readers.append(Subscriber(venue, "roaming-feed", "north", True, True))
         self._binary_feeds = tuple(self._readers)
@@ -61,7 +65,7 @@ class Workload:
     def _add_text_clients(self) -> list[Client]:
         venue = self._venue
         traders = [
-            Trader(venue, "south-socket-trader", 9, "south", False, WebSocket()),
+            Trader(venue, "south-socket-trader", 9, "south", False, WebSocket(Holding.ANEW)),
             Trader(venue, "socket-roamer", 10, "north", True, WebSocket()),
             FixTrader(venue, "north-fix-trader", 11, "north", False, Fix(keeps_numbers=False)),
             FixTrader(venue, "fix-roamer", 12, "south", True, Fix(keeps_numbers=True)),
@@ -99,8 +103,9 @@ class Workload:
             trader.send(OpenOrdersRequest(0, 0, 0))
             self._read(Subscriber(self._venue, f"{site}-last-snapshot", site, False, True))
             self._read(Subscriber(self._venue, f"{site}-feed-replay", site, False, False))
-            self._read(Trader(self._venue, f"{site}-report-replay", 1 + trader.session % 3, site, False))
-        self._read(Trader(self._venue, "socket-report-replay", 9, "west", False, WebSocket()))
+            session, dialect = 1 + trader.session % 3, Dialect(Holding.SHARES)
+            self._read(Trader(self._venue, f"{site}-report-replay", session, site, False, dialect))
+        self._read(Trader(self._venue, "socket-report-replay", 9, "west", False, WebSocket(Holding.SHARES)))
         for client in (*self._readers, *self._senders, *self._readers):  # Twins first, and again after any late news.
             await self._wait(f"positions have not reached {client.name}", client.behind)
         await self._replay_over_fix()
@@ -173,7 +178,7 @@ class Workload:
     def _act(self, trader: Trader) -> None:
         moves = {
             self._place: 44, self._amend: 40, self._overtake: 3, self._race: 4, self._malform: 1,
-            self._resubmit: 6, self._take_over: 4, self._query: 5,
+            self._resubmit: 6, self._take_over: 4, self._query: 5, self._chase: 4,
         }
         move = self._chance.choices(list(moves), list(moves.values()))[0]
         if len(trader.pending) < _WINDOW or move == self._query:
@@ -231,6 +236,14 @@ class Workload:
             index = self._chance.randrange(max(0, len(self._orders) - 100), len(self._orders))
             order = self._orders.pop(index) if kind == Kind.CANCEL else self._orders[index]
             self._send(trader, self._amendment(order, kind))
+
+    def _chase(self, trader: Trader) -> None:
+        """Amends an order several times without waiting, so that text clients name amendments that have no ack."""
+        own = (self._actions[key] for key in reversed(trader.acked[-20:]))
+        if order := next((action for action in own if action.kind == Kind.NEW), None):
+            for kind in (Kind.REPLACE, Kind.REPLACE, self._chance.choice((Kind.REDUCE, Kind.CANCEL))):
+                client_id = f"{LATE_PREFIX}{next(self._venue.numbers)}"
+                self._send(trader, self._amendment(order, kind)._replace(client_id=client_id, ref_id=order.client_id))
 
     def _overtake(self, trader: Trader) -> None:
         order = self._order()

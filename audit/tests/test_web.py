@@ -1,5 +1,6 @@
 import unittest
 
+from audit.naming import Naming
 from audit.web import answers_in, request_for
 from audit.wire import Cause, Reject
 
@@ -15,7 +16,7 @@ _ACK = {
 
 class WebTest(unittest.TestCase):
     def test_ticks_and_lots_become_decimals(self) -> None:
-        path, body = request_for(BUY, 7)
+        path, body = request_for(BUY, 7, Naming())
         self.assertEqual((path, body["price"], body["quantity"]), ("/v1/orders", "5.05", "40"))
 
     def test_answers_become_binary_messages(self) -> None:
