@@ -265,9 +265,9 @@ class Client:
     async def _ask(self, kind: str, **fields: str | int | None) -> list[Json]:
         return await self._send({"type": kind, **fields})
 
-    async def _send(self, request: Json) -> list[Json]:
+    async def _send(self, request: Json, before_resend: Callable[[], None] = lambda: None) -> list[Json]:
         async with self._query_limit(request["client_id"] if request["type"] == "change_risk" else None):
-            return await self._session.ask(request)
+            return await self._session.ask(request, before_resend)
 
     @contextlib.asynccontextmanager
     async def _query_limit(self, client_id: str | None = None) -> AsyncIterator[None]:

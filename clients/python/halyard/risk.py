@@ -2,17 +2,28 @@
 
 import secrets
 from collections.abc import Awaitable, Callable
+from typing import Protocol
 
 from .amounts import Amount, limits
+from .errors import Unanswered
 from .ids import TAGS, new_id
 from .messages import AccountRisk, Json, decode
 
+# Changes that undo each other have one control.
+_CONTROLS = {"remove_limit": "limit", "unblock": "block", "unfreeze": "protect"}
+
+
+class Ask(Protocol):
+    def __call__(self, request: Json, before_resend: Callable[[], None] = ...) -> Awaitable[list[Json]]: ...
+
 
 class Risk:
-    """Each change returns False if its client_id had made it before. Await one before changing the same thing again."""
+    """Each change returns False if its client_id had made it before."""
 
-    def __init__(self, ask: Callable[[Json], Awaitable[list[Json]]]) -> None:
+    def __init__(self, ask: Ask) -> None:
         self._ask = ask
+        # By control, the latest change, until its call ends.
+        self._latest: dict[tuple[str, str, str], Json] = {}
 
     async def of(self, account: int, instrument: str) -> AccountRisk:
         return decode(AccountRisk, (await self._ask({"type": "risk", "account": account, "instrument": instrument}))[0])
@@ -63,4 +74,16 @@ class Risk:
         request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
         request["client_id"] = new_id() if client_id is None else client_id
         request["attempt_tag"] = 1 + secrets.randbelow(TAGS)  # By this the venue knows the call's own resend.
-        return not (await self._ask(request))[0]["repeat"]
+        control = _CONTROLS.get(change, change), str(account), (instrument or "").upper()
+
+        def require_latest() -> None:
+            if self._latest.get(control) is not request:
+                reason = "it may have been made, and sending it again could undo a later change"
+                raise Unanswered(reason, str(request["client_id"]))
+
+        self._latest[control] = request
+        try:
+            return not (await self._ask(request, require_latest))[0]["repeat"]
+        finally:
+            if self._latest.get(control) is request:
+                del self._latest[control]

@@ -164,14 +164,16 @@ class Session:
         self._on_busy(self._socket)
         return number
 
-    async def ask(self, request: Json) -> list[Json]:
-        """Sends a request that is safe to repeat, until it is answered."""
+    async def ask(self, request: Json, before_resend: Callable[[], None] = lambda: None) -> list[Json]:
+        """Sends a request that is safe to repeat, until it is answered or before_resend raises."""
         pause = pauses()
         while True:
             parts, retry_after_s = await self._ask_once(request)
             if parts:
                 return parts
             await asyncio.sleep(max(retry_after_s, next(pause)))
+            await self.wait_until(lambda: True)
+            before_resend()
 
     def follow(self, feed: Feed) -> None:
         require_sendable(json.dumps(feed.restart()))
