@@ -56,6 +56,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [overload](overload.md) | The first release's three flow controls, and the simpler rules that collapsed. |
 | [late-orders](late-orders.md) | An expiry time for each order, and how long input has lain in a socket. |
 | [clients](clients.md) | Why the client libraries have no queue, and how a late order is proved. |
+| [python-outbox](python-outbox.md) | One rule for the Python client's resends, and the random test that holds it. |
 | [defences](defences.md) | What each scenario shows when its defence is taken out. |
 | [latency](latency.md) | Where an ack's time goes. |
 | [runtime](runtime.md) | The loop, the disk, and the least that an ack can cost. |

@@ -513,6 +513,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One large sweep stopped pages of fills for good](large-sweep-stops-fill-pages.md)
 - [The clearing loader couldn't resume in a database of the C locale](loader-cannot-resume-in-c-locale.md)
 - [A dead machine's clearing loader kept its lock for two hours](lost-loader-keeps-its-lock.md)
+- [A standby clearing loader held back VACUUM in its whole database](waiting-loader-stops-vacuum.md)
 - [A quiet market ran a feed node out of heap](quiet-market-fills-feed-heap.md)
 - [A slow but steady clearing reader was closed as too slow](steady-clearing-reader-closed.md)
 - [The trades stream dropped every trade of a large uncross](trades-stream-drops-large-uncross.md)
@@ -592,6 +593,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The steps after a cut left a lost bust applied](lost-bust-stays-applied.md)
 - [A restart after a cut voided live orders of the new era](new-era-order-called-void.md)
 - [A Python call returned its ack although its save had failed](python-ack-without-save.md) †
+- [The Python client never ran an `async def` listener, and saved cursors past its fills](async-listener-loses-fills.md)
 - [A lost listing stopped a Python client's whole feed](python-feed-stops-after-lost-listing.md)
 - [Later calls passed a Python order for a new symbol](python-new-symbol-reorders.md)
 - [A Python quote passed an order in doubt](python-quote-passes-resend.md)
