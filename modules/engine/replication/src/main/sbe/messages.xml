@@ -108,8 +108,4 @@
     <field name="sequence" id="1" type="int64" description="From 1 for each link. 0 only keeps a lane in use."/>
     <data name="zstd" id="2" type="Bytes"/>
   </sbe:message>
-  <sbe:message name="Sightings" id="6" sinceVersion="6" description="When the sender saw final batches of its latest epochs. It goes ahead of each new promise.">
-    <field name="incarnation" id="1" type="int32"/>
-    <data name="sightings" id="2" type="Bytes" description="Each is an age in nanoseconds, and a stamp."/>
-  </sbe:message>
 </sbe:messageSchema>

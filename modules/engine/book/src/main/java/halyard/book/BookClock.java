@@ -51,6 +51,6 @@ final class BookClock {
     }
 
     private boolean guessesSteps() {
-        return rules.featureLevel() < FeatureLevel.DATED_PRICES;
+        return rules.featureLevel() < FeatureLevel.JOURNALED_STEPS;
     }
 }

@@ -18,10 +18,6 @@ public final class Journal {
     /** Longer than a takeover may take, so no slow disk that still counts is called hung. */
     public static final long HUNG_AFTER_NS = 2_000_000_000;
 
-    public interface AppendListener {
-        void onAppended(long offset, int epoch, long timeMicros);
-    }
-
     private final Disk disk;
     private final JournalSettings settings;
     private final ReplicaIdentity identity;
@@ -49,7 +45,6 @@ public final class Journal {
     private long pausedSinceNs;
     private @Nullable Anchor heldFrom;
     private boolean heldActionsBefore;
-    private AppendListener appendListener = (offset, epoch, timeMicros) -> {};
 
     /** Opens the journal from a checkpoint on, keeping the batches that are intact and chained to it. */
     public Journal(
@@ -111,11 +106,6 @@ public final class Journal {
         witness.setSynced(end, lastChecksum);
         state.promise(lastEpoch);
         segments.prepareNow(end);
-    }
-
-    /** It hears every later batch, also those that will be withdrawn or replaced. */
-    public void setAppendListener(AppendListener listener) {
-        appendListener = listener;
     }
 
     public StateFile state() {
@@ -394,7 +384,6 @@ public final class Journal {
         holdsActions |= !Batch.isStartRecord(buffer, batch);
         lastChecksum = Batch.checksum(buffer, batch);
         lastEpoch = Batch.epoch(buffer, batch);
-        appendListener.onAppended(end, lastEpoch, Batch.timeMicros(buffer, batch));
         end += length;
     }
 

@@ -119,8 +119,7 @@ public final class ShardReplica implements Duty {
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
 
-        pastStamps =
-                new PastStamps(loop, disk, identity.shardMark(), journal, state.journalEpoch, replication.timeline());
+        pastStamps = new PastStamps(loop);
         var crossing = new Crossing(2 * settings.chunkBytes());
         matcher = new MatcherView(crossing, settings.maxWaiting());
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);
@@ -328,7 +327,7 @@ public final class ShardReplica implements Duty {
         if (space.isFull()) {
             return Long.MAX_VALUE;
         }
-        pastStamps.save();
+
         long neededByPeers = Math.min(replication.neededByPeersFrom(), matcher.progress.neededByCopiesFrom);
         long replayFrom = matcher.progress.replayFrom;
         long keepFrom = Math.max(

@@ -20,7 +20,7 @@ final class Outbox {
     private final Ballot ballot;
     private final Campaign campaign;
     private final Leadership leadership;
-    private final SightingExchange sightings;
+
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
     private long nextSparedSendNs;
@@ -32,8 +32,7 @@ final class Outbox {
             Intake intake,
             Ballot ballot,
             Campaign campaign,
-            Leadership leadership,
-            SightingExchange sightings) {
+            Leadership leadership) {
         this.self = self;
         this.peers = peers;
         this.timeouts = timeouts;
@@ -41,7 +40,7 @@ final class Outbox {
         this.ballot = ballot;
         this.campaign = campaign;
         this.leadership = leadership;
-        this.sightings = sightings;
+
         for (Peer peer : peers) {
             statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
             shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts);
@@ -49,7 +48,7 @@ final class Outbox {
     }
 
     void onLinkChanged(Peer peer) {
-        sightings.onLinkChanged(peer);
+
         statuses[peer.site.ordinal()].onLinkChanged();
         shippers[peer.site.ordinal()].stop();
     }
@@ -75,7 +74,7 @@ final class Outbox {
                 deadline = Math.min(deadline, nextSparedSendNs);
                 continue;
             }
-            sightings.sendIfDue(peer, link, nowNs);
+
             StatusSender status = statuses[peer.site.ordinal()];
 
             Peer third = peers[peer == peers[0] ? 1 : 0];

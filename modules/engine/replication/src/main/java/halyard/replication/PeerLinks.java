@@ -151,8 +151,8 @@ final class PeerLinks {
 
         private Link connect(Connection connection) {
             Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
-            int longestFrame = Math.max(parcels.maxLength(), SightingExchange.MAX_FRAME_LENGTH);
-            return loop.connect(address, longestFrame, connection);
+
+            return loop.connect(address, parcels.maxLength(), connection);
         }
 
         private void onDialled(Link link) {

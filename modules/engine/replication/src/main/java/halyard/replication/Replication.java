@@ -14,7 +14,6 @@ import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.StampTimeline;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +37,7 @@ public final class Replication {
     private final Campaign campaign;
     private final Backing backing;
     private final Leadership leadership;
-    private final SightingExchange sightings;
+
     private final Outbox outbox;
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;
@@ -65,15 +64,14 @@ public final class Replication {
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
         backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
-        sightings = new SightingExchange(self);
-        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership, sightings);
+
+        outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
         divergence = new Divergence(self, peers, marks, journal, timeouts, loop, this::leavePeers);
         waiver = new Waiver(self, timeouts, loop);
-        var readers =
-                new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, sightings, divergence::stop);
+        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, divergence::stop);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
@@ -126,11 +124,6 @@ public final class Replication {
     /** Such a replica would keep orders waiting, so it leads only while no peer can. One with a hung device always is. */
     public void setUnfit(boolean unfit) {
         self.unfit = unfit || journal.hasHungDevice();
-    }
-
-    /** The replica adds its own sightings of final batches, and the peers' come by themselves. */
-    public StampTimeline timeline() {
-        return sightings.timeline;
     }
 
     /** For tests of old histories: start records name this level, so that matching goes as an earlier release's did. */

@@ -50,7 +50,7 @@ public final class MatcherFeed {
             }
             int length = Batch.length(reader.buffer(), batch);
             add(batch, length);
-            pastStamps.onFinal(sent, Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
+            pastStamps.onFinal(Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
             sent += length;
             times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch));
         }
