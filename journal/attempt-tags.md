@@ -21,7 +21,7 @@ An older ID can't collide, because a tag is believed only for a position that th
 Since the gateway now knows which request an ack answers, it says so. That removed both libraries' bookkeeping of borrowed repeats, and the two maps by ID in the HTTP and WebSocket adapters.
 
 That was not enough, as a model tester showed. A library's call that was in doubt after a move took any report with its ID for its own, since the tag of its first attempt had died with the gateway.
-So a client may give the tag itself, and every ack returns it. Both libraries keep one tag for a call, and `repeat` is whether the ack has another. They compare it with any older use of the ID too, which matches once in 500 million reuses.
+So a client may give the tag itself, and every ack returns it. Both libraries keep one tag for a call, and `repeat` is whether the ack has another. They compare it with any older use of the ID too, which matches once in 500 million reuses. [Positions now rule that out](barrier.md#whose-ack-it-is).
 
 ## What it gains in time
 

@@ -25,6 +25,8 @@ instrument are rejected.
 
 ## One rule for resends
 
+[A barrier](barrier.md) has since replaced this rule, and the block above.
+
 Three patches each asked what had been *heard* of a later action, and each left a hole: an action in doubt may have been sequenced whatever is heard. So both libraries ask only
 what was *sent*. Once a later request about an order has been sent, no earlier one is sent again. A mass cancel is about every order that it covers.
 

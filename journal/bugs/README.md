@@ -610,7 +610,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The Java library resent a cancel behind the orders that had followed it](java-resends-cancel-last.md) †
 - [An order that another session had cancelled kept a library from its open one](cancel-elsewhere-leaves-stake.md) †
 - [The Java library resent a mass cancel behind the orders that had followed it](java-resends-mass-cancel-last.md) †
-- [Open: a library calls its own resend of a risk change or mass cancel a repeat](own-resend-called-repeat.md)
+- [A library called its own resend of a risk change or mass cancel a repeat](own-resend-called-repeat.md)
 
 ## Single causes
 
@@ -696,7 +696,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A cancel missed its order by the ID of a replace that a new gateway had rejected](unchecked-replace-names-nothing.md)
 - [With one engine down, `upgrade` said that a level in force must wait](upgrade-denies-level-in-force.md)
 - [A wrong block in an archive that was away was never found](wrong-archived-block-not-found.md)
-- [Open: a used ID is called no repeat if two attempts draw the same tag](attempt-tags-collide.md)
+- [Open: two programs that use one session at once can both take an ack for their own](attempt-tags-collide.md)
 - [After a dispute was settled, the right replica stayed `recovering`](dispute-outlasts-its-repair.md)
 - [Once a log of failed IDs was full, its new pages couldn't be read](full-failed-id-log-unreadable.md) †
 - [Open: a cancel is called ambiguous if two sites gave its ID to two orders at once](id-of-two-orders-at-once.md)

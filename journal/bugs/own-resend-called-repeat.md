@@ -1,4 +1,4 @@
-# Open: a library calls its own resend of a risk change or mass cancel a repeat
+# A library called its own resend of a risk change or mass cancel a repeat
 
 **Found by** the model tester of clients.
 
@@ -6,8 +6,8 @@
 
 **Cause.** An action carries a tag, by which a library knows its own attempt. Risk changes and mass cancels have none.
 
-**Fix.** Only in part: where the Python library makes the ID itself, it never reports a repeat.
+**First fix.** Where the Python library made the ID itself, it never reported a repeat. Denying every repeat after a lost answer would tell a program that reused an ID that its block is in force when it isn't.
 
-**Still open** for an ID that the program gives, as it always does in Java. Denying every repeat after a lost answer would tell a program that reused an ID that its block is in force when it isn't, which is worse. A real fix needs the tag in the journal and both protocols, and has not been tried.
+**Fix.** Both now carry a tag, which is journaled, and the venue calls an answer a repeat only if the tags differ. See [the barrier](../barrier.md).
 
-**Test.** Python's `test_risk.py`. `ResendOrderTest.itsOwnResendOfAMassCancelIsNoRepeat` is expected to fail.
+**Test.** `ResendOrderTest.aMassCancelAndARiskChangeKeepTheirTagsWhenResent`, and the simulator's `CallOrderTest`.

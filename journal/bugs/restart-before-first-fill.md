@@ -8,6 +8,6 @@
 
 **Fix.** The [save point](../clients.md#one-save-point) comes before a shard's first order can leave.
 
-**Cost.** A program must set `onSave` or `on_save`. One that keeps the old recipe keeps this gap, since it gives the library nowhere to store anything.
+**Cost.** A program must set `onSave` or `on_save`. One that kept the old recipe kept this gap, so 0.5.0 removed the calls that it needs: a save point is now the only source of report cursors.
 
 **Test.** `RestartRecipeTest` and `test_restart_recipe.py`, which run the manuals' own text against a scripted gateway, with a store that dies at seeded calls.

@@ -12,7 +12,6 @@ A thousand sessions must not each fetch their whole firm's, so both protocols go
 
 **Cost.** One query at each start, repeated every 1 to 2 s while a shard is out of reach.
 
-**Still open.** Until the answer, the cursors still decide. The query needs every shard, so a program that starts during the cut gets none. Nor does one that starts at a gateway of 0.3.0. The query [can now name one shard](cancel-elsewhere-leaves-stake.md), but using that at a start has not been tried.
+**What that left.** The query needed every shard, so a program that started during the cut got no answer. The library now [asks each shard](../barrier.md#orders-from-before-a-restart), and takes a silent one to have orders. `Stakes` is now `Exposure`.
 
-**Test.** `GatewayChoiceTest.afterARestartItKnowsWhichOfItsShardsStillHaveOrders` and the one after it, `SocketTest.aSessionCanListOnlyItsOwnOrders`, and Python's `test_after_a_restart_it_learns_which_shards_still_have_orders`.
-`aProgramThatStartsDuringTheCutGoesToItsOrdersToo` is expected to fail.
+**Test.** `GatewayChoiceTest.aProgramThatStartsDuringTheCutGoesToItsOrdersToo` and the two before it.

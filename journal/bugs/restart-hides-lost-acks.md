@@ -8,6 +8,6 @@
 
 **Fix.** Acks bring a [save point](../clients.md#one-save-point) too, and a call gets its ack only after it.
 
-**Cost.** An ack waits for the program's commit. A program that keeps the old recipe keeps this gap: telling it of every cut would also stop programs that lost nothing.
+**Cost.** An ack waits for the program's commit. A program that kept the old recipe kept this gap, until 0.5.0 [removed it](restart-before-first-fill.md).
 
 **Test.** `HalyardClientTest.cursorsAreSavedBeforeTheFirstOrderAndBeforeEachReceipt`, and `test_an_ack_is_returned_only_after_its_save`.

@@ -52,6 +52,9 @@ public final class Ack {
     /** Of the attempt that was sequenced, if it had one. */
     int attemptTag;
 
+    /** That attempt was another session's, a sharer's or a displaced program's. */
+    boolean isShared;
+
     private final List<FillReport> fills = new ArrayList<>();
     private int fillsHeld;
     private @Nullable Ack offer;
@@ -84,10 +87,38 @@ public final class Ack {
         repeat = in.repeatRaw() != 0;
         request = in.request();
         attemptTag = in.attemptTag();
+        isShared = in.sharedRaw() != 0;
         Wire.readId(in.buffer(), Wire.readId(in.buffer(), in.limit(), clientId), refId);
         cancelCause = clientId.isEmpty() ? CancelCause.of(in.cancelCauseRaw()) : CancelCause.NONE;
         readKind(in.kindRaw());
         fillsHeld = 0;
+    }
+
+    /** With its fills, and a bid's offer. */
+    Ack copy() {
+        var copy = new Ack();
+        copy.position = position;
+        copy.reportNumber = reportNumber;
+        copy.epoch = epoch;
+        copy.sequence = sequence;
+        copy.timeMicros = timeMicros;
+        copy.account = account;
+        copy.instrument = instrument;
+        copy.kind = kind;
+        copy.step = step;
+        copy.clientId.set(clientId);
+        copy.refId.set(refId);
+        copy.outcome = outcome;
+        copy.orderId = orderId;
+        copy.openQuantity = openQuantity;
+        copy.filledQuantity = filledQuantity;
+        copy.fillCount = fillCount;
+        copy.repeat = repeat;
+        copy.attemptTag = attemptTag;
+        copy.isShared = isShared;
+        fills.subList(0, fillsHeld).forEach(copy::add);
+        copy.offer = step == StepKind.BID ? offer().copy() : null;
+        return copy;
     }
 
     boolean namesAnother(long attempt) {

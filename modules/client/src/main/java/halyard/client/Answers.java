@@ -1,6 +1,7 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BarrierPassedDecoder;
 import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.EarlierDecoder;
 import halyard.clientprotocol.sbe.FillReportDecoder;
@@ -57,6 +58,7 @@ final class Answers {
             case FillReportDecoder.TEMPLATE_ID -> reports.onFill(frame);
             case BustReportDecoder.TEMPLATE_ID -> reports.onBust(frame, listing.get());
             case HeartbeatDecoder.TEMPLATE_ID -> onHeartbeat(frame);
+            case BarrierPassedDecoder.TEMPLATE_ID -> onBarrierPassed(frame);
             case RejectDecoder.TEMPLATE_ID -> onReject(frame);
             case InvalidDecoder.TEMPLATE_ID -> onInvalid(frame);
             case UnknownDecoder.TEMPLATE_ID -> onUnknown(frame);
@@ -77,12 +79,17 @@ final class Answers {
     private void onHeartbeat(DirectBuffer frame) {
         FeedStream stream = feed.stream();
         for (var shard : heartbeat.wrapAndApplyHeader(frame, 0, header).shards()) {
-            int era = Wire.era(shard.era());
+            int era = shard.era();
             reports.onHeartbeat(shard.shard(), shard.reportPosition(), shard.reportNumber(), era);
             if (stream != null) {
                 stream.onHeartbeat(shard.shard(), shard.feedPosition(), era);
             }
         }
+    }
+
+    private void onBarrierPassed(DirectBuffer frame) {
+        var in = new BarrierPassedDecoder().wrapAndApplyHeader(frame, 0, header);
+        submissions.onBarrierPassed(in.request(), in.shard(), in.programPosition(), in.era());
     }
 
     private void onReject(DirectBuffer frame) {
@@ -92,10 +99,13 @@ final class Answers {
         }
         RejectCause cause = Wire.cause(reject.causeRaw());
         long retryAfterNs = TimeUnit.MILLISECONDS.toNanos(reject.retryAfterMs());
-        if (reject.request() < 0) {
-            queries.onReject(reject.request(), cause, retryAfterNs);
-        } else {
+        if (reject.request() >= 0) {
             submissions.onReject(reject.request(), cause, reject.retryAfterMs());
+        } else if (feed.hasRequest(reject.request())) {
+            feed.onRejected(retryAfterNs);
+        } else {
+            submissions.onBarrierRejected(reject.request(), reject.retryAfterMs());
+            queries.onReject(reject.request(), cause, retryAfterNs);
         }
     }
 
@@ -106,6 +116,7 @@ final class Answers {
         } else if (feed.hasRequest(invalid.request())) {
             feed.refuse(invalid.reason());
         } else {
+            submissions.onBarrierRejected(invalid.request(), 0);
             queries.onInvalid(invalid.request(), invalid.reason());
         }
     }
@@ -113,6 +124,7 @@ final class Answers {
     private void onUnknown(DirectBuffer frame) {
         long request = unknown.wrapAndApplyHeader(frame, 0, header).request();
         if (request < 0) {
+            submissions.onBarrierRejected(request, 0);
             queries.onUnknown(request);
         } else {
             submissions.onUnknown(request);

@@ -8,8 +8,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Sets up a {@link HalyardClient}. It needs at least one gateway and a key, and a session in order to trade. */
@@ -17,9 +19,15 @@ public final class ClientBuilder {
     @Nullable
     Consumer<Execution> onFill;
 
-    Consumer<Cancellation> onCancel = cancellation -> {};
-    Consumer<Restatement> onRestated = restatement -> {};
-    Consumer<Bust> onBust = bust -> {};
+    @Nullable
+    Consumer<Cancellation> onCancel;
+
+    @Nullable
+    Consumer<Restatement> onRestated;
+
+    @Nullable
+    Consumer<Bust> onBust;
+
     Consumer<String> onNotice = line -> {};
 
     @Nullable
@@ -35,6 +43,7 @@ public final class ClientBuilder {
     Security security = Security.NONE;
     long graceMs;
     boolean sharesSession;
+    boolean startsLate;
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private @Nullable Site home;
@@ -82,11 +91,20 @@ public final class ClientBuilder {
     }
 
     /**
-     * Lets clients at other gateways trade on the session at the same time, if they ask for this too. The client then
-     * sends no generation, so its actions have no order with theirs, and timing decides their order across a move.
+     * Lets other clients trade on the session at the same time. This one's actions then have no order with theirs, nor
+     * with those that it left in doubt at a move.
      */
     public ClientBuilder shareSession() {
         sharesSession = true;
+        return this;
+    }
+
+    /**
+     * Connects even while a shard that has no cursor is away. The session's reports there, and a feed with no snapshot,
+     * then start at the shard's return, and skip any from before that. Without this, the client waits for the shard.
+     */
+    public ClientBuilder startsLate() {
+        startsLate = true;
         return this;
     }
 
@@ -129,31 +147,31 @@ public final class ClientBuilder {
      * a shard's first order can leave, and after each run of reports, before its receipts.
      */
     public ClientBuilder onSave(Consumer<Cursors> listener) {
-        onSave = listener;
+        onSave = Objects.requireNonNull(listener);
         return this;
     }
 
     /** Hears every fill of the session's orders, as maker or taker, once and in order. */
     public ClientBuilder onFill(Consumer<Execution> listener) {
-        onFill = listener;
+        onFill = Objects.requireNonNull(listener);
         return this;
     }
 
     /** Hears each of the session's orders that the venue cancels, for any cause, once and in order. */
     public ClientBuilder onCancel(Consumer<Cancellation> listener) {
-        onCancel = listener;
+        onCancel = Objects.requireNonNull(listener);
         return this;
     }
 
     /** Hears each trigger of the session's stops, and each decrement of its resting orders, once and in order. */
     public ClientBuilder onRestated(Consumer<Restatement> listener) {
-        onRestated = listener;
+        onRestated = Objects.requireNonNull(listener);
         return this;
     }
 
     /** Hears each of the session's fills that an operator undoes, once and in order. */
     public ClientBuilder onBust(Consumer<Bust> listener) {
-        onBust = listener;
+        onBust = Objects.requireNonNull(listener);
         return this;
     }
 
@@ -170,19 +188,19 @@ public final class ClientBuilder {
 
     /** Hears which reports are void, and where to go on from, just before the client stops because an operator has lost them. It needs {@link #onKept}. */
     public ClientBuilder onHistoryChanged(Consumer<HistoryChange> listener) {
-        onHistoryChanged = listener;
+        onHistoryChanged = Objects.requireNonNull(listener);
         return this;
     }
 
     /** After a {@link HistoryChange#resumeFrom}, hears again each voided receipt that the venue has kept, once and in order. */
     public ClientBuilder onKept(Consumer<Receipt> listener) {
-        onKept = listener;
+        onKept = Objects.requireNonNull(listener);
         return this;
     }
 
     /** Hears a line for the log whenever the client connects, loses its gateway or stops by itself. */
     public ClientBuilder onNotice(Consumer<String> listener) {
-        onNotice = listener;
+        onNotice = Objects.requireNonNull(listener);
         return this;
     }
 
@@ -206,6 +224,12 @@ public final class ClientBuilder {
     private HalyardClient create() {
         if (graceMs != 0 && session == 0) {
             throw new IllegalArgumentException("cancel-on-disconnect needs a session");
+        }
+        if (session == 0
+                && Stream.of(onFill, onCancel, onRestated, onBust, onKept, onHistoryChanged)
+                        .anyMatch(Objects::nonNull)) {
+            throw new IllegalArgumentException(
+                    "only a session has reports, so its listeners would hear nothing; set one");
         }
         if (onKept == null && (onHistoryChanged != null || !cursors.undone().isEmpty())) {
             throw new IllegalArgumentException(

@@ -39,7 +39,6 @@ public final class ClientCore implements Duty {
     private final ReportStream reports;
     private final Queries queries;
     private final GatewayFinder finder;
-    private final Generations generations;
     private final KnownListing listing = new KnownListing();
     private final FeedSubscription feed;
     private final SavePoints savePoints;
@@ -48,11 +47,15 @@ public final class ClientCore implements Duty {
 
     private @Nullable Connection connection;
     private @Nullable HistoryChange historyChange;
-    /** Queries and subscriptions count down from -1, and attempts are positive. */
+    /** Queries, barriers and subscriptions count down from -1, and attempts are positive. */
     private long lastRequest;
+
+    /** That of the latest connection. They count up from the venue's offer, so a later program outranks them all. */
+    private long generation = Generation.NONE;
 
     private int graceMs;
     private boolean sharesSession;
+    private boolean startsLate;
     private boolean closed;
     private boolean isInGroup;
     private boolean hasToldRefusal;
@@ -68,16 +71,15 @@ public final class ClientCore implements Duty {
         this.loop = loop;
         this.settings = settings;
         this.listener = listener;
-        generations = new Generations(loop);
         patience = new Patience(settings);
-        submissions = new Submissions(
-                loop, settings, patience, listener, observer, listing::shardOf, this::maySendFor, this::onActed);
         savePoints = new SavePoints(loop, listener, () -> onNews.run());
+        submissions = new Submissions(
+                loop, settings, patience, listener, observer, this::maySendFor, () -> --lastRequest, savePoints);
         reports = new ReportStream(settings.cursors(), listener, observer, submissions::onAck, savePoints);
         queries = new Queries(
                 loop, settings, patience, () -> --lastRequest, submissions.overtaking(), listing::isUnconfirmed);
-        feed = new FeedSubscription(() -> --lastRequest);
-        finder = new GatewayFinder(loop, settings, reports::cursors, reports.stakes, new Session());
+        feed = new FeedSubscription(loop, () -> --lastRequest);
+        finder = new GatewayFinder(loop, settings, reports::cursors, reports.exposure, new Session());
     }
 
     /**
@@ -144,19 +146,28 @@ public final class ClientCore implements Duty {
     public void cancelOnDisconnect(long graceMs) {
         onNews.run();
         requireNo(settings.session() == 0 ? "session 0 has no orders" : Setting.Guard.problem(graceMs));
-        if (this.graceMs == 0 && !closed) {
-            queries.listOrdersFor(reports.stakes, listing::shardOf);
-        }
         this.graceMs = (int) graceMs;
-        reports.stakes.startCounting();
+        reports.exposure.startCounting();
         finder.hurry(TimeUnit.MILLISECONDS.toNanos(graceMs));
         requestGuard(connection);
     }
 
-    /** Sends no generations, so that other connections of the session may be in use too. Call it before the first turn. */
+    /** Whether the shard has journaled this connection's {@link #cancelOnDisconnect}, as of the last heartbeat. */
+    public boolean isGuarded(int shard) {
+        return connection != null && connection.isGuarded(shard);
+    }
+
+    /** See {@link ClientBuilder#shareSession}. Call it before the first turn. */
     public void shareSession() {
+        requireNoTurnYet();
         sharesSession = true;
-        finder.shareSession();
+        submissions.shareSession();
+    }
+
+    /** See {@link ClientBuilder#startsLate}. Call it before the first turn. */
+    public void startLate() {
+        requireNoTurnYet();
+        startsLate = true;
     }
 
     public void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
@@ -213,7 +224,7 @@ public final class ClientCore implements Duty {
 
     /** Whether the gateway's last heartbeat said that it reaches every shard, and orders can be sent to each. */
     public boolean isReady() {
-        return connection != null && connection.reach() >= connection.listing().shardCount() && hasEveryCursor();
+        return connection != null && connection.reach() >= connection.listing().shardCount() && hasStarted();
     }
 
     /** Why the last connection or dial ended. */
@@ -259,10 +270,10 @@ public final class ClientCore implements Duty {
     private long takeTurn(long nowNs) {
         patience.onTurn(dueNs, nowNs);
         long finderNs = finder.work(nowNs);
-        for (Stakes.Check check; !closed && (check = reports.stakes.nextCheck()) != null; ) {
-            queries.check(check);
+        for (Exposure.Check check; !closed && (check = reports.exposure.nextCheck()) != null; ) {
+            queries.check(check, listing.instrumentOn(check.shard));
         }
-        dueNs = Math.min(finderNs, Math.min(submissions.work(nowNs), queries.work(nowNs)));
+        dueNs = Math.min(Math.min(finderNs, feed.work(nowNs)), Math.min(submissions.work(nowNs), queries.work(nowNs)));
         return dueNs;
     }
 
@@ -279,8 +290,10 @@ public final class ClientCore implements Duty {
         }
     }
 
-    boolean hasEveryCursor() {
+    /** Whether it has a generation, if it needs one, and every shard's cursor. */
+    boolean hasStarted() {
         return listing.isKnown()
+                && !wantsGeneration()
                 && (settings.session() == 0
                         || IntStream.range(0, listing.get().shardCount())
                                 .allMatch(shard -> reportPosition(shard) >= 0));
@@ -296,7 +309,7 @@ public final class ClientCore implements Duty {
         long deadlineNs = Math.min(firstNs, nowNs) + settings.orderLifeNs();
         boolean isTaken = submissions.submit(action, tag, reused, Math.min(submittedNs, nowNs), deadlineNs, nowNs);
         long firstTimerNs = Math.min(Pings.INTERVAL_NS, Math.min(settings.patienceNs(), settings.silenceNs()));
-        if (submissions.hasUnsendable() || dueNs - nowNs > firstTimerNs) {
+        if (submissions.hasNews() || dueNs - nowNs > firstTimerNs) {
             onNews.run();
         }
         return isTaken;
@@ -317,8 +330,14 @@ public final class ClientCore implements Duty {
         }
     }
 
-    private void onActed(int instrument) {
-        generations.onActed(listing.shardOf(instrument));
+    private void requireNoTurnYet() {
+        if (dueNs != 0) {
+            throw new IllegalStateException("the client has already started");
+        }
+    }
+
+    private boolean wantsGeneration() {
+        return settings.session() != 0 && !sharesSession && generation == Generation.NONE;
     }
 
     private void requestGuard(@Nullable Connection on) {
@@ -398,17 +417,22 @@ public final class ClientCore implements Duty {
 
         @Override
         public long lastGeneration() {
-            return generations.last();
-        }
-
-        @Override
-        public long ageMicros() {
-            return generations.ageMicros();
+            return generation;
         }
 
         @Override
         public boolean wantsGeneration() {
-            return settings.session() != 0 && !sharesSession && generations.last() == Generation.NONE;
+            return ClientCore.this.wantsGeneration();
+        }
+
+        @Override
+        public boolean sharesSession() {
+            return sharesSession;
+        }
+
+        @Override
+        public boolean startsLate() {
+            return startsLate;
         }
 
         @Override
@@ -448,7 +472,8 @@ public final class ClientCore implements Duty {
                     accepted.end(Disconnect.Cause.REFUSED, "the cursors are from another venue");
                     return;
                 }
-                reports.layOut(latest, accepted.firstLogon(), loop.nanoTime());
+                reports.layOut(latest, accepted.firstLogon());
+                submissions.layOut(latest.shardCount());
                 savePoints.onReport();
             } else if (listing.get().venueId() != latest.venueId()) {
                 accepted.end(Disconnect.Cause.FAULTY, "the gateway belongs to another venue");
@@ -473,8 +498,14 @@ public final class ClientCore implements Duty {
         @Override
         public void onMessage(Connection from, int templateId, DirectBuffer frame) {
             switch (templateId) {
-                case GenerationOfferDecoder.TEMPLATE_ID -> sendGeneration(from);
-                case LaterGenerationDecoder.TEMPLATE_ID -> onLaterGeneration(from, frame);
+                case GenerationOfferDecoder.TEMPLATE_ID -> {
+                    if (wantsGeneration()) {
+                        sendGeneration(from);
+                        requestGuard(from);
+                    }
+                }
+                case LaterGenerationDecoder.TEMPLATE_ID ->
+                    from.end(Disconnect.Cause.REFUSED, "another client has taken the session over");
                 case CutDecoder.TEMPLATE_ID ->
                     historyChange = Objects.requireNonNullElseGet(
                                     historyChange, () -> new HistoryChange(List.of(), reportCursors()))
@@ -511,22 +542,11 @@ public final class ClientCore implements Duty {
         }
 
         private void sendGeneration(Connection to) {
-            Generations.Offer offer = to.offer();
-            if (offer != null) {
-                generations.startFrom(offer);
-            }
-            if (generations.last() != Generation.NONE) {
-                to.sendGeneration(generations.next());
-            }
-        }
-
-        private void onLaterGeneration(Connection from, DirectBuffer frame) {
-            var later = new LaterGenerationDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
-            if (generations.startAgain(later.shard(), later.isConnectedRaw() != 0, later.startedEarlierRaw() != 0)) {
-                // Before the rejects are read, so that those attempts are sent again.
-                from.end(Disconnect.Cause.CLOSED, "an earlier client of the session had a higher generation");
-            } else {
-                from.end(Disconnect.Cause.REFUSED, "another client has taken the session over");
+            if (generation != Generation.NONE) {
+                to.sendGeneration(++generation);
+            } else if (wantsGeneration() && to.offer() != Generation.NONE) {
+                generation = to.offer();
+                to.sendGeneration(generation);
             }
         }
     }

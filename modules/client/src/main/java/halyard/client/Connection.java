@@ -1,7 +1,6 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.CloseDecoder;
-import halyard.clientprotocol.sbe.EntitlementsDecoder;
 import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
@@ -18,7 +17,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +35,7 @@ final class Connection implements LinkHandler {
             return 0;
         }
 
-        /** When the client started, which tells it from a rival. A probe has no session, and gives 0. */
+        /** Unless it is 0, as a probe's is, the gateway marks the reports of earlier actions. */
         default long startedMicros() {
             return 0;
         }
@@ -46,8 +44,12 @@ final class Connection implements LinkHandler {
             return Generation.NONE;
         }
 
-        default long ageMicros() {
-            return 0;
+        default boolean sharesSession() {
+            return false;
+        }
+
+        default boolean startsLate() {
+            return false;
         }
 
         default boolean wantsGeneration() {
@@ -85,14 +87,8 @@ final class Connection implements LinkHandler {
         default boolean isFinal(Connection connection, int closeCode) {
             return false;
         }
-
-        /** The logon has had no answer in time. */
-        default void onLogonOverdue(Connection connection, Disconnect disconnect) {
-            connection.end(disconnect.cause(), disconnect.reason());
-        }
     }
 
-    private static final int GENERATIONS_SINCE = 4;
     private static final int MAX_FRAME_LENGTH = 1 << 20;
     /** Enough for any request's fixed fields and two IDs. */
     private static final int FIXED_ROOM = 192;
@@ -117,6 +113,7 @@ final class Connection implements LinkHandler {
 
     private final Loop loop;
     private final ClientSettings logon;
+    private final Owner owner;
     private final Link link;
     private final MessageHeaderDecoder headerIn = new MessageHeaderDecoder();
     private final HeartbeatDecoder heartbeat = new HeartbeatDecoder();
@@ -125,19 +122,18 @@ final class Connection implements LinkHandler {
     private final Pings pings;
     private final List<byte[]> listingParts = new ArrayList<>();
     private final BitSet reached = new BitSet();
+    private final BitSet guarded = new BitSet();
     private ListedInstruments instruments;
-    private boolean answersPolls;
-    private Owner owner;
     private @Nullable Listing listing;
     private @Nullable QuoteBatch quotes;
     private String firstLogon = "";
-    private Generations.@Nullable Offer offer;
-    private int gatewayVersion;
+    private long offer = Generation.NONE;
+    private boolean hasGeneration;
     private int reach = -1;
     private boolean cutOff;
     private long heartbeatNs;
-    private boolean logonUnanswered;
     private boolean ended;
+    private boolean isTurnedAway;
     private boolean heard;
     private boolean suspected;
     private long deadlineNs;
@@ -187,20 +183,32 @@ final class Connection implements LinkHandler {
         return cutOff;
     }
 
-    /** Starts the deferred shards from an earlier logon, whose time on the loop's clock may be known. */
-    void startFrom(String earlierLogon, OptionalLong loopNs) {
-        long clockNs = loopNs.isPresent() ? clock.leastAt(loopNs.getAsLong()) : 0;
-        commit(frames.startFrom(claim(3 * earlierLogon.length()), clockNs, earlierLogon));
+    /** Whether the last heartbeat said that the shard has this connection's cancel-on-disconnect. */
+    boolean isGuarded(int shard) {
+        return guarded.get(shard);
     }
 
-    Generations.@Nullable Offer offer() {
+    /** Starts the deferred shards where an earlier logon did. */
+    void startFrom(String earlierLogon) {
+        commit(frames.startFrom(claim(3 * earlierLogon.length()), earlierLogon));
+    }
+
+    /** A new program's first generation, or {@link Generation#NONE} until shard 0 has ranked it. */
+    long offer() {
         return offer;
     }
 
+    boolean hasGeneration() {
+        return hasGeneration;
+    }
+
     void sendGeneration(long generation) {
-        if (gatewayVersion >= GENERATIONS_SINCE) {
-            commit(frames.generation(claim(0), generation, owner.ageMicros()));
-        }
+        commit(frames.generation(claim(0), generation));
+        hasGeneration = true;
+    }
+
+    void sendBarrier(long request, int shard) {
+        commit(frames.barrier(claim(0), request, shard));
     }
 
     /** When the last heartbeat came. */
@@ -213,13 +221,9 @@ final class Connection implements LinkHandler {
         return firstLogon;
     }
 
-    /** It has been sent, and neither accepted nor refused. */
-    boolean isLogonUnanswered() {
-        return logonUnanswered;
-    }
-
-    void handTo(Owner next) {
-        owner = next;
+    /** Whether the gateway answered the logon with a close, whose reason says why. */
+    boolean isTurnedAway() {
+        return isTurnedAway;
     }
 
     MutableDirectBuffer claim(int variableLength) {
@@ -237,7 +241,6 @@ final class Connection implements LinkHandler {
         link.flush();
     }
 
-    /** Whether the gateway's version of the protocol has them. */
     boolean keepsDeadlines() {
         return clock.isTold();
     }
@@ -282,11 +285,7 @@ final class Connection implements LinkHandler {
                     : heardAtNs + Math.max(logon.silenceNs(), owner.leastSilenceNs(nowNs));
         } else if (nowNs >= deadlineNs) {
             if (suspected) {
-                if (listing == null) {
-                    owner.onLogonOverdue(this, new Disconnect(Disconnect.Cause.SILENT, "no answer to the logon"));
-                } else {
-                    end(Disconnect.Cause.SILENT, "the gateway went silent");
-                }
+                end(Disconnect.Cause.SILENT, listing == null ? "no answer to the logon" : "the gateway went silent");
                 return nowNs;
             }
             suspected = true;
@@ -323,7 +322,6 @@ final class Connection implements LinkHandler {
             return;
         }
         commit(frames.logon(claim(RequestFrames.variableLengthOf(logon)), logon, instruments.digest, owner));
-        logonUnanswered = true;
         owner.onOpen(this);
     }
 
@@ -386,8 +384,9 @@ final class Connection implements LinkHandler {
             owner.onNews();
         }
         if (templateId == GenerationOfferDecoder.TEMPLATE_ID) {
-            var in = new GenerationOfferDecoder().wrapAndApplyHeader(frame, 0, headerIn);
-            offer = new Generations.Offer(in.generation(), in.fromEveryShardRaw() != 0);
+            offer = new GenerationOfferDecoder()
+                    .wrapAndApplyHeader(frame, 0, headerIn)
+                    .generation();
         }
         if (templateId == CloseDecoder.TEMPLATE_ID) {
             onClose(new CloseDecoder().wrapAndApplyHeader(frame, 0, headerIn));
@@ -400,8 +399,6 @@ final class Connection implements LinkHandler {
             owner.onMessage(this, templateId, frame);
         } else if (templateId == ListingDecoder.TEMPLATE_ID) {
             listingParts.add(copyOf(frame, length));
-        } else if (templateId == EntitlementsDecoder.TEMPLATE_ID) {
-            answersPolls = true; // Both came with version 4.
         } else if (templateId == LogonAcceptedDecoder.TEMPLATE_ID) {
             onAccepted(new LogonAcceptedDecoder().wrapAndApplyHeader(frame, 0, headerIn));
         }
@@ -430,7 +427,7 @@ final class Connection implements LinkHandler {
         if (pings.isPolling()) {
             expectFrame(nowNs);
         }
-        pings.onDue(nowNs, answersPolls && reachesAll() ? owner.longestPingIntervalNs() : 0, clock.offsetNs());
+        pings.onDue(nowNs, clock.isTold() && reachesAll() ? owner.longestPingIntervalNs() : 0, clock.offsetNs());
         if (listing != null && link.backlog() == 0) {
             MutableDirectBuffer frame = link.claim(FIXED_ROOM);
             commit(pings.isPolling() ? frames.poll(frame) : frames.ping(frame));
@@ -448,12 +445,14 @@ final class Connection implements LinkHandler {
 
     private void readHeartbeat(DirectBuffer frame) {
         reached.clear();
+        guarded.clear();
         cutOff = false;
         heartbeatNs = loop.nanoTime();
         unheardNs = heartbeat.wrapAndApplyHeader(frame, 0, headerIn).silenceMs() * 1_000_000L;
         clock.read(heartbeat.clockNs());
         for (var shard : heartbeat.shards()) {
             reached.set(shard.shard(), shard.reachableRaw() != 0);
+            guarded.set(shard.shard(), shard.guardedRaw() != 0);
             cutOff |= shard.reachableRaw() == 0;
         }
         reach = reached.cardinality();
@@ -463,8 +462,6 @@ final class Connection implements LinkHandler {
     }
 
     private void onAccepted(LogonAcceptedDecoder in) {
-        gatewayVersion = headerIn.version();
-        logonUnanswered = false;
         clock.read(in.clockNs());
         firstLogon = in.firstLogon();
         if (in.shardCount() < 1) {
@@ -477,8 +474,8 @@ final class Connection implements LinkHandler {
     }
 
     private void onClose(CloseDecoder in) {
-        logonUnanswered = false;
         boolean refused = owner.isFinal(this, in.causeRaw());
+        isTurnedAway = listing == null;
         end(refused ? Disconnect.Cause.REFUSED : Disconnect.Cause.CLOSED, in.reason());
     }
 }

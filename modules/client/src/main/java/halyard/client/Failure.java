@@ -20,13 +20,15 @@ public record Failure(Kind kind, @Nullable RejectCause cause, String reason, int
         UNKNOWN
     }
 
-    static final Failure IN_DOUBT =
-            new Failure(Kind.UNKNOWN, null, "the action may have been sequenced: resubmit its ID, or cancel it");
-
-    static final Failure OVERTAKEN = new Failure(
+    static final Failure IN_DOUBT = new Failure(
             Kind.UNKNOWN,
             null,
-            "it may have been sequenced, and a later request about its order was sent, which resubmitting it could undo");
+            "the action may have been sequenced: cancel it, or resubmit its ID unless you have changed its order since");
+
+    static final Failure LOST = new Failure(
+            Kind.REJECTED,
+            RejectCause.UNREACHABLE,
+            "it was lost with a connection, and not sequenced; it may be sent again");
 
     static final Failure CLOSED = new Failure(Kind.REJECTED, RejectCause.UNREACHABLE, "the client is closed");
 

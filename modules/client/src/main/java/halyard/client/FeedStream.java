@@ -137,7 +137,7 @@ final class FeedStream {
             // Cursors that are saved with the statuses must not yet cover the books.
             listener.onSnapshotStatuses(part.shard(), part.position(), snapshot.statuses());
             shard.restartAt(part.position(), books);
-            shard.era = Wire.era(part.era());
+            shard.era = part.era();
             listener.onSnapshot(part.shard(), part.position(), books);
         }
     }

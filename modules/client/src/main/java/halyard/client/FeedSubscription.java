@@ -1,17 +1,24 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.UnsubscribeEncoder;
+import halyard.runtime.Loop;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A client's subscription to the public feed, if it has one. Each new connection is asked for it. */
 final class FeedSubscription {
+    private static final long NEVER = Long.MAX_VALUE;
+    private static final long RETRY_NS = 100_000_000;
+
+    private final Loop loop;
     private final LongSupplier nextRequest;
     private @Nullable Connection connection;
     private @Nullable FeedStream stream;
+    private long retryNs = NEVER;
 
-    FeedSubscription(LongSupplier nextRequest) {
+    FeedSubscription(Loop loop, LongSupplier nextRequest) {
+        this.loop = loop;
         this.nextRequest = nextRequest;
     }
 
@@ -53,7 +60,20 @@ final class FeedSubscription {
         return stream != null && stream.hasRequest(request);
     }
 
+    /** A shard gave no position to start from. */
+    void onRejected(long retryAfterNs) {
+        retryNs = loop.nanoTime() + Math.max(retryAfterNs, RETRY_NS);
+    }
+
+    long work(long nowNs) {
+        if (nowNs >= retryNs) {
+            request();
+        }
+        return retryNs;
+    }
+
     void request() {
+        retryNs = NEVER;
         if (stream == null || connection == null) {
             return;
         }

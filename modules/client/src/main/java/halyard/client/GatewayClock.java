@@ -28,7 +28,7 @@ final class GatewayClock {
         hasBeenRead = true;
     }
 
-    /** Whether the gateway's version of the protocol tells it. */
+    /** False on a link that stands in for a gateway, as the load generator's over FIX. */
     boolean isTold() {
         return isTold;
     }
@@ -42,10 +42,5 @@ final class GatewayClock {
     long at(long loopNs) {
         long gatewayNs = loopNs + offsetNs;
         return gatewayNs == 0 ? -1 : gatewayNs;
-    }
-
-    /** The same for a past time, less what the clocks may have drifted since. */
-    long leastAt(long pastNs) {
-        return at(pastNs - (loop.nanoTime() - pastNs) / DRIFT_PARTS);
     }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the session on one gateway. With none, it dials them in order of preference without waiting for the slow ones,
- * and the first to accept wins. With one, its {@link Scout} looks for a better.
+ * and the first to accept wins. With one, its {@link GatewayWatch} looks for a better.
  */
 final class GatewayFinder implements Connection.Owner {
     /** A first logon waits for the shards. With the next gateway's own round trips, this covers West's wait. */
@@ -32,8 +32,7 @@ final class GatewayFinder implements Connection.Owner {
     private final Supplier<Cursors> cursors;
     private final Connection.Owner session;
     private final List<Candidate> candidates;
-    private final Scout scout;
-    private final StrayLogons strays;
+    private final GatewayWatch gatewayWatch;
     private final long startedMicros;
     private @Nullable Connection current;
     /** Set once a gateway has refused the key at a logon. It may only have an outdated venue file, so the others are asked too. */
@@ -44,19 +43,24 @@ final class GatewayFinder implements Connection.Owner {
     private @Nullable Site leftSite;
     private long leftSilentNs;
     private int silentInARow;
-    private boolean sharesSession;
+    /** Why a gateway last turned a logon away, which says more than another's silence. */
+    private @Nullable String logonRefusal;
+
     private String lastProblem = "no gateway has answered yet";
 
     GatewayFinder(
-            Loop loop, ClientSettings settings, Supplier<Cursors> cursors, Stakes stakes, Connection.Owner session) {
+            Loop loop,
+            ClientSettings settings,
+            Supplier<Cursors> cursors,
+            Exposure exposure,
+            Connection.Owner session) {
         this.loop = loop;
         this.settings = settings;
         this.cursors = cursors;
         this.session = session;
         List<GatewayAddress> preferred = byPreference(settings);
         candidates = preferred.stream().map(Candidate::new).toList();
-        scout = new Scout(loop, settings, preferred, stakes, this);
-        strays = new StrayLogons(loop);
+        gatewayWatch = new GatewayWatch(loop, settings, preferred, exposure, this);
         startedMicros = loop.wallMicros();
     }
 
@@ -74,31 +78,25 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     String lastProblem() {
-        return lastProblem;
+        return logonRefusal == null ? lastProblem : logonRefusal;
     }
 
     void suggest(Site site) {
-        scout.suggest(site);
+        gatewayWatch.suggest(site);
     }
 
     /** The session's orders are cancelled if it stays long at a gateway that is cut off. */
     void hurry(long graceNs) {
-        scout.hurry(graceNs);
-    }
-
-    /** A gateway has one connection of a session, so this client then makes way for another, and goes elsewhere. */
-    void shareSession() {
-        sharesSession = true;
+        gatewayWatch.hurry(graceNs);
     }
 
     long work(long nowNs) {
-        return Math.min(current == null ? dial(nowNs) : watch(current, nowNs), strays.work(nowNs));
+        return current == null ? dial(nowNs) : watch(current, nowNs);
     }
 
     void close() {
         abandonDials();
-        strays.close();
-        scout.reset();
+        gatewayWatch.reset();
         if (current != null) {
             current.abandon();
             current = null;
@@ -136,8 +134,13 @@ final class GatewayFinder implements Connection.Owner {
     }
 
     @Override
-    public long ageMicros() {
-        return session.ageMicros();
+    public boolean sharesSession() {
+        return session.sharesSession();
+    }
+
+    @Override
+    public boolean startsLate() {
+        return session.startsLate();
     }
 
     @Override
@@ -155,6 +158,7 @@ final class GatewayFinder implements Connection.Owner {
         candidateOf(connection.gateway).dial = null;
         abandonDials();
         keyRefusal = null;
+        logonRefusal = null;
         candidates.forEach(candidate -> candidate.failed = false);
         current = connection;
         instruments = connection.instruments();
@@ -189,40 +193,23 @@ final class GatewayFinder implements Connection.Owner {
 
     @Override
     public boolean isFinal(Connection connection, int closeCode) {
-        if (sharesSession && closeCode == CloseCode.SUPERSEDED.value()) {
-            scout.onTaken(connection.gateway);
-            return false;
-        }
-
         boolean badKey = closeCode == CloseCode.BAD_KEY.value();
-        if (connection.equals(current)) {
-            return badKey
-                    || closeCode == CloseCode.BAD_CURSOR.value()
-                    || (closeCode == CloseCode.SUPERSEDED.value() && !strays.mayHaveSuperseded(connection));
-        }
-        candidateOf(connection.gateway).refusedKey = badKey;
-        return closeCode == CloseCode.BAD_CURSOR.value() || closeCode == CloseCode.SUPERSEDED.value();
-    }
-
-    @Override
-    public void onLogonOverdue(Connection connection, Disconnect disconnect) {
-        strays.add(connection);
-        leave(connection, disconnect);
+        boolean isCurrent = connection.equals(current);
+        candidateOf(connection.gateway).refusedKey = badKey && !isCurrent;
+        return (badKey && isCurrent)
+                || closeCode == CloseCode.BAD_CURSOR.value()
+                || (closeCode == CloseCode.SUPERSEDED.value() && !sharesSession());
     }
 
     @Override
     public void onEnded(Connection connection, Disconnect disconnect) {
-        strays.addBroken(connection);
-        leave(connection, disconnect);
-    }
-
-    private void leave(Connection connection, Disconnect disconnect) {
         long nowNs = loop.nanoTime();
         Candidate candidate = candidateOf(connection.gateway);
         boolean wasCurrent = candidate.dial == null;
         candidate.dial = null;
         candidate.restedNs = nowNs + REST_NS + loop.random().nextLong(REST_NS);
         lastProblem = connection.gateway + ": " + disconnect.reason();
+        logonRefusal = connection.isTurnedAway() ? lastProblem : logonRefusal;
         if (disconnect.cause() != Disconnect.Cause.MOVED) {
             nextDialNs = nowNs;
         }
@@ -234,7 +221,7 @@ final class GatewayFinder implements Connection.Owner {
             }
 
             current = null;
-            scout.reset();
+            gatewayWatch.reset();
         }
         if (wasCurrent || disconnect.cause() == Disconnect.Cause.REFUSED) {
             session.onEnded(connection, disconnect);
@@ -261,14 +248,14 @@ final class GatewayFinder implements Connection.Owner {
 
     private long watch(Connection connection, long nowNs) {
         long dueNs = connection.work(nowNs);
-        Scout.Probe better = current == null ? null : scout.judge(connection, nowNs);
+        GatewayWatch.Probe better = current == null ? null : gatewayWatch.judge(connection, nowNs);
         if (better != null) {
             candidateOf(better.gateway()).startDial(nowNs);
             // A nearer gateway would win the race, and is likely to share the trouble. But this one may just have died.
             nextDialNs += Math.min(2 * better.logonNs(), settings.silenceNs());
             connection.end(Disconnect.Cause.MOVED, "moving to " + better.gateway());
         }
-        return current == null ? nowNs : Math.min(dueNs, scout.work(connection, nowNs));
+        return current == null ? nowNs : Math.min(dueNs, gatewayWatch.work(connection, nowNs));
     }
 
     private long dial(long nowNs) {
@@ -297,7 +284,7 @@ final class GatewayFinder implements Connection.Owner {
     private void abandonDials() {
         for (Candidate candidate : candidates) {
             if (candidate.dial != null) {
-                strays.add(candidate.dial);
+                candidate.dial.abandon();
                 candidate.dial = null;
             }
         }

@@ -2,6 +2,7 @@ package halyard.client;
 
 import halyard.clientprotocol.Layout;
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BarrierPassedDecoder;
 import halyard.clientprotocol.sbe.BustReportDecoder;
 import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.CutDecoder;
@@ -15,7 +16,6 @@ import halyard.clientprotocol.sbe.FillReportDecoder;
 import halyard.clientprotocol.sbe.GenerationOfferDecoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.clientprotocol.sbe.InvalidDecoder;
-import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.ListingDecoder;
 import halyard.clientprotocol.sbe.LogonAcceptedDecoder;
 import halyard.clientprotocol.sbe.MassCancelledDecoder;
@@ -64,10 +64,10 @@ final class GatewayFrames {
     private static final Layout ACCEPTED =
             new Layout("LogonAccepted", LogonAcceptedDecoder.BLOCK_LENGTH, List.of(), 1, TEXT_PREFIX);
     private static final Layout NOTICE = fixed("FeedNotice", FeedNoticeDecoder.BLOCK_LENGTH);
-    private static final Layout CUT = fixed("Cut", CutDecoder.toldMicrosEncodingOffset());
+    private static final Layout CUT = fixed("Cut", CutDecoder.BLOCK_LENGTH);
     private static final Layout REJECT = fixed("Reject", RejectDecoder.BLOCK_LENGTH);
-    private static final Layout LATER_GENERATION = fixed("LaterGeneration", LaterGenerationDecoder.BLOCK_LENGTH);
     private static final Layout GENERATION_OFFER = fixed("GenerationOffer", GenerationOfferDecoder.BLOCK_LENGTH);
+    private static final Layout BARRIER_PASSED = fixed("BarrierPassed", BarrierPassedDecoder.BLOCK_LENGTH);
     private static final Layout UNKNOWN = fixed("Unknown", UnknownDecoder.BLOCK_LENGTH);
     private static final Layout STATUS = fixed("OrderStatusReply", OrderStatusReplyDecoder.BLOCK_LENGTH);
     private static final Layout SUBSCRIBED = fixed("Subscribed", SubscribedDecoder.BLOCK_LENGTH);
@@ -92,6 +92,10 @@ final class GatewayFrames {
         if (length < MessageHeaderDecoder.ENCODED_LENGTH
                 || header.wrap(frame, 0).schemaId() != MessageHeaderDecoder.SCHEMA_ID) {
             throw new MalformedDataException("a frame is not of the client protocol");
+        }
+        if (header.version() < MessageHeaderDecoder.SCHEMA_VERSION) {
+            throw new MalformedDataException("the gateway speaks version " + header.version()
+                    + " of the protocol, and this library needs " + MessageHeaderDecoder.SCHEMA_VERSION);
         }
         Layout layout = layoutOf(header);
         String problem = layout == null ? null : layout.problem(header, frame, length);
@@ -129,8 +133,8 @@ final class GatewayFrames {
             case OpenOrdersDecoder.TEMPLATE_ID -> OPEN_ORDERS;
             case LogonAcceptedDecoder.TEMPLATE_ID -> ACCEPTED;
             case RejectDecoder.TEMPLATE_ID -> REJECT;
+            case BarrierPassedDecoder.TEMPLATE_ID -> BARRIER_PASSED;
             case UnknownDecoder.TEMPLATE_ID -> UNKNOWN;
-            case LaterGenerationDecoder.TEMPLATE_ID -> LATER_GENERATION;
             case GenerationOfferDecoder.TEMPLATE_ID -> GENERATION_OFFER;
             case OrderStatusReplyDecoder.TEMPLATE_ID -> STATUS;
             case SubscribedDecoder.TEMPLATE_ID -> SUBSCRIBED;

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,9 +70,9 @@ public final class HalyardClient implements AutoCloseable {
     HalyardClient(ClientSettings settings, ClientBuilder builder) {
         this.settings = settings;
         onFill = builder.onFill;
-        onCancel = builder.onCancel;
-        onRestated = builder.onRestated;
-        onBust = builder.onBust;
+        onCancel = Objects.requireNonNullElse(builder.onCancel, cancellation -> {});
+        onRestated = Objects.requireNonNullElse(builder.onRestated, restatement -> {});
+        onBust = Objects.requireNonNullElse(builder.onBust, bust -> {});
         onNotice = builder.onNotice;
         onHistoryChanged = Objects.requireNonNullElse(builder.onHistoryChanged, change -> {});
         onSave = builder.onSave;
@@ -83,6 +86,9 @@ public final class HalyardClient implements AutoCloseable {
         core = new ClientCore(loop, settings, new Events());
         if (builder.sharesSession) {
             core.shareSession();
+        }
+        if (builder.startsLate) {
+            core.startLate();
         }
         if (builder.graceMs != 0) {
             core.cancelOnDisconnect(builder.graceMs);
@@ -194,6 +200,7 @@ public final class HalyardClient implements AutoCloseable {
 
     /** Resumes the feed of the same symbols where {@link #feedCursors} left off. */
     public void subscribe(List<String> symbols, Cursors from, MarketListener listener) {
+        Objects.requireNonNull(listener);
         if (symbols.stream().anyMatch(this::mayYetBeListed)) {
             throw new HalyardException(Failure.NO_GATEWAY);
         }
@@ -209,9 +216,15 @@ public final class HalyardClient implements AutoCloseable {
         tell(() -> core.unsubscribe());
     }
 
-    /** In a listener, they cover the fill that it is hearing. They can still be read after {@link #close}. */
-    public Cursors reportCursors() {
-        return ask(core::reportCursors);
+    /**
+     * The shards that have confirmed this connection's cancel-on-disconnect. Each order arms it on its own shard anyway, so only
+     * orders from before this client can be without it. See {@link Listing#shardOf}.
+     */
+    public Set<Integer> guardedShards() {
+        return ask(() -> IntStream.range(0, listing().shardCount())
+                .filter(core::isGuarded)
+                .boxed()
+                .collect(Collectors.toUnmodifiableSet()));
     }
 
     /** In a listener, they cover what it is hearing, but a shard's snapshot only from its last symbol on. */
@@ -263,7 +276,7 @@ public final class HalyardClient implements AutoCloseable {
     private long work(long nowNs) {
         if (!wasReady) {
             wasReady = core.isReady();
-            if (core.hasEveryCursor()) {
+            if (core.hasStarted()) {
                 handover.offer();
             }
         }

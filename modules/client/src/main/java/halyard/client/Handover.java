@@ -4,7 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Keeps reports from the listeners until the program has its client, which they need for the cursors. The client's thread
+ * Keeps reports from the listeners until the program has its client, which they may need to act on them. The client's thread
  * waits meanwhile, so nothing is queued and the cursors stay exact.
  */
 final class Handover {

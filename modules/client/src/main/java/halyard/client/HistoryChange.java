@@ -28,8 +28,6 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
     }
 
     HistoryChange with(CutDecoder told) {
-        // During an upgrade, a gateway of 0.3.0 gives none.
-        long toldMicros = told.encodedLength() < CutDecoder.BLOCK_LENGTH ? 0 : told.toldMicros();
         var cut = new Cut(told.shard(), told.position(), told.timeMicros());
         if (told.resumePosition() < 0
                 || told.resumeReportNumber() < 0
@@ -38,7 +36,7 @@ public record HistoryChange(List<Cut> cuts, Cursors resumeFrom) {
         }
         var resume = new Cursors.Shard(
                 cut.shard, told.resumePosition(), told.resumeReportNumber(), told.resumeEra(), cut.position);
-        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era(), toldMicros);
+        var undone = new Cursors.Undone(cut.shard, cut.position, resume.era(), told.toldMicros());
         return new HistoryChange(
                 Stream.concat(cuts.stream(), Stream.of(cut)).toList(),
                 new Cursors(

@@ -25,6 +25,14 @@ final class KnownListing {
         return Sharding.shardOf(instrument, get().shardCount());
     }
 
+    /** One that stands for the shard in a query. If none is listed there, it is the first that would be. */
+    int instrumentOn(int shard) {
+        return get().symbolsByInstrument().keySet().stream()
+                .filter(instrument -> shardOf(instrument) == shard && !isUnconfirmed(instrument))
+                .findFirst()
+                .orElse(shard + 1);
+    }
+
     boolean isUnconfirmed(int instrument) {
         return unconfirmed.contains(instrument);
     }

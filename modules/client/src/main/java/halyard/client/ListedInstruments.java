@@ -50,9 +50,7 @@ final class ListedInstruments {
                         BigDecimal.valueOf(entry.lotDigits(), entry.lotScale()));
                 String symbol = entry.symbol();
                 instruments.put(symbol, instrument);
-                if (stated.tick().signum() > 0 && stated.lot().signum() > 0) {
-                    terms.put(symbol, stated); // Version 2 has neither.
-                }
+                terms.put(symbol, stated);
             }
         }
         return known.with(instruments, terms);

@@ -1,5 +1,6 @@
 package halyard.client;
 
+import halyard.orders.Sharding;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.HashMap;
@@ -19,22 +20,19 @@ public record Listing(
     /** What one tick of a price and one lot of a quantity stand for. */
     public record Terms(BigDecimal tick, BigDecimal lot) {}
 
-    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed, or if the gateway is too old to tell. */
+    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
     public Terms termsOf(String symbol) {
-        Terms terms = termsBySymbol.get(symbol);
-        if (terms == null) {
-            throw new IllegalArgumentException("no gateway has given the tick and lot of '" + symbol + "'");
-        }
-        return terms;
+        return find(termsBySymbol, symbol);
+    }
+
+    /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
+    public int shardOf(String symbol) {
+        return Sharding.shardOf(instrumentOf(symbol), shardCount);
     }
 
     /** Throws {@link IllegalArgumentException} for a symbol that isn't listed. */
     public int instrumentOf(String symbol) {
-        Integer instrument = instrumentsBySymbol.get(symbol);
-        if (instrument == null) {
-            throw new IllegalArgumentException("no instrument is listed as '" + symbol + "'");
-        }
-        return instrument;
+        return find(instrumentsBySymbol, symbol);
     }
 
     /** An instrument that no gateway has named yet shows as {@code #} and its number. */
@@ -56,6 +54,14 @@ public record Listing(
                         || differ(termsBySymbol, other.termsBySymbol, symbol))
                 .findFirst()
                 .orElse(null);
+    }
+
+    private static <V> V find(Map<String, V> bySymbol, String symbol) {
+        V value = bySymbol.get(symbol);
+        if (value == null) {
+            throw new IllegalArgumentException("no instrument is listed as '" + symbol + "'");
+        }
+        return value;
     }
 
     private static <K, V> boolean differ(Map<K, V> one, Map<K, V> other, K key) {

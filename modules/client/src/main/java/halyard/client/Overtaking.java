@@ -2,16 +2,13 @@ package halyard.client;
 
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
-import halyard.runtime.HashChains;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The rule for resends: nothing is sent once a later request about the same order has been sent, since that one may have
- * been sequenced, whatever has been heard of it. A mass cancel is about every order that it covers. Cancels take no part:
- * an order ends the same way whether its cancel comes early or late.
+ * Numbers a session's calls, and keeps the places of its mass cancels among them. Like a cancel, a mass cancel may fall
+ * behind. But it is not sent again once a later order that it would cover has been sent, and no earlier action is sent behind it.
  */
 final class Overtaking {
     /** A mass cancel's place among the submissions. */
@@ -30,49 +27,29 @@ final class Overtaking {
         }
     }
 
-    /** All of an account's quotes in an instrument are about the same two orders. */
-    private static final ClientId ANY_QUOTE = new ClientId();
-
-    private final long seed;
     private final int session;
-    private final SubmissionTable table;
-    /** The open submissions that have not been overtaken, so a chain stays short however busy its order is. */
-    private final HashChains byOrder = new HashChains();
-
     private final List<Sweep> sweeps = new ArrayList<>();
     private long lastSerial;
+    private long latestSweepSent;
 
-    Overtaking(long seed, int session, SubmissionTable table) {
-        this.seed = seed;
+    Overtaking(int session) {
         this.session = session;
-        this.table = table;
+    }
+
+    long nextSerial() {
+        return ++lastSerial;
     }
 
     long lastSerial() {
         return lastSerial;
     }
 
-    void open(Submission submission) {
-        Action action = submission.action;
-        submission.serial = ++lastSerial;
-        submission.overtaken = false;
-        if (takesPart(submission)) {
-            ClientId name = action.isQuote() ? ANY_QUOTE : action.refId;
-            submission.orderHash = action.hasRef() || action.isQuote()
-                    ? name.quickHash(seed, action.account, action.instrument)
-                    : submission.hash;
-            byOrder.add((int) submission.orderHash, submission.slot);
-        }
-    }
-
-    void close(Submission submission) {
-        if (takesPart(submission)) {
-            byOrder.remove(submission.slot);
-        }
+    long latestSweepSent() {
+        return latestSweepSent;
     }
 
     Sweep open(MassCancel cancel, Runnable sendIfDue) {
-        var sweep = new Sweep(cancel, ++lastSerial, sendIfDue);
+        var sweep = new Sweep(cancel, nextSerial(), sendIfDue);
         sweeps.add(sweep);
         return sweep;
     }
@@ -92,43 +69,18 @@ final class Overtaking {
     }
 
     /** A mass cancel stays ahead of the orders that followed it, which could otherwise meet those that it ends. */
-    void sendSweepsBefore(Submission submission) {
+    void beforeSending(Submission submission) {
         for (int i = 0; i < sweeps.size(); i++) {
             Sweep sweep = sweeps.get(i);
             if (sweep.delayed && !sweep.overtaken && sweep.serial < submission.serial) {
                 sweep.sendIfDue.run();
             }
-        }
-    }
-
-    void onSent(Submission sent) {
-        if (!takesPart(sent)) {
-            return;
-        }
-        for (int slot = byOrder.after(sent.slot), next; slot != HashChains.NONE; slot = next) {
-            next = byOrder.after(slot);
-            Submission earlier = table.inSlot(slot);
-            // Two submissions of one ID are one action.
-            if (earlier.orderHash == sent.orderHash && earlier.hash != sent.hash) {
-                overtake(earlier);
-            }
-        }
-        for (int i = 0; i < sweeps.size(); i++) {
-            sweeps.get(i).overtaken |= wouldOvertake(sent, sweeps.get(i));
+            sweep.overtaken |= wouldOvertake(submission, sweep);
         }
     }
 
     void onSent(Sweep sent) {
-        for (Submission open = table.oldest(); open != null && open.serial < sent.serial; open = open.newer) {
-            if (takesPart(open) && covers(sent.cancel, open.action)) {
-                overtake(open);
-            }
-        }
-    }
-
-    private void overtake(Submission submission) {
-        byOrder.remove(submission.slot);
-        submission.overtaken = true;
+        latestSweepSent = Math.max(latestSweepSent, sent.serial);
     }
 
     /** A mass cancel covers an older order however that has been changed, so only a new one counts. */
@@ -146,9 +98,5 @@ final class Overtaking {
                     case FIRM -> true;
                     case QUOTES -> cancel.target() == action.account && action.isQuote();
                 };
-    }
-
-    private static boolean takesPart(Submission submission) {
-        return submission.action.kind != ActionKind.CANCEL && !submission.overtaken;
     }
 }

@@ -12,6 +12,7 @@ import halyard.clientprotocol.sbe.RiskReplyDecoder;
 import halyard.clientprotocol.sbe.ScopeCode;
 import halyard.orders.AccountRanges;
 import halyard.orders.AccountRisk;
+import halyard.orders.AttemptTags;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
@@ -24,19 +25,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import java.util.function.LongSupplier;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
 
-/** Order status, open orders, risk controls and mass cancels. Each is asked until it is answered, or a mass cancel is {@linkplain Overtaking overtaken}. */
+/** Order status, open orders, risk controls and mass cancels. Each is asked until it is answered, or a later call that it could undo has been sent. */
 final class Queries {
     /** Queries, and as many mass cancels beside them. */
     static final int MAX_OPEN = 1024;
 
     private static final long RETRY_NS = 20_000_000;
     /** No caller waits, and thousands of sessions may be asking while a shard is down. */
-    private static final long STAKES_RETRY_NS = 1_000_000_000;
+    private static final long CHECK_RETRY_NS = 1_000_000_000;
 
     private static final long OWED_CHECK_NS = 10_000_000;
 
@@ -50,6 +50,8 @@ final class Queries {
     private final Map<Long, Long> owedSinceNs = new LinkedHashMap<>();
 
     private final Overtaking overtaking;
+    /** A resend has its first attempt's tag, so the venue calls it no repeat. */
+    private final AttemptTags attemptTags;
     /** Nothing is asked about an instrument whose ID may have gone to another. */
     private final IntPredicate isUnconfirmed;
 
@@ -69,6 +71,7 @@ final class Queries {
         this.settings = settings;
         this.patience = patience;
         this.requests = requests;
+        attemptTags = new AttemptTags(loop.random().nextLong());
     }
 
     void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
@@ -79,23 +82,8 @@ final class Queries {
         ask(new OrdersQuery(account, instrument, reply));
     }
 
-    /** A gateway of 0.3.0 calls it invalid, and the stakes then go by the reports alone. */
-    void listOrdersFor(Stakes stakes, IntUnaryOperator shardOf) {
-        start(new StakesQuery(stakes, new Reply<>() {
-            @Override
-            public void onAnswer(List<RestingOrder> orders) {
-                stakes.onListed(orders, shardOf);
-            }
-
-            @Override
-            public void onFailure(Failure failure) {
-                stakes.onAskingEnded();
-            }
-        }));
-    }
-
-    void check(Stakes.Check check) {
-        start(new CheckQuery(check, new Reply<>() {
+    void check(Exposure.Check check, int instrument) {
+        start(new CheckQuery(check, instrument, new Reply<>() {
             @Override
             public void onAnswer(List<RestingOrder> none) {
                 check.onWholeList();
@@ -103,7 +91,7 @@ final class Queries {
 
             @Override
             public void onFailure(Failure failure) {
-                check.end();
+                check.end(failure.kind() != Failure.Kind.INVALID); // A shard with no instruments has no orders.
             }
         }));
     }
@@ -306,6 +294,24 @@ final class Queries {
         loop.wake();
     }
 
+    private static boolean couldUndo(RiskChange earlier, RiskChange later) {
+        return controlOf(earlier) == controlOf(later)
+                && overlap(earlier.account(), later.account())
+                && overlap(earlier.instrument(), later.instrument());
+    }
+
+    private static RiskChange.Kind controlOf(RiskChange change) {
+        return switch (change.kind()) {
+            case LIMIT, REMOVE_LIMIT -> RiskChange.Kind.LIMIT;
+            case BLOCK, UNBLOCK -> RiskChange.Kind.BLOCK;
+            case PROTECT, UNFREEZE -> RiskChange.Kind.PROTECT;
+        };
+    }
+
+    private static boolean overlap(int oneOrAll, int otherOrAll) {
+        return oneOrAll == otherOrAll || oneOrAll == 0 || otherOrAll == 0;
+    }
+
     private static Failure tooMany(String what) {
         return new Failure(Failure.Kind.REJECTED, RejectCause.OVERLOAD, MAX_OPEN + " " + what + " are open already");
     }
@@ -398,6 +404,8 @@ final class Queries {
     private final class RiskChangeQuery extends Query<Boolean> {
         final String clientId;
         final RiskChange change;
+        final int attemptTag = attemptTags.next();
+        boolean overtaken;
 
         RiskChangeQuery(String clientId, RiskChange change, Reply<Boolean> reply) {
             super(change.account(), change.instrument(), reply);
@@ -407,19 +415,31 @@ final class Queries {
 
         @Override
         void send(Connection to) {
-            RiskFrames.sendChange(to, request, clientId, change);
+            for (Query<?> earlier : open.subList(0, open.indexOf(this))) {
+                if (earlier instanceof RiskChangeQuery other && !other.clientId.equals(clientId)) {
+                    other.overtaken |= couldUndo(other.change, change);
+                }
+            }
+            RiskFrames.sendChange(to, request, clientId, attemptTag, change);
+        }
+
+        @Override
+        boolean isOvertaken() {
+            return overtaken;
         }
 
         @Override
         Failure unanswered() {
+            String advice = overtaken ? "sending it again could undo a later one" : "send it again";
             return inDoubt || request != 0
-                    ? new Failure(Failure.Kind.UNKNOWN, null, "the change may have taken effect: send it again")
+                    ? new Failure(Failure.Kind.UNKNOWN, null, "the change may have taken effect: " + advice)
                     : super.unanswered();
         }
     }
 
     private final class MassCancelQuery extends Query<MassCancelResult> {
         final Overtaking.Sweep sweep;
+        final int attemptTag = attemptTags.next();
 
         MassCancelQuery(MassCancel cancel, Reply<MassCancelResult> reply) {
             super(0, cancel.instrument(), reply);
@@ -455,6 +475,7 @@ final class Queries {
                     .target(cancel.target())
                     .instrument(instrument)
                     .scope(ScopeCode.get((short) cancel.scope().ordinal()))
+                    .attemptTag(attemptTag)
                     .clientId(cancel.id().toString())
                     .limit());
         }
@@ -468,37 +489,14 @@ final class Queries {
         }
     }
 
-    private final class StakesQuery extends OrdersQuery {
-        final Stakes stakes;
-
-        StakesQuery(Stakes stakes, Reply<List<RestingOrder>> reply) {
-            super(AccountRanges.OWN_SESSION, 0, reply);
-            this.stakes = stakes;
-            expiryNs = Long.MAX_VALUE;
-            retryNs = STAKES_RETRY_NS;
-        }
-
-        @Override
-        void send(Connection to) {
-            stakes.onAsked();
-            super.send(to);
-        }
-
-        @Override
-        void setBack() {
-            super.setBack();
-            stakes.onAskingEnded();
-        }
-    }
-
     /** It keeps no list, since a long one would hold up trading. */
     private final class CheckQuery extends OrdersQuery {
-        final Stakes.Check check;
+        final Exposure.Check check;
 
-        CheckQuery(Stakes.Check check, Reply<List<RestingOrder>> reply) {
-            super(AccountRanges.OWN_SESSION, check.instrument, reply);
+        CheckQuery(Exposure.Check check, int instrument, Reply<List<RestingOrder>> reply) {
+            super(AccountRanges.OWN_SESSION, instrument, reply);
             this.check = check;
-            retryNs = STAKES_RETRY_NS;
+            retryNs = CHECK_RETRY_NS;
         }
 
         @Override

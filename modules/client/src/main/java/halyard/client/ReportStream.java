@@ -12,7 +12,6 @@ import halyard.orders.StepKind;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.agrona.DirectBuffer;
 
@@ -20,7 +19,7 @@ import org.agrona.DirectBuffer;
 final class ReportStream {
     private static final long NONE = -1;
 
-    final Stakes stakes = new Stakes();
+    final Exposure exposure = new Exposure();
 
     private final Cursors start;
     private final ClientListener listener;
@@ -34,10 +33,8 @@ final class ReportStream {
     private final Ack cut = new Ack();
     private Shard[] shards = {};
     private long venueId;
-    // Where a shard with no cursor starts: the first logon as its gateway gave it, and its time if this client
-    // made it.
+    /** Where a shard with no cursor starts, as the first logon's gateway gave it. */
     private String firstLogon;
-    private OptionalLong sinceNs = OptionalLong.empty();
 
     private boolean nextIsOriginal;
     private boolean nextIsEarlier;
@@ -57,12 +54,12 @@ final class ReportStream {
     }
 
     /** {@code accepted} is what the answer to this client's first logon said of its start. */
-    void layOut(Listing listing, String accepted, long nowNs) {
+    void layOut(Listing listing, String accepted) {
         if (firstLogon.isEmpty()) {
             firstLogon = accepted;
-            sinceNs = OptionalLong.of(nowNs);
         }
         venueId = listing.venueId();
+        exposure.layOut(listing.shardCount());
         shards = new Shard[listing.shardCount()];
         Arrays.setAll(shards, unused -> new Shard());
         for (Cursors.Shard cursor : start.shards()) {
@@ -72,7 +69,7 @@ final class ReportStream {
             shards[cursor.shard()].era = cursor.era();
             shards[cursor.shard()].seen = cursor.seen();
             if (cursor.number() != 0) {
-                stakes.onInherited(cursor.shard());
+                exposure.onUsed(cursor.shard());
             }
         }
     }
@@ -98,7 +95,7 @@ final class ReportStream {
     }
 
     void startUnheardShards(Connection connection) {
-        connection.startFrom(firstLogon, sinceNs);
+        connection.startFrom(firstLogon);
     }
 
     void onHeartbeat(int shardIndex, long position, long number, int era) {
@@ -245,19 +242,19 @@ final class ReportStream {
 
     private void report(Shard shard, Ack ack) {
         pass(shard, ack.position, ack.reportNumber, ack.epoch);
-        stakes.onAck(indexOf(ack.instrument), ack);
+        exposure.onAck(indexOf(ack.instrument), ack);
         listener.onReport(ack);
     }
 
     private void report(Shard shard, FillReport report) {
         pass(shard, report.position, report.reportNumber, report.epoch);
-        stakes.onFill(indexOf(report.instrument), report);
+        exposure.onFill(indexOf(report.instrument), report);
         listener.onFill(report);
     }
 
     private void reportCut(Shard shard, Ack report) {
         pass(shard, report.position, report.reportNumber, report.epoch);
-        stakes.onAck(indexOf(report.instrument), report);
+        exposure.onAck(indexOf(report.instrument), report);
         listener.onCut(report);
     }
 

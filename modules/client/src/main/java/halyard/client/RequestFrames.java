@@ -1,7 +1,7 @@
 package halyard.client;
 
 import halyard.clientprotocol.TermsFields;
-import halyard.clientprotocol.sbe.Bool;
+import halyard.clientprotocol.sbe.BarrierEncoder;
 import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LogonEncoder;
@@ -38,8 +38,10 @@ final class RequestFrames {
                 .listingDigest(listingDigest)
                 .lastGeneration(owner.lastGeneration())
                 .wantsGeneration(Wire.bool(owner.wantsGeneration()))
-                .ageMicros(owner.ageMicros())
-                .defersStart(owner.defersStart() ? Bool.YES : Bool.NO);
+                .ageMicros(0)
+                .defersStart(Wire.bool(owner.defersStart()))
+                .sharesSession(Wire.bool(owner.sharesSession()))
+                .startsLate(Wire.bool(owner.startsLate()));
         var cursorsOut = out.cursorsCount(cursors.size());
         for (Cursors.Shard cursor : cursors) {
             cursorsOut
@@ -53,19 +55,27 @@ final class RequestFrames {
         return out.key(logon.key()).limit();
     }
 
-    int startFrom(MutableDirectBuffer frame, long clockNs, String earlierLogon) {
+    int startFrom(MutableDirectBuffer frame, String earlierLogon) {
         return new StartFromEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
-                .clockNs(clockNs)
+                .clockNs(0)
                 .firstLogon(earlierLogon)
                 .limit();
     }
 
-    int generation(MutableDirectBuffer frame, long generation, long ageMicros) {
+    int generation(MutableDirectBuffer frame, long generation) {
         return new GenerationEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .generation(generation)
-                .ageMicros(ageMicros)
+                .ageMicros(0)
+                .limit();
+    }
+
+    int barrier(MutableDirectBuffer frame, long request, int shard) {
+        return new BarrierEncoder()
+                .wrapAndApplyHeader(frame, 0, header)
+                .request(request)
+                .shard(shard)
                 .limit();
     }
 

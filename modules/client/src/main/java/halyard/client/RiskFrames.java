@@ -13,7 +13,7 @@ import halyard.orders.RiskChange;
 final class RiskFrames {
     private RiskFrames() {}
 
-    static void sendChange(Connection to, long request, String clientId, RiskChange change) {
+    static void sendChange(Connection to, long request, String clientId, int attemptTag, RiskChange change) {
         to.commit(new RiskChangeRequestEncoder()
                 .wrapAndApplyHeader(to.claim(0), 0, to.header)
                 .request(request)
@@ -26,6 +26,7 @@ final class RiskFrames {
                 .account(change.account())
                 .instrument(change.instrument())
                 .change(RiskChangeCode.get((short) change.kind().ordinal()))
+                .attemptTag(attemptTag)
                 .clientId(clientId)
                 .limit());
     }

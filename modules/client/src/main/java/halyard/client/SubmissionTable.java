@@ -31,9 +31,7 @@ final class SubmissionTable {
     }
 
     void reserve(int count) {
-
         while (slots.size() < count) {
-
             slots.add(new Submission(slots.size()));
         }
     }
@@ -98,10 +96,6 @@ final class SubmissionTable {
                 : null;
     }
 
-    Submission inSlot(int slot) {
-        return slots.get(slot);
-    }
-
     @Nullable
     Submission oldest() {
         return oldest;
@@ -128,7 +122,7 @@ final class SubmissionTable {
         } else {
             submission.newer.older = submission.older;
         }
-        submission.state = Submission.State.DONE;
+        submission.become(Submission.State.DONE);
         size--;
     }
 

@@ -1,28 +1,29 @@
 package halyard.client;
 
+import halyard.client.Submission.State;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.AttemptTags;
 import halyard.orders.RejectCause;
+import halyard.orders.Sharding;
 import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
-import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each submitted action to one answer within the patience. An action leaves at once or is rejected: the gateway has
- * the only queue. Only what {@link Retries} names is sent again, and only as {@link Overtaking} and {@link Resends} allow.
+ * the only queue. Only what {@link Retries} names is sent again, and only as its shard's {@link CallOrder} allows.
  */
 final class Submissions {
-    /** Lets the resumed report stream settle what it can before anything is resubmitted. */
-    private static final long RESUME_GRACE_NS = 2_000_000;
-
     /** A cancel waits for a move to the next gateway. When that takes longer, its caller should know. */
     private static final long LONGEST_MOVE_NS = 1_000_000_000;
 
@@ -33,57 +34,58 @@ final class Submissions {
             .thenComparingLong(submission -> submission.serial);
 
     private final Loop loop;
-    /** Hears the instrument of each action that this client's own attempt made, cancels aside. */
-    private final IntConsumer onActed;
-
     private final ClientSettings settings;
     private final Patience patience;
     private final ClientListener listener;
     private final AttemptObserver observer;
-    private final IntUnaryOperator shardOf;
     private final IntPredicate maySendFor;
+    private final LongSupplier requests;
+    private final SavePoints savePoints;
     private final SubmissionTable table;
     private final Rejects rejects = new Rejects();
     /** Rejected in the next turn, so that no callback runs inside {@code submit}. */
     private final ArrayDeque<Submission> unsendable = new ArrayDeque<>();
-
-    private final List<Resends> resendsByShard = new ArrayList<>();
-    /** Those that wait only for their time: cancels, rejected actions and retired ones. */
+    /** Cancels to be sent again, and passed actions in doubt, which end unless a report settles them first. */
     private final PriorityQueue<Submission> delayed = new PriorityQueue<>(BY_TIME_DUE);
 
-    private final Doubted doubted = new Doubted();
     private final Overtaking overtaking;
     private final AttemptTags attemptTags;
 
+    /** By shard. Until the first logon, one stands for all. */
+    private Lane[] lanes;
+
+    private boolean sharesSession;
     private @Nullable Connection connection;
     /** When a move will have taken too long, if the client is in the middle of one. */
     private long strandedNs;
 
+    private boolean hasNews;
     private int overdue;
     private long nextSweepNs;
 
-    /** {@code maySendFor} says whether an instrument's actions may leave now. */
+    /** {@code maySendFor} says whether an instrument's actions may leave now, and {@code requests} numbers the barriers. */
     Submissions(
             Loop loop,
             ClientSettings settings,
             Patience patience,
             ClientListener listener,
             AttemptObserver observer,
-            IntUnaryOperator shardOf,
             IntPredicate maySendFor,
-            IntConsumer onActed) {
-        this.onActed = onActed;
+            LongSupplier requests,
+            SavePoints savePoints) {
         this.loop = loop;
         this.settings = settings;
         this.patience = patience;
         this.listener = listener;
         this.observer = observer;
-        this.shardOf = shardOf;
         this.maySendFor = maySendFor;
+        this.requests = requests;
+        this.savePoints = savePoints;
         long seed = loop.random().nextLong();
         table = new SubmissionTable(seed);
         attemptTags = new AttemptTags(seed);
-        overtaking = new Overtaking(seed, settings.session(), table);
+        overtaking = new Overtaking(settings.session());
+        lanes = new Lane[] {new Lane(new Barrier(0, requests))};
         strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
     }
 
@@ -96,12 +98,23 @@ final class Submissions {
         return table.size() - overdue;
     }
 
-    boolean hasUnsendable() {
-        return !unsendable.isEmpty();
+    /** Whether a submission has not left at once since the last turn. */
+    boolean hasNews() {
+        return hasNews;
     }
 
     void reserve(int count) {
         table.reserve(Math.min(count, settings.window()));
+    }
+
+    void shareSession() {
+        sharesSession = true;
+    }
+
+    void layOut(int shardCount) {
+        lanes = new Lane[shardCount];
+        Arrays.setAll(lanes, shard -> new Lane(new Barrier(shard, requests)));
+        table.all().forEach(early -> early.moveTo(laneOf(early.action.instrument)));
     }
 
     boolean submit(Action action, long tag, boolean reused, long submittedNs, long deadlineNs, long nowNs) {
@@ -109,9 +122,10 @@ final class Submissions {
             return false;
         }
         Submission submission = table.open(action);
+        submission.lane = laneOf(action.instrument);
         submission.tag = tag;
+        submission.serial = overtaking.nextSerial();
         submission.action.attemptTag = attemptTags.next();
-        overtaking.open(submission);
         submission.submittedNs = submittedNs;
         submission.deadlineNs = switch (action.kind) {
             case CANCEL -> NEVER;
@@ -120,14 +134,19 @@ final class Submissions {
         };
         submission.attempts = 0;
         submission.wasSent = false;
+        submission.lackedGeneration = false;
         submission.inDoubt = false;
-        submission.isPassed = false;
-        submission.retired = false;
         submission.reused |= reused;
         submission.lastReject = Failure.NO_GATEWAY;
-        if (doubted.blocks(action) || !trySend(submission, nowNs)) {
-            submission.state = Submission.State.QUEUED;
-            unsendable.add(submission);
+        if (yieldsToTheLine(submission) || !trySend(submission, nowNs)) {
+            if (settings.retries() == Retries.ALL && CallOrder.takesPart(submission)) {
+                submission.notBeforeNs = nowNs;
+                submission.become(State.IN_LINE);
+            } else {
+                submission.become(State.QUEUED);
+                unsendable.add(submission);
+            }
+            hasNews = true;
             loop.wake();
         }
         return true;
@@ -144,47 +163,79 @@ final class Submissions {
 
     void onDisconnected() {
         connection = null;
-        strandedNs = loop.nanoTime() + LONGEST_MOVE_NS;
-        long resumeNs = loop.nanoTime() + RESUME_GRACE_NS;
-        for (Submission submission : table.all()) {
-            if (submission.state == Submission.State.IN_FLIGHT && !dropIfOverdue(submission)) {
-                doubt(submission, resumeNs);
+        long nowNs = loop.nanoTime();
+        strandedNs = nowNs + LONGEST_MOVE_NS;
+        Arrays.stream(lanes).forEach(lane -> lane.barrier.reset());
+        for (Submission open : table.all()) {
+            boolean wasInFlight = open.state == State.IN_FLIGHT;
+            if (wasInFlight && !dropIfOverdue(open)) {
+                doubt(open);
+                resendAt(open, nowNs);
             }
+            boolean awaitsWord = open.state == State.IN_LINE || open.state == State.LISTENING;
+            if (awaitsWord && open.inDoubt && CallOrder.takesPart(open) && !sharesSession) {
+                open.become(State.LEFT_BEHIND);
+            }
+        }
+        if (sharesSession) {
+            retireSuperseded(nowNs);
         }
     }
 
     /** One ack answers every submission with its ID, but for those that are sure of an answer of their own. */
     void onAck(Ack ack) {
         long lastSerial = overtaking.lastSerial();
-        boolean wasUsed = ack.repeat || ack.isEarlier;
+        boolean isSaidUsed = ack.repeat || ack.isEarlier;
+        OwnAcks ownAcks = laneOf(ack.instrument).ownAcks;
+        ownAcks.onAnyAck(ack);
         for (Submission answered = table.answeredBy(ack, Long.MIN_VALUE, lastSerial); answered != null; ) {
-            long tag = answered.tag;
             long serial = answered.serial;
             boolean mayHaveTwin = answered.reused;
             boolean awaitsItsOwn = ack.namesAnother(answered.request)
                     && !answered.inDoubt
-                    && answered.state == Submission.State.IN_FLIGHT;
-            if (!awaitsItsOwn && !dropIfOverdue(answered)) {
-                ack.repeat =
-                        ack.attemptTag == Action.NO_ATTEMPT ? wasUsed : ack.attemptTag != answered.action.attemptTag;
-                wasUsed = true;
-                if (!ack.repeat && ack.kind != ActionKind.CANCEL) {
-                    onActed.accept(ack.instrument);
-                    resendsOf(answered).onSequenced(answered);
+                    && answered.state == State.IN_FLIGHT
+                    && (ack.reportNumber == 0 || ack.attemptTag != answered.action.attemptTag);
+            if (!awaitsItsOwn && answered.state != State.HELD && !dropIfOverdue(answered)) {
+                OwnAcks.Verdict verdict = ownAcks.judge(answered, ack, isSaidUsed);
+                if (verdict == OwnAcks.Verdict.UNDECIDED) {
+                    hold(answered, ack);
+                } else {
+                    acknowledge(answered, ack, verdict == OwnAcks.Verdict.REPEAT);
                 }
-                if (close(answered)) {
-                    table.recycle(answered);
-                }
-                listener.onAcked(tag, ack);
+                isSaidUsed = true;
             }
             answered = mayHaveTwin ? table.answeredBy(ack, serial, lastSerial) : null;
+        }
+    }
+
+    /** Each action that an earlier connection left on the shard has now had its ack, or can never be sequenced. */
+    void onBarrierPassed(long request, int shard, long programPosition, int era) {
+        Lane lane = Wire.ofShard(lanes, shard);
+        if (!lane.barrier.hasRequest(request)) {
+            return;
+        }
+        lane.barrier.reset();
+        lane.ownAcks.onBarrierPassed(programPosition, era);
+        for (Submission open : lane.needsBarrier() ? table.all() : List.<Submission>of()) {
+            if (open.lane.equals(lane) && open.state == State.HELD) {
+                release(open);
+            } else if (open.lane.equals(lane) && open.state == State.LEFT_BEHIND) {
+                disprove(open);
+            }
+        }
+    }
+
+    void onBarrierRejected(long request, int retryAfterMs) {
+        for (Lane lane : lanes) {
+            if (lane.barrier.hasRequest(request)) {
+                lane.barrier.onRejected(loop.nanoTime(), retryAfterMs);
+            }
         }
     }
 
     void onReject(long request, RejectCause cause, int retryAfterMs) {
         Submission submission = answeredBy(request);
         if (submission != null) {
-            resendsOf(submission).onRejected(submission);
             reject(submission, cause, retryAfterMs);
         }
     }
@@ -199,14 +250,18 @@ final class Submissions {
         }
     }
 
+    /** No barrier of this connection can disprove the attempt, so nothing earlier may follow it. */
     void onUnknown(long request) {
         Submission submission = answeredBy(request);
         if (submission != null) {
-            doubt(submission, loop.nanoTime() + Backoff.afterNs(submission.attempts, 0));
+            doubt(submission);
+            submission.lane.order.onTaken(submission);
+            resendAt(submission, loop.nanoTime() + Backoff.afterNs(submission.attempts, 0));
         }
     }
 
     long work(long nowNs) {
+        hasNews = false;
         // Only those that are there now, since a callback may submit more.
         for (int left = unsendable.size(); left > 0 && !unsendable.isEmpty(); left--) {
             Submission submission = unsendable.remove();
@@ -218,21 +273,54 @@ final class Submissions {
             strandedNs = NEVER;
             returnWaitingCancels();
         }
-        long dueNs = Math.min(Math.min(sweep(nowNs), resend(nowNs)), strandedNs);
-        return unsendable.isEmpty() ? dueNs : nowNs;
+        long dueNs = sweep(nowNs);
+        // Cancels go first. The orders that followed one could otherwise meet the order that it ends.
+        sendDelayed(nowNs);
+        for (Lane lane : lanes) {
+            dueNs = Math.min(dueNs, Math.min(sendLine(lane.order, nowNs), askBarrier(lane, nowNs)));
+        }
+        dueNs = Math.min(dueNs, Math.min(sendDelayed(nowNs), strandedNs));
+        return hasNews ? nowNs : dueNs;
     }
 
-    /** Fails everything, after {@link #onDisconnected}. */
+    /** Ends everything, after {@link #onDisconnected}. */
     void failAll() {
         for (Submission oldest = table.oldest(); oldest != null; oldest = table.oldest()) {
             giveUp(oldest);
         }
     }
 
+    private Lane laneOf(int instrument) {
+        return lanes[Sharding.shardOf(instrument, lanes.length)];
+    }
+
+    /** A new call would pass those in the line, which then end as rejected. That is no end for one that is to be retried, or is still in doubt. */
+    private boolean yieldsToTheLine(Submission call) {
+        return (sharesSession || settings.retries() == Retries.ALL)
+                && CallOrder.takesPart(call)
+                && (call.lane.order.hasLine() || call.lane.order.hasLeftBehind());
+    }
+
+    /** A sharer has no barrier, so a resend might follow a later action's first attempt. It must not undo one about the same order. */
+    private void retireSuperseded(long nowNs) {
+        record Order(int account, int instrument, String name) {}
+        var latest = new HashMap<Order, Submission>();
+        for (Submission open : table.all()) {
+            if (open.inDoubt && CallOrder.takesPart(open)) {
+                Action action = open.action;
+                String name = action.isQuote() ? "" : (action.hasRef() ? action.refId : action.clientId).toString();
+                Submission earlier = latest.put(new Order(action.account, action.instrument, name), open);
+                if (earlier != null && earlier.state == State.IN_LINE && earlier.hash != open.hash) {
+                    retire(earlier, nowNs);
+                }
+            }
+        }
+    }
+
     private void returnWaitingCancels() {
         for (Submission waiting : table.all()) {
             // A callback may have ended it, or put a new submission in its place.
-            if (waiting.state == Submission.State.QUEUED && waiting.attempts > 0 && !isSentAgain(waiting)) {
+            if (waiting.state == State.QUEUED && waiting.attempts > 0 && !isSentAgain(waiting)) {
                 giveUp(waiting);
             }
         }
@@ -246,7 +334,10 @@ final class Submissions {
     private boolean trySend(Submission submission, long nowNs) {
         Action action = submission.action;
         Connection to = connection;
-        if (to == null || !maySendFor.test(action.instrument) || overtaking.wouldOvertakeADelayedSweep(submission)) {
+        if (to == null
+                || !(to.hasGeneration() || sharesSession || action.kind == ActionKind.CANCEL)
+                || !maySendFor.test(action.instrument)
+                || overtaking.wouldOvertakeADelayedSweep(submission)) {
             return false;
         }
         boolean resubmission = submission.inDoubt || submission.reused;
@@ -254,78 +345,77 @@ final class Submissions {
         if (nowNs >= submission.deadlineNs && !(resubmission && to.keepsDeadlines())) {
             return false;
         }
-        overtaking.sendSweepsBefore(submission);
+        overtaking.beforeSending(submission);
+        Lane lane = submission.lane;
+        if (resubmission && to.hasGeneration() && !lane.ownAcks.knowsWhereItBegan()) {
+            lane.barrier.ask(to, nowNs); // Or its ack might wait a round trip for that.
+        }
+        if (!submission.wasSent) {
+            lane.ownAcks.onFirstAttempt(submission);
+        }
         to.submit(table.newRequest(submission), action, resubmission, submission.deadlineNs);
-        submission.state = Submission.State.IN_FLIGHT;
+        submission.become(State.IN_FLIGHT);
         submission.sentNs = nowNs;
         submission.wasSent = true;
-        overtaking.onSent(submission);
-        resendsOf(submission).onSent(submission);
+        submission.lackedGeneration |= !to.hasGeneration();
         observer.onAttempt(submission.tag, action, ++submission.attempts, resubmission);
         return true;
     }
 
-    private Resends resendsOf(Submission sent) {
-        int shard = shardOf.applyAsInt(sent.action.instrument);
-        while (resendsByShard.size() <= shard) {
-            resendsByShard.add(new Resends());
+    private long askBarrier(Lane lane, long nowNs) {
+        Connection on = connection;
+        if (on == null || !on.hasGeneration() || !lane.needsBarrier()) {
+            return NEVER;
         }
-        return resendsByShard.get(shard);
+        long dueNs = lane.barrier.ask(on, nowNs);
+        lane.barrier.requireAnswer(on, nowNs);
+        return dueNs;
     }
 
-    private long resend(long nowNs) {
-        long dueNs = NEVER;
-        for (int shard = 0; shard < resendsByShard.size() && connection != null; shard++) {
-            Resends resends = resendsByShard.get(shard);
-            if (resends.beginsRound(nowNs)) {
-                for (Submission next = resends.next(nowNs); next != null; next = resends.next(nowNs)) {
-                    sendDelayedBefore(next, nowNs);
-                    takeTurn(next, nowNs);
+    private long sendLine(CallOrder order, long nowNs) {
+        for (Submission passed; (passed = order.firstPassed(overtaking.latestSweepSent())) != null; ) {
+            retire(passed, nowNs);
+        }
+        if (connection != null && nowNs >= order.dueNs()) {
+            // No callback runs until all have left, since it might submit a later action.
+            var unsent = new ArrayList<Submission>();
+            for (Submission next : order.line()) {
+                if (!trySend(next, nowNs)) {
+                    unsent.add(next);
                 }
             }
-            dueNs = Math.min(dueNs, resends.dueNs());
+            for (Submission next : unsent) {
+                if (next.state == State.IN_LINE) {
+                    rejectUnsent(next, nowNs);
+                }
+            }
         }
-        return Math.min(dueNs, sendDelayed(nowNs));
-    }
-
-    /** A cancel stays ahead of the orders that followed it, which could otherwise meet the one that it ends. */
-    private void sendDelayedBefore(Submission next, long nowNs) {
-        for (Submission head = delayed.peek();
-                head != null && head.notBeforeNs <= nowNs && BY_TIME_DUE.compare(head, next) < 0;
-                head = delayed.peek()) {
-            takeTurn(delayed.remove(), nowNs);
-        }
+        return connection == null ? NEVER : order.dueNs();
     }
 
     private long sendDelayed(long nowNs) {
         for (Submission head = delayed.peek(); head != null; head = delayed.peek()) {
-            if (head.state != Submission.State.DONE && (connection == null || nowNs < head.notBeforeNs)) {
+            if (head.state != State.DONE && (connection == null || nowNs < head.notBeforeNs)) {
                 return connection == null ? NEVER : head.notBeforeNs;
             }
-            takeTurn(delayed.remove(), nowNs);
+            if (!takeFromQueue(delayed.remove())) {
+                continue;
+            }
+            if (CallOrder.takesPart(head)) {
+                giveUp(head);
+            } else if (!trySend(head, nowNs)) {
+                rejectUnsent(head, nowNs);
+            }
         }
         return NEVER;
     }
 
-    private void takeTurn(Submission submission, long nowNs) {
-        if (!takeFromQueue(submission)) {
-            return;
-        }
-        if (submission.overtaken || (submission.isPassed && settings.retries() != Retries.ALL)) {
-            retire(submission, nowNs);
-        } else if (!trySend(submission, nowNs)) {
-            rejectUnsent(submission, nowNs);
-        }
-    }
-
-    /** If it was sequenced, the report stream brings its ack. Nothing needs to wait for it meanwhile. */
-    private void retire(Submission overtaken, long nowNs) {
-        if (overtaken.retired || !overtaken.inDoubt) {
-            giveUp(overtaken);
+    /** It can't be sent again. If it was sequenced, the report stream brings its ack. */
+    private void retire(Submission passed, long nowNs) {
+        if (passed.inDoubt) {
+            delay(passed, nowNs + Connection.ANSWER_LIMIT_NS);
         } else {
-            overtaken.retired = true;
-            doubted.remove(overtaken);
-            resendAt(overtaken, nowNs + Connection.ANSWER_LIMIT_NS);
+            giveUp(passed);
         }
     }
 
@@ -347,10 +437,10 @@ final class Submissions {
                 old != null && old.serial <= lastSerial && nowNs - old.submittedNs >= oldAfterNs;
                 old = newer) {
             newer = old.newer;
-            if (old.state == Submission.State.IN_FLIGHT) {
+            if (old.state == State.IN_FLIGHT) {
                 oldestSentNs = Math.min(oldestSentNs, old.sentNs);
             }
-            if (old.state != Submission.State.DONE && nowNs - old.submittedNs >= patience.ns()) {
+            if (old.state != State.DONE && nowNs - old.submittedNs >= patience.ns()) {
                 expire(old);
             }
         }
@@ -361,15 +451,14 @@ final class Submissions {
     }
 
     private void expire(Submission submission) {
-        if (submission.state != Submission.State.IN_FLIGHT) {
+        if (submission.state != State.IN_FLIGHT) {
             giveUp(submission);
         } else if (!submission.overdue) {
-            doubted.remove(submission);
-            resendsOf(submission).stopAwaiting(submission);
+            submission.lane.order.onTaken(submission);
             submission.overdue = true;
             overdue++;
             observer.onUnknown(submission.tag, submission.action, submission.attempts);
-            listener.onFailed(submission.tag, submission.action, unknown(submission));
+            listener.onFailed(submission.tag, submission.action, Failure.IN_DOUBT);
         }
     }
 
@@ -384,10 +473,49 @@ final class Submissions {
         }
         submission.overdue = false;
         overdue--;
-        overtaking.close(submission);
         table.close(submission);
         table.recycle(submission);
         return true;
+    }
+
+    private void acknowledge(Submission submission, Ack ack, boolean isRepeat) {
+        long tag = submission.tag;
+        if (!isRepeat) {
+            submission.lane.order.onTaken(submission);
+        }
+        if (close(submission)) {
+            table.recycle(submission);
+        }
+        ack.repeat = isRepeat;
+        listener.onAcked(tag, ack);
+    }
+
+    private void hold(Submission submission, Ack ack) {
+        if (submission.state == State.QUEUED) {
+            delayed.remove(submission);
+        }
+        submission.lane.order.onTaken(submission);
+        submission.heldAck = ack.copy();
+        submission.become(State.HELD);
+    }
+
+    /** If no barrier has passed in time, the tag is all that there is to go by. */
+    private void release(Submission held) {
+        Ack ack = Objects.requireNonNull(held.heldAck);
+        held.heldAck = null;
+        savePoints.onReport(); // A receipt waits for a save.
+        acknowledge(held, ack, held.lane.ownAcks.judge(held, ack, true) == OwnAcks.Verdict.REPEAT);
+    }
+
+    private void doubt(Submission submission) {
+        observer.onUnknown(submission.tag, submission.action, submission.attempts);
+        submission.inDoubt = true;
+    }
+
+    private void disprove(Submission lost) {
+        lost.inDoubt = false;
+        lost.lastReject = Failure.LOST;
+        resendAt(lost, loop.nanoTime());
     }
 
     private void rejectUnsent(Submission submission, long nowNs) {
@@ -409,36 +537,27 @@ final class Submissions {
         }
     }
 
-    private void doubt(Submission submission, long resendNs) {
-        observer.onUnknown(submission.tag, submission.action, submission.attempts);
-        submission.inDoubt = true;
-        doubted.add(submission);
-        resendsOf(submission).onUnknown(submission);
-        if (settings.retries() == Retries.NONE) {
+    private void resendAt(Submission submission, long notBeforeNs) {
+        boolean late = notBeforeNs >= submission.deadlineNs && !submission.inDoubt;
+        if (late || settings.retries() == Retries.NONE || notBeforeNs - submission.submittedNs >= patience.ns()) {
             stopSending(submission);
+        } else if (CallOrder.takesPart(submission)) {
+            submission.notBeforeNs = notBeforeNs;
+            submission.become(State.IN_LINE);
         } else {
-            resendAt(submission, resendNs);
+            delay(submission, notBeforeNs);
         }
     }
 
-    private void resendAt(Submission submission, long notBeforeNs) {
-        boolean late = notBeforeNs >= submission.deadlineNs && !submission.inDoubt;
-        if (late || notBeforeNs - submission.submittedNs >= patience.ns()) {
-            stopSending(submission);
-            return;
-        }
-        submission.state = Submission.State.QUEUED;
+    private void delay(Submission submission, long notBeforeNs) {
+        submission.become(State.QUEUED);
         submission.notBeforeNs = notBeforeNs;
-        if (submission.inDoubt && !submission.retired && Resends.takesPart(submission)) {
-            resendsOf(submission).add(submission);
-        } else {
-            delayed.add(submission);
-        }
+        delayed.add(submission);
     }
 
     private void stopSending(Submission submission) {
         if (submission.inDoubt) {
-            submission.state = Submission.State.LISTENING;
+            submission.become(State.LISTENING);
         } else {
             giveUp(submission);
         }
@@ -446,23 +565,26 @@ final class Submissions {
 
     /** Returns false for one that ended while it was queued. */
     private boolean takeFromQueue(Submission submission) {
-        if (submission.state == Submission.State.DONE) {
+        if (submission.state == State.DONE) {
             table.recycle(submission);
             return false;
         }
-        submission.state = Submission.State.LISTENING;
+        submission.become(State.LISTENING);
         return true;
     }
 
     private void giveUp(Submission submission) {
-        fail(submission, submission.inDoubt ? unknown(submission) : submission.lastReject);
-    }
-
-    private static Failure unknown(Submission submission) {
-        return submission.overtaken ? Failure.OVERTAKEN : Failure.IN_DOUBT;
+        if (submission.state == State.HELD) {
+            release(submission);
+        } else {
+            fail(submission, submission.inDoubt ? Failure.IN_DOUBT : submission.lastReject);
+        }
     }
 
     private void fail(Submission submission, Failure failure) {
+        if (submission.inDoubt) {
+            submission.lane.order.onTaken(submission);
+        }
         boolean free = close(submission);
         listener.onFailed(submission.tag, submission.action, failure);
         if (free) {
@@ -472,12 +594,7 @@ final class Submissions {
 
     /** Returns false if a queue still holds it. */
     private boolean close(Submission submission) {
-        boolean queued = submission.state == Submission.State.QUEUED;
-        doubted.remove(submission);
-        if (submission.wasSent) {
-            resendsOf(submission).stopAwaiting(submission);
-        }
-        overtaking.close(submission);
+        boolean queued = submission.state == State.QUEUED;
         table.close(submission);
         return !queued;
     }

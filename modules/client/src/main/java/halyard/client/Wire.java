@@ -1,7 +1,6 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.Bool;
-import halyard.clientprotocol.sbe.HeartbeatDecoder;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MalformedDataException;
@@ -56,11 +55,6 @@ final class Wire {
 
     static FeedEventKind eventKind(int code) {
         return constant(EVENT_KINDS, code);
-    }
-
-    /** A gateway of the protocol's first version sends none. */
-    static int era(int field) {
-        return field == HeartbeatDecoder.ShardsDecoder.eraNullValue() ? 0 : field;
     }
 
     /** For positions and sequence numbers, which count from 1. */

@@ -6,8 +6,8 @@ import static halyard.orders.Site.WEST;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.ActionKind;
+import halyard.orders.Sharding;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -82,7 +82,9 @@ class GatewayChoiceTest {
     void withCancelOnDisconnectItGoesWhereItsOpenOrdersAreReached() {
         scene.north.onAttempt = scene.north::ack;
         scene.north.openQuantity = 5;
+        scene.north.onQuery = scene.north::noOpenOrders;
         scene.start().client.cancelOnDisconnect(3000);
+        scene.run(1);
         scene.order("filled");
         scene.submit(Scene.action(ActionKind.NEW, 1, 2, "open"));
         scene.run(100);
@@ -139,25 +141,25 @@ class GatewayChoiceTest {
 
     @Test
     void ordersWhoseEndItNeverHeardDoNotPileUpAndNewerOnesStay() {
-        var stakes = new Stakes();
-        stakes.startCounting();
-        for (int orderId = 1; orderId < Stakes.PILE; orderId++) {
-            stakes.onAck(0, rested(orderId));
+        var exposure = new Exposure();
+        exposure.startCounting();
+        for (int orderId = 1; orderId < Exposure.PILE; orderId++) {
+            exposure.onAck(0, rested(orderId));
         }
-        assertThat(stakes.nextCheck()).isNull();
+        assertThat(exposure.nextCheck()).isNull();
 
-        stakes.onAck(0, rested(Stakes.PILE));
-        Stakes.Check check = Objects.requireNonNull(stakes.nextCheck());
-        Ack newer = rested(Stakes.PILE + 1);
-        stakes.onAck(0, newer);
+        exposure.onAck(0, rested(Exposure.PILE));
+        Exposure.Check check = Objects.requireNonNull(exposure.nextCheck());
+        Ack newer = rested(Exposure.PILE + 1);
+        exposure.onAck(0, newer);
         check.onWholeList();
 
         var first = BitSet.valueOf(new long[] {1});
-        assertThat(stakes.nextCheck()).isNull();
-        assertThat(stakes.hasOrdersOnlyIn(first, new BitSet())).isTrue();
+        assertThat(exposure.nextCheck()).isNull();
+        assertThat(exposure.hasOrdersOnlyIn(first, new BitSet())).isTrue();
         newer.openQuantity = 0;
-        stakes.onAck(0, newer);
-        assertThat(stakes.hasOrdersOnlyIn(first, new BitSet())).isFalse();
+        exposure.onAck(0, newer);
+        assertThat(exposure.hasOrdersOnlyIn(first, new BitSet())).isFalse();
     }
 
     private static Ack rested(long orderId) {
@@ -172,21 +174,24 @@ class GatewayChoiceTest {
     private void restAnOrderOnEachShard() {
         scene.north.onAttempt = scene.north::ack;
         scene.north.openQuantity = 5;
-        scene.north.onQuery = request -> scene.north.openOrder(request, 2, "far", true);
+        listOneOrderOnShard1(scene.north);
         scene.start().client.cancelOnDisconnect(3000);
+        scene.run(1);
         scene.order("near");
         scene.run(100);
         scene.north.queries.clear();
     }
 
     @Test
-    void aShardWithOrdersFromBeforeARestartOutweighsTwoWithout() {
-        var stakes = new Stakes();
-        stakes.startCounting();
-        stakes.onInherited(2);
+    void aSilentShardOutweighsTwoWithoutOrders() {
+        var exposure = new Exposure();
+        exposure.startCounting();
+        exposure.layOut(3);
+        Objects.requireNonNull(exposure.nextCheck()).onWholeList();
+        Objects.requireNonNull(exposure.nextCheck()).onWholeList();
 
-        assertThat(stakes.worthOf(BitSet.valueOf(new long[] {0b100})))
-                .isGreaterThan(stakes.worthOf(BitSet.valueOf(new long[] {0b011})));
+        assertThat(exposure.worthOf(BitSet.valueOf(new long[] {0b100})))
+                .isGreaterThan(exposure.worthOf(BitSet.valueOf(new long[] {0b011})));
     }
 
     /** An earlier program has left its only order on shard 1. */
@@ -194,7 +199,7 @@ class GatewayChoiceTest {
     void afterARestartItKnowsWhichOfItsShardsStillHaveOrders() {
         var saved = new Cursors(
                 ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 1, 2, 0, 1), new Cursors.Shard(1, 1, 1, 0, 1)));
-        scene.north.onQuery = request -> scene.north.openOrder(request, 2, "earlier", true);
+        listOneOrderOnShard1(scene.north);
         scene.start(settings -> settings.withCursors(saved)).client.cancelOnDisconnect(3000);
 
         leaveEachShardToOneSite();
@@ -208,12 +213,13 @@ class GatewayChoiceTest {
         north.onQuery = request -> north.reject(request, 0, SiteCode.NONE);
         scene.start().client.cancelOnDisconnect(3000);
         scene.run(60_000);
-        assertThat(north.queries).hasSizeBetween(30, 60);
+        assertThat(north.queries).hasSizeBetween(2 * 30, 2 * 60);
 
         north.onQuery = request -> {
-            north.fill("filled", 100, true, false);
-            north.openOrder(request, 1, "filled", false);
-            north.openOrder(request, 2, "open", true);
+            if (north.askedInstrument != 2) {
+                north.fill("filled", 100, true, false);
+            }
+            north.openOrder(request, north.askedInstrument == 2 ? 2 : 1, "listed", true);
         };
         scene.run(2000);
         leaveEachShardToOneSite();
@@ -221,18 +227,31 @@ class GatewayChoiceTest {
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
     }
 
-    /** No gateway reaches every shard, so none can list the order on shard 1. */
+    /** No gateway reaches every shard, and shard 1 has the only order. */
     @Test
-    @KnownBug("restart-forgets-stakes")
     void aProgramThatStartsDuringTheCutGoesToItsOrdersToo() {
         var saved = new Cursors(
                 ScriptedGateway.VENUE_ID, List.of(new Cursors.Shard(0, 1, 2, 0, 1), new Cursors.Shard(1, 1, 1, 0, 1)));
-        scene.north.onQuery = request -> scene.north.reject(request, 0, SiteCode.NONE);
+        scene.north.reachable[1] = false;
+        listOneOrderOnShard1(scene.north);
         scene.start(settings -> settings.withCursors(saved)).client.cancelOnDisconnect(3000);
 
         leaveEachShardToOneSite();
 
         assertThat(scene.visits).containsExactly(NORTH, SOUTH);
+    }
+
+    private static void listOneOrderOnShard1(ScriptedGateway gateway) {
+        gateway.onQuery = request -> {
+            int shard = Sharding.shardOf(gateway.askedInstrument, ScriptedGateway.SHARDS);
+            if (gateway.askedInstrument == 0 || !gateway.reachable[shard]) {
+                gateway.reject(request, 0, SiteCode.NONE);
+            } else if (shard == 1) {
+                gateway.openOrder(request, 2, "far", true);
+            } else {
+                gateway.noOpenOrders(request);
+            }
+        };
     }
 
     private void leaveEachShardToOneSite() {
@@ -332,18 +351,65 @@ class GatewayChoiceTest {
         assertThat(scene.visits).containsExactly(NORTH);
     }
 
+    /** A logon displaces nobody until it has acted. */
     @Test
-    void itsOwnLateLogonDoesNotStopTheClientButARivalAfterItDoes() {
+    void aLogonThatItGaveUpSendsNoGenerationAndEachMoveCountsOneUp() {
         scene.north.holdsNextLogon = true;
-        scene.start().run(4000);
+        scene.start().run(200);
         scene.north.readHeldLogon();
+        scene.run(100);
+        assertThat(scene.north.generations).isEmpty();
+
         scene.run(5000);
-        assertThat(scene.visits).containsExactly(SOUTH, NORTH, SOUTH, NORTH);
 
-        scene.north.supersede();
-        scene.run(10);
+        assertThat(scene.visits).containsExactly(SOUTH, NORTH);
+        assertThat(scene.south.generations).containsExactly(ScriptedGateway.OFFER);
+        assertThat(scene.north.generations).containsExactly(ScriptedGateway.OFFER + 1);
+    }
 
-        assertThat(scene.client.isClosed()).isTrue();
+    @Test
+    void untilItHasBeenRankedItOnlyCancels() {
+        scene.north.offersAtLogon = false;
+        scene.start().order("early");
+        scene.submit(Scene.action(ActionKind.CANCEL, 1, 1, "cancel"));
+        scene.run(1);
+        assertThat(scene.client.isReady()).isFalse();
+
+        scene.north.offer();
+        scene.run(1);
+        scene.order("ranked");
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 early REJECTED");
+        assertThat(scene.north.attemptedIds()).containsExactly("cancel", "ranked");
+    }
+
+    @Test
+    void aRefusedLogonIsTriedUntilTheShardIsBack() {
+        var all = List.of(scene.north, scene.south, scene.west);
+        all.forEach(gateway -> gateway.awayShard = "shard 1 gives no position");
+        scene.start().run(5000);
+        assertThat(scene.visits).isEmpty();
+
+        all.forEach(gateway -> gateway.awayShard = null);
+        scene.run(500);
+
+        assertThat(scene.client.isReady()).isTrue();
+    }
+
+    @Test
+    void aRejectedSubscriptionIsSentAgain() {
+        scene.north.confirmsSubscriptions = false;
+        scene.start().client.subscribe(new Subscription(List.of(1), false, Cursors.NONE), update -> {});
+        scene.loop.wake();
+        scene.run(1);
+        scene.north.reject(scene.north.subscribeRequest, 300, SiteCode.NONE);
+        scene.run(290);
+        assertThat(scene.north.subscriptions).hasSize(1);
+
+        scene.run(20);
+
+        assertThat(scene.north.subscriptions).hasSize(2);
     }
 
     @Test

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.clientprotocol.sbe.StatusCode;
 import halyard.fakeruntime.FreePorts;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.OrderStatus;
 import halyard.orders.Outcome;
 import halyard.orders.Side;
@@ -59,7 +58,8 @@ class HalyardClientTest {
             gateway.fill(attempt.clientId(), 99, false, false);
         });
         var fills = new LinkedBlockingQueue<Execution>();
-        HalyardClient client = builder.onFill(fills::add).connect();
+        var saved = new AtomicReference<>(Cursors.NONE);
+        HalyardClient client = builder.onFill(fills::add).onSave(saved::set).connect();
 
         Receipt receipt = client.submit(order("a-1")).join();
         client.close();
@@ -70,19 +70,19 @@ class HalyardClientTest {
                 .containsExactlyElementsOf(fills)
                 .map(Execution::price)
                 .containsExactly(99L);
-        assertThat(client.reportCursors().shards().get(0).number()).isEqualTo(2);
+        assertThat(saved).hasValueMatching(cursors -> cursors.shards().get(0).number() == 2);
     }
 
     @Test
     void aMissedFillIsHeardOnlyOnceTheProgramHasItsClient() throws Exception {
         replayAFillAtLogon();
         var client = new CompletableFuture<HalyardClient>();
-        var saved = new CompletableFuture<Cursors>();
-        builder.onFill(fill -> saved.complete(client.getNow(null).reportCursors()));
+        var heardWith = new CompletableFuture<HalyardClient>();
+        builder.onFill(fill -> heardWith.complete(client.getNow(null)));
 
         client.complete(builder.connect());
 
-        assertThat(saved.get(20, TimeUnit.SECONDS).shards().get(0).number()).isEqualTo(1);
+        assertThat(heardWith.get(20, TimeUnit.SECONDS)).isSameAs(client.join());
         client.join().close();
     }
 
@@ -90,11 +90,11 @@ class HalyardClientTest {
     void aProgramCanBeGivenItsClientBeforeTheLogon() {
         replayAFillAtLogon();
         var kept = new CompletableFuture<HalyardClient>();
-        var saved = new CompletableFuture<Cursors>();
-        builder.onFill(fill -> saved.complete(kept.getNow(null).reportCursors()));
+        var heardWith = new CompletableFuture<HalyardClient>();
+        builder.onFill(fill -> heardWith.complete(kept.getNow(null)));
 
         try (HalyardClient client = builder.connect(kept::complete)) {
-            assertThat(saved.join()).isEqualTo(client.reportCursors());
+            assertThat(heardWith.join()).isSameAs(client);
         }
     }
 
@@ -113,18 +113,50 @@ class HalyardClientTest {
         }
     }
 
+    /** Cursors that a program took at times of its own choosing could skip fills, or hide a cut. */
     @Test
-    @KnownBug("restart-before-first-fill")
-    void aProgramThatSavesOnlyAtFillsHasCursorsToRestartFrom() {
-        loop.execute(() -> gateway.onAttempt = gateway::ack);
-        var saved = new AtomicReference<>(Cursors.NONE);
-        var created = new CompletableFuture<HalyardClient>();
-        builder.onFill(fill -> saved.set(created.join().reportCursors()));
-        try (HalyardClient client = builder.connect(created::complete)) {
-            client.submit(order("a-1")).join();
-        }
+    void onlyASavePointGivesAProgramItsReportCursors() {
+        assertThat(HalyardClient.class.getMethods())
+                .filteredOn(method -> method.getReturnType() == Cursors.class)
+                .extracting(method -> method.getName())
+                .containsExactly("feedCursors");
+    }
 
-        assertThat(saved).doesNotHaveValue(Cursors.NONE);
+    @Test
+    void aReceiptThatWaitedForABarrierIsSavedAndHandedOver() {
+        loop.execute(() -> {
+            gateway.passesBarriers = false;
+            gateway.onAttempt = gateway::ack;
+        });
+        builder.onSave(cursors -> {
+            if (cursors.shards().get(0).number() == 1) {
+                loop.execute(() -> gateway.passBarrier(0));
+            }
+        });
+        try (HalyardClient client = builder.patience(Duration.ofSeconds(60)).connect()) {
+            assertThat(client.resubmit(order("a-1")).join().repeat()).isFalse();
+        }
+    }
+
+    @Test
+    void aLogonThatAShardHoldsUpFailsWithItsNameUnlessTheClientStartsLate() {
+        loop.execute(() -> {
+            gateway.awayShard = "shard 1 gives no position";
+            gateway.guarded[0] = true;
+        });
+        builder.gateway(Site.WEST, FreePorts.one().toString());
+        assertThatThrownBy(builder.connectTimeout(Duration.ofSeconds(2))::connect)
+                .hasMessageContaining("shard 1 gives no position");
+
+        try (HalyardClient client =
+                builder.connectTimeout(Duration.ofSeconds(20)).startsLate().connect()) {
+            assertThat(client.guardedShards()).containsExactly(client.listing().shardOf("CCC"));
+        }
+    }
+
+    @Test
+    void aListenerThatCouldHearNothingIsRefused() {
+        assertThatThrownBy(builder.session(0).onFill(fill -> {})::connect).hasMessageContaining("only a session");
     }
 
     @Test

@@ -46,11 +46,6 @@ class HistoryChangeTest {
     }
 
     @Test
-    void aGatewayOfTheLastReleaseTellsNoTime() {
-        assertThat(resumeFrom(36).undone()).containsExactly(new Cursors.Undone(0, 1, 1, 0));
-    }
-
-    @Test
     void cursorsOfTheLastReleaseStillOweTheirKeptAcks() {
         Cursors old = Cursors.parse("4d 0:0:0:1:1 undone:0:1:1");
 
@@ -106,8 +101,10 @@ class HistoryChangeTest {
     @Test
     void aProgramThatWouldMissKeptAcksIsRefused() {
         assertThatIllegalArgumentException()
-                .isThrownBy(() ->
-                        HalyardClient.builder().onHistoryChanged(change -> {}).connect())
+                .isThrownBy(() -> HalyardClient.builder()
+                        .session(1)
+                        .onHistoryChanged(change -> {})
+                        .connect())
                 .withMessageContaining("needs onKept");
         assertThatIllegalArgumentException()
                 .isThrownBy(
@@ -116,14 +113,10 @@ class HistoryChangeTest {
     }
 
     private Cursors resumeFrom() {
-        return resumeFrom(CutDecoder.BLOCK_LENGTH);
-    }
-
-    private Cursors resumeFrom(int blockLength) {
         var frame = new ExpandableArrayBuffer();
         new CutEncoder().wrap(frame, 0).toldMicros(TOLD_MICROS).position(1).resumeEra(1);
         return new HistoryChange(List.of(), before)
-                .with(new CutDecoder().wrap(frame, 0, blockLength, CutDecoder.SCHEMA_VERSION))
+                .with(new CutDecoder().wrap(frame, 0, CutDecoder.BLOCK_LENGTH, CutDecoder.SCHEMA_VERSION))
                 .resumeFrom();
     }
 

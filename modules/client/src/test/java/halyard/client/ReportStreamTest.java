@@ -94,17 +94,13 @@ class ReportStreamTest {
     void aSecondLogonBeforeAShardWasHeardResumesItFromTheFirstWhateverTheTimeOfDay() {
         north.positions[0] = -1;
         north.timeMicros = 5_000_000;
-        long beforeNs = south.loop.nanoTime();
         scene.start();
-        long startedNs = south.loop.nanoTime();
         scene.run(100);
         north.drop();
         south.positions[0] = -1;
         scene.run(10);
         assertThat(south.logons).containsExactly(List.of("1:0:0"));
-        assertThat(south.starts)
-                .hasSize(1)
-                .allSatisfy(start -> assertThat(start).isBetween(beforeNs - 2_000_000, startedNs));
+        assertThat(south.firstLogons).containsExactly("at-5000000");
 
         south.positions[0] = 1;
         south.timeMicros = 500;
@@ -122,12 +118,11 @@ class ReportStreamTest {
 
         Scene second = restartFrom(scene);
         assertThat(second.north.logons).containsExactly(List.of("1:0:0"));
-        assertThat(second.north.starts).containsExactly(0L);
         assertThat(second.north.firstLogons).containsExactly("at-500");
 
         Scene third = restartFrom(second);
         assertThat(third.north.logons).containsExactly(List.of("0:0:0", "1:0:0"));
-        assertThat(third.north.starts).isEmpty();
+        assertThat(third.north.firstLogons).isEmpty();
     }
 
     @Test

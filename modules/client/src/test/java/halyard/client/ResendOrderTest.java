@@ -8,11 +8,10 @@ import static halyard.orders.ActionKind.REPLACE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.SiteCode;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
-import halyard.orders.MassCancelResult;
+import halyard.orders.RiskChange;
 import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,60 +39,80 @@ class ResendOrderTest {
     }
 
     @Test
-    void onlyTheLastOfAnOrdersActionsIsSentAgainAndReportsSettleTheRest() {
+    void nothingIsResentUntilTheBarrierPassesAndThenAllInTheirOrder() {
+        south.passesBarriers = false;
         scene.start().order("ref");
         scene.submit(action(REPLACE, 1, 1, "first"));
         scene.submit(action(REPLACE, 1, 1, "second"));
-        scene.submit(action(REDUCE, 1, 1, "third"));
         scene.order("other");
         moveSouth();
-        assertThat(south.attemptedIds()).containsExactly("third", "other");
+        south.reject(south.barriers[0], 0, SiteCode.NONE);
+        scene.run(100);
+        assertThat(south.attempts).isEmpty();
 
         south.ack(north.attempts.get(0));
-        List.copyOf(south.attempts).forEach(south::ack);
+        south.passBarrier(0);
         scene.run(1);
-        scene.submit(action(REPLACE, 1, 1, "fourth"));
-        scene.run(1850);
 
-        assertThat(south.attemptedIds()).containsExactly("third", "other", "fourth");
-        assertThat(scene.answers).contains("1 ref acked", "2 first UNKNOWN", "3 second UNKNOWN", "4 third acked");
+        assertThat(south.attemptedIds()).containsExactly("first", "second", "other");
+        assertThat(south.barriers[1]).as("a shard with no doubts").isZero();
+        assertThat(scene.answers).containsExactly("1 ref acked");
     }
 
     @Test
-    void aRejectedReplaceIsNotSentBehindALaterOneWhateverTheRetries() {
-        scene.start(settings -> settings.withRetries(Retries.ALL)).submit(action(REPLACE, 1, 1, "first"));
-        scene.submit(action(REPLACE, 1, 1, "second"));
+    void withoutABarrierNoDoubtEndsAsRejected() {
+        north.passesBarriers = false;
+        south.passesBarriers = false;
+        resend("a");
+        scene.order("b");
+        scene.run(1);
+        south.ack(south.last());
+        scene.run(1850);
+
+        assertThat(scene.answers).containsExactly("2 b acked", "1 a UNKNOWN");
+    }
+
+    @Test
+    void aRejectedOrderIsNotSentBehindALaterOneWhateverTheRetries() {
+        scene.start(settings -> settings.withRetries(Retries.ALL)).order("first");
+        scene.order("second");
         scene.run(1);
         north.reject(north.attempts.get(0));
         scene.run(100);
+        north.ack(north.attempts.get(1));
+        scene.run(100);
 
         assertThat(north.attemptedIds()).containsExactly("first", "second");
-        assertThat(scene.answers).containsExactly("1 first REJECTED");
+        assertThat(scene.answers).containsExactly("2 second acked", "1 first REJECTED");
     }
 
     @Test
-    void aCancelInDoubtKeepsItsPlaceAmongTheResends() {
+    void aCancelInDoubtGoesAheadOfTheResends() {
         scene.start().order("a");
         scene.submit(action(CANCEL, 1, 1, "c"));
         scene.order("b");
         moveSouth();
 
-        assertThat(south.attemptedIds()).containsExactly("a", "c", "b");
+        assertThat(south.attemptedIds()).containsExactly("c", "a", "b");
     }
 
     @Test
-    void rejectedResendsKeepTheirOrderHoweverTheRejectsCome() {
-        resend("a", "b", "c");
+    void retriedRejectsKeepTheirOrderHoweverTheyComeAndNewCallsWaitBehindThem() {
+        scene.start(settings -> settings.withRetries(Retries.ALL));
+        List.of("a", "b", "c").forEach(scene::order);
+        scene.run(1);
         for (int i : List.of(2, 1, 0)) {
-            south.reject(south.attempts.get(i));
+            north.reject(north.attempts.get(i));
+            scene.run(1);
+            scene.order("new" + i);
             scene.run(50);
         }
 
-        assertThat(south.attemptedIds()).containsExactly("a", "b", "c", "a", "b", "c");
+        assertThat(north.attemptedIds()).containsExactly("a", "b", "c", "a", "b", "c", "new2", "new1", "new0");
     }
 
     @Test
-    void aResendWhoseRejectComesAfterALaterOnesAckIsNotSentAgain() {
+    void aResendsRejectIsTheEndOfItsCall() {
         resend("a", "b");
         south.ack(south.last());
         scene.run(50);
@@ -101,17 +120,18 @@ class ResendOrderTest {
         scene.run(1800);
 
         assertThat(south.attemptedIds()).containsExactly("a", "b");
-        assertThat(scene.answers).containsExactly("2 b acked", "1 a UNKNOWN");
+        assertThat(scene.answers).containsExactly("2 b acked", "1 a REJECTED");
     }
 
     @Test
-    void aRejectedResendIsNotSentBehindALaterOneThatMayHaveBeenTaken() {
-        resend("a", "b");
-        south.reject(south.attempts.get(0));
-        south.unknown(south.last());
+    void anOrderIsNotSentBehindALaterOneThatMayHaveBeenTaken() {
+        scene.start();
+        List.of("a", "b").forEach(scene::order);
+        scene.run(1);
+        List.copyOf(north.attempts).forEach(north::unknown);
         scene.run(300);
 
-        assertThat(south.attemptedIds()).containsExactly("a", "b", "b");
+        assertThat(north.attemptedIds()).containsExactly("a", "b", "b");
     }
 
     @Test
@@ -129,40 +149,81 @@ class ResendOrderTest {
 
     /** North rejected the first and took the second, and then died with both answers. */
     @Test
-    @KnownBug("java-resend-follows-later-one")
     void anOrderWhoseRejectWasLostIsNotSequencedBehindALaterOneInDoubt() {
-        south.onAttempt = attempt -> {
-            south.sequencedTag = attempt.tag();
-            south.ack(attempt, 0, attempt.clientId().equals("b"));
-        };
+        south.passesBarriers = false;
         resend("a", "b");
+        south.ack(north.attempts.get(1));
+        south.passBarrier(0);
+        scene.run(100);
 
-        assertThat(scene.answers).contains("2 b acked").doesNotContain("1 a acked");
+        assertThat(south.attempts).isEmpty();
+        assertThat(scene.answers).containsExactly("2 b acked", "1 a REJECTED");
     }
 
     @Test
-    void neitherAnotherShardNorAnOrderThatLeavesDuringTheDoubtStopsAResend() {
+    void aCallOnAnotherBookPassesADoubtButOneOnAnotherShardDoesNot() {
+        south.passesBarriers = false;
         scene.start().order("a");
         scene.submit(action(NEW, 1, 2, "elsewhere"));
         moveSouth();
-        scene.submit(action(NEW, 2, 1, "acked"));
-        scene.submit(action(NEW, 2, 1, "slow"));
+        scene.submit(action(NEW, 2, 3, "later"));
         scene.run(1);
-        south.ack(south.attempts.get(2));
-        south.reject(south.attempts.get(0));
+        south.passBarrier(0);
+        south.passBarrier(1);
+        scene.run(50);
+        south.ack(south.attempts.get(0));
         scene.run(50);
 
-        assertThat(south.attemptedIds()).containsExactly("a", "elsewhere", "acked", "slow", "a");
+        assertThat(south.attemptedIds()).containsExactly("later", "elsewhere");
+        assertThat(scene.answers).containsExactly("3 later acked", "1 a REJECTED");
     }
 
     @Test
-    void anOrderIsNotSentBehindAMassCancelThatCoversIt() {
+    void aCallThatAListenerMakesAtTheBarrierIsFollowedByNoResend() {
+        south.passesBarriers = false;
+        resend("a", "b", "c");
+        south.onAttempt = south::ack;
+        scene.onAnswer = () -> {
+            scene.onAnswer = () -> {};
+            scene.order("new");
+        };
+        south.ack(north.attempts.get(1));
+        south.passBarrier(0);
+        scene.run(100);
+
+        assertThat(south.attemptedIds()).containsExactly("new");
+        assertThat(scene.answers).containsExactly("2 b acked", "1 a REJECTED", "4 new acked", "3 c REJECTED");
+    }
+
+    @Test
+    void aSharerResendsWithoutABarrierButOnlyTheLastActionOnAnOrder() {
+        scene.beforeStart = ClientCore::shareSession;
+        scene.start().order("other");
+        scene.order("ref");
+        scene.submit(action(REPLACE, 1, 1, "last"));
+        moveSouth();
+        List.copyOf(south.attempts).forEach(south::reject);
+        scene.run(1);
+        scene.order("new");
+        scene.run(1900);
+
+        assertThat(south.sharesSession).isTrue();
+        assertThat(south.generations).isEmpty();
+        assertThat(south.barriers).containsOnly(0);
+        assertThat(south.attemptedIds()).containsExactly("other", "last", "other", "last");
+        assertThat(scene.answers)
+                .containsExactly("4 new REJECTED", "1 other UNKNOWN", "2 ref UNKNOWN", "3 last UNKNOWN");
+    }
+
+    @Test
+    void noOrderIsSentBehindALaterMassCancel() {
         scene.start().order("covered");
         scene.submit(action(NEW, 2, 1, "spared"));
         massCancel();
         moveSouth();
 
-        assertThat(south.attemptedIds()).containsExactly("spared");
+        assertThat(south.attempts).isEmpty();
+        assertThat(scene.answers).containsExactly("1 covered REJECTED", "2 spared REJECTED");
         assertThat(south.massCancels).hasSize(1);
     }
 
@@ -179,7 +240,7 @@ class ResendOrderTest {
     }
 
     @Test
-    void aMassCancelInDoubtKeepsItsPlaceAmongTheResends() {
+    void aMassCancelInDoubtGoesAheadOfLaterResends() {
         var heard = new ArrayList<String>();
         south.onAttempt = attempt -> heard.add(attempt.clientId() + " after " + south.massCancels.size());
         scene.delay(Site.SOUTH, 5);
@@ -188,31 +249,37 @@ class ResendOrderTest {
         scene.order("later");
         moveSouth();
 
-        assertThat(heard).containsExactly("earlier after 0", "later after 1");
+        assertThat(heard).containsExactly("later after 1");
         assertThat(south.massCancels).hasSize(1);
     }
 
-    /** The venue can't say whose attempt it was that had used the ID. */
+    /** By that the venue knows that they are no repeats. */
     @Test
-    @KnownBug("own-resend-called-repeat")
-    void itsOwnResendOfAMassCancelIsNoRepeat() {
-        var repeats = new ArrayList<Boolean>();
-        scene.start().client.massCancel(MassCancel.ofAccount(1, 0, ClientId.of("new")), new Reply<>() {
-            @Override
-            public void onAnswer(MassCancelResult result) {
-                repeats.add(result.repeat());
-            }
-
-            @Override
-            public void onFailure(Failure failure) {
-                failures.add(failure.kind());
-            }
-        });
+    void aMassCancelAndARiskChangeKeepTheirTagsWhenResent() {
+        scene.start();
+        massCancel();
+        scene.client.changeRisk(ClientId.of("block"), RiskChange.block(1), noting());
         moveSouth();
-        south.repeatMassCancel(south.massCancels.get(0));
-        scene.run(10);
 
-        assertThat(repeats).containsExactly(false);
+        assertThat(south.controlTags)
+                .hasSize(2)
+                .doesNotHaveDuplicates()
+                .doesNotContain(0)
+                .isEqualTo(north.controlTags);
+    }
+
+    @Test
+    void aRiskChangeIsNotSentBehindALaterOneThatItWouldUndo() {
+        scene.start();
+        scene.client.changeRisk(ClientId.of("unblock"), RiskChange.unblock(1), noting());
+        scene.client.changeRisk(ClientId.of("other"), RiskChange.unblock(2), noting());
+        scene.client.changeRisk(ClientId.of("block"), RiskChange.block(1), noting());
+        scene.run(1);
+        north.riskChanged(north.riskChanges.get(2));
+        moveSouth();
+
+        assertThat(south.controlTags).containsExactly(north.controlTags.get(1));
+        assertThat(failures).containsExactly(Failure.Kind.UNKNOWN);
     }
 
     @Test

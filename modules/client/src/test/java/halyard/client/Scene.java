@@ -8,6 +8,7 @@ import halyard.runtime.Address;
 import halyard.runtime.Loop;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** A client at home in North, and a scripted gateway in each site, in simulated time. */
@@ -30,6 +31,7 @@ final class Scene implements ClientListener {
     ClientCore client;
     String refusal;
     Runnable onAnswer = () -> {};
+    Consumer<ClientCore> beforeStart = client -> {};
 
     private final List<GatewayAddress> gateways = new ArrayList<>();
     private final ClientGroup group = new ClientGroup();
@@ -58,6 +60,7 @@ final class Scene implements ClientListener {
         world.newLoop("client", CLIENT_ZONE).start(started -> {
             loop = started;
             client = new ClientCore(loop, settings, this, observer);
+            beforeStart.accept(client);
             group.add(client);
             return group;
         });
@@ -118,6 +121,7 @@ final class Scene implements ClientListener {
     @Override
     public void onFailed(long tag, Action action, Failure failure) {
         answers.add(tag + " " + action.clientId + " " + failure.kind());
+        onAnswer.run();
     }
 
     @Override

@@ -1,6 +1,8 @@
 package halyard.client;
 
 import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.BarrierDecoder;
+import halyard.clientprotocol.sbe.BarrierPassedEncoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.BustReportEncoder;
 import halyard.clientprotocol.sbe.CauseCode;
@@ -11,6 +13,8 @@ import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedHeartbeatEncoder;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
+import halyard.clientprotocol.sbe.GenerationDecoder;
+import halyard.clientprotocol.sbe.GenerationOfferEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.InvalidEncoder;
 import halyard.clientprotocol.sbe.KindCode;
@@ -18,7 +22,6 @@ import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MassCancelDecoder;
-import halyard.clientprotocol.sbe.MassCancelledEncoder;
 import halyard.clientprotocol.sbe.MassQuoteDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderEncoder;
@@ -31,6 +34,7 @@ import halyard.clientprotocol.sbe.OutcomeCode;
 import halyard.clientprotocol.sbe.PingDecoder;
 import halyard.clientprotocol.sbe.RejectEncoder;
 import halyard.clientprotocol.sbe.RiskChangeRequestDecoder;
+import halyard.clientprotocol.sbe.RiskChangedEncoder;
 import halyard.clientprotocol.sbe.RiskRequestDecoder;
 import halyard.clientprotocol.sbe.SelfTradeCode;
 import halyard.clientprotocol.sbe.SideCode;
@@ -57,6 +61,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** A gateway of two shards that logs clients on and sends heartbeats. Everything else it says only when told to. */
 @SuppressWarnings("NullAway.Init") // Set once the scene runs.
@@ -64,6 +69,7 @@ final class ScriptedGateway implements Duty {
     static final String KEY = "secret";
     static final long VENUE_ID = 77;
     static final int SHARDS = 2;
+    static final long OFFER = 7L << 32;
 
     record Attempt(
             long request,
@@ -79,6 +85,29 @@ final class ScriptedGateway implements Duty {
     /** If set, acks are of the attempt with this tag. */
     int sequencedTag;
 
+    boolean sequencedIsShared;
+    /** Where its barriers say that the program began. */
+    long programPosition;
+
+    boolean passesBarriers = true;
+    /** The latest barrier's request number, by shard. */
+    final long[] barriers = {0, 0};
+
+    boolean offersAtLogon = true;
+    final List<Long> generations = new ArrayList<>();
+    /** If set, a logon is closed as unavailable with this reason, unless it starts late. */
+    @Nullable
+    String awayShard;
+
+    boolean sharesSession;
+    final boolean[] guarded = {false, false};
+    /** Of each mass cancel and risk change. */
+    final List<Integer> controlTags = new ArrayList<>();
+
+    final List<Long> riskChanges = new ArrayList<>();
+    /** The instrument of the latest request for open orders. */
+    int askedInstrument;
+
     final List<Attempt> attempts = new ArrayList<>();
 
     /** The entries of each MassQuote. */
@@ -87,8 +116,6 @@ final class ScriptedGateway implements Duty {
     /** The cursors of each logon but a probe's, as "shard:position:number". */
     final List<List<String>> logons = new ArrayList<>();
     /** Of each StartFrom that followed a logon with defersStart. */
-    final List<Long> starts = new ArrayList<>();
-
     final List<String> firstLogons = new ArrayList<>();
 
     private boolean defersStart;
@@ -184,9 +211,9 @@ final class ScriptedGateway implements Duty {
         link.close();
     }
 
-    /** Answers the logon that {@link #holdsNextLogon} kept waiting, which ends the session's newer connection. */
+    /** Answers the logon that {@link #holdsNextLogon} kept waiting. */
     void readHeldLogon() {
-        supersede();
+        loop.wake();
         heldLogon.run();
     }
 
@@ -213,8 +240,35 @@ final class ScriptedGateway implements Duty {
                 .request(attempt.request)
                 .shard(shard)
                 .attemptTag(sequencedTag != 0 ? sequencedTag : repeat ? 0 : attempt.tag)
+                .shared(Wire.bool(sequencedIsShared))
                 .clientId(attempt.clientId)
                 .refId("")
+                .limit());
+    }
+
+    void offer() {
+        session.commit(new GenerationOfferEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .generation(OFFER)
+                .limit());
+    }
+
+    void passBarrier(int shard) {
+        session.commit(new BarrierPassedEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(barriers[shard])
+                .position(positions[shard])
+                .programPosition(programPosition)
+                .shard(shard)
+                .era(0)
+                .limit());
+    }
+
+    void riskChanged(long request) {
+        session.commit(new RiskChangedEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .repeat(Bool.NO)
                 .limit());
     }
 
@@ -312,15 +366,6 @@ final class ScriptedGateway implements Duty {
                 .limit());
     }
 
-    void repeatMassCancel(long request) {
-        var out = new MassCancelledEncoder()
-                .wrapAndApplyHeader(claim(), 0, header)
-                .request(request)
-                .repeat(Bool.YES);
-        out.shardsCount(0);
-        session.commit(out.limit());
-    }
-
     void garbage() {
         claim().setMemory(0, 12, (byte) 0x55);
         session.commit(12);
@@ -343,6 +388,17 @@ final class ScriptedGateway implements Duty {
                 .selfTrade(SelfTradeCode.CANCEL_INCOMING)
                 .auctionOnly(Bool.NO)
                 .limit());
+    }
+
+    void noOpenOrders(long request) {
+        var out = new OpenOrdersEncoder()
+                .wrapAndApplyHeader(claim(), 0, header)
+                .request(request)
+                .position(9)
+                .shard(Sharding.shardOf(askedInstrument, SHARDS))
+                .last(Bool.YES);
+        out.ordersCount(0);
+        session.commit(out.limit());
     }
 
     void openOrder(long request, int instrument, String clientId, boolean last) {
@@ -468,6 +524,7 @@ final class ScriptedGateway implements Duty {
                         .reportNumber(reportNumbers[shard])
                         .feedPosition(feedPositions[shard])
                         .reachable(Wire.bool(reachable[shard]))
+                        .guarded(Wire.bool(guarded[shard]))
                         .era(0);
             }
         }
@@ -483,7 +540,6 @@ final class ScriptedGateway implements Duty {
                 case StartFromDecoder.TEMPLATE_ID -> {
                     var in = new StartFromDecoder().wrapAndApplyHeader(frame, 0, headerIn);
                     if (defersStart) {
-                        starts.add(in.clockNs());
                         firstLogons.add(in.firstLogon());
                     }
                 }
@@ -512,15 +568,34 @@ final class ScriptedGateway implements Duty {
                     onQuery(new OrderStatusRequestDecoder()
                             .wrapAndApplyHeader(frame, 0, headerIn)
                             .request());
-                case OpenOrdersRequestDecoder.TEMPLATE_ID ->
-                    onQuery(new OpenOrdersRequestDecoder()
+                case OpenOrdersRequestDecoder.TEMPLATE_ID -> {
+                    var in = new OpenOrdersRequestDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    askedInstrument = in.instrument();
+                    onQuery(in.request());
+                }
+                case MassCancelDecoder.TEMPLATE_ID -> {
+                    var in = new MassCancelDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    massCancels.add(in.request());
+                    controlTags.add(in.attemptTag());
+                }
+                case RiskChangeRequestDecoder.TEMPLATE_ID -> {
+                    var in = new RiskChangeRequestDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    riskRequests++;
+                    riskChanges.add(in.request());
+                    controlTags.add(in.attemptTag());
+                }
+                case RiskRequestDecoder.TEMPLATE_ID -> riskRequests++;
+                case GenerationDecoder.TEMPLATE_ID ->
+                    generations.add(new GenerationDecoder()
                             .wrapAndApplyHeader(frame, 0, headerIn)
-                            .request());
-                case MassCancelDecoder.TEMPLATE_ID ->
-                    massCancels.add(new MassCancelDecoder()
-                            .wrapAndApplyHeader(frame, 0, headerIn)
-                            .request());
-                case RiskChangeRequestDecoder.TEMPLATE_ID, RiskRequestDecoder.TEMPLATE_ID -> riskRequests++;
+                            .generation());
+                case BarrierDecoder.TEMPLATE_ID -> {
+                    var in = new BarrierDecoder().wrapAndApplyHeader(frame, 0, headerIn);
+                    barriers[in.shard()] = in.request();
+                    if (passesBarriers) {
+                        passBarrier(in.shard());
+                    }
+                }
                 case PingDecoder.TEMPLATE_ID -> onPing.run();
                 default -> {}
             }
@@ -550,6 +625,9 @@ final class ScriptedGateway implements Duty {
 
         private void onLogon(Link link, LogonDecoder in) {
             defersStart |= in.defersStart() == Bool.YES;
+            sharesSession |= in.sharesSession() == Bool.YES;
+            boolean offers = offersAtLogon && in.wantsGeneration() == Bool.YES;
+            boolean startsLate = in.startsLate() == Bool.YES;
             var cursors = new ArrayList<String>();
             for (var cursor : in.cursors()) {
                 cursors.add(cursor.shard() + ":" + cursor.position() + ":" + cursor.reportNumber());
@@ -562,21 +640,26 @@ final class ScriptedGateway implements Duty {
             boolean isProbe = in.session() == 0;
             if (!in.key().equals(key)) {
                 close(link, CloseCode.BAD_KEY, "no firm has this key");
+            } else if (awayShard != null && !startsLate) {
+                close(link, CloseCode.UNAVAILABLE, awayShard);
             } else if (holdsNextLogon) {
                 holdsNextLogon = false;
-                heldLogon = () -> accept(link, isProbe, cursors);
+                heldLogon = () -> accept(link, isProbe, offers, cursors);
             } else {
-                accept(link, isProbe, cursors);
+                accept(link, isProbe, offers, cursors);
             }
         }
 
-        private void accept(Link link, boolean isProbe, List<String> cursors) {
+        private void accept(Link link, boolean isProbe, boolean offers, List<String> cursors) {
             if (!isProbe) {
                 session = link;
                 startedNs = loop.nanoTime() + startTakesNs;
                 logons.add(cursors);
             }
             sendListing(link, symbols);
+            if (offers) {
+                offer();
+            }
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(256), 0, header)
                     .clockNs(loop.nanoTime())

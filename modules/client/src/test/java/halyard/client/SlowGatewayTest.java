@@ -79,7 +79,7 @@ class SlowGatewayTest {
         scene.run(30);
 
         assertThat(scene.disconnects).containsExactly(Disconnect.Cause.SILENT);
-        assertThat(scene.south.last().resubmission()).isTrue();
+        assertThat(scene.south.attemptedIds()).containsExactly("1");
         assertThat(scene.answers).containsExactly("1 1 acked");
     }
 

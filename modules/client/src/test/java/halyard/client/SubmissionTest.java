@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import halyard.client.ScriptedGateway.Attempt;
 import halyard.clientprotocol.sbe.SiteCode;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
@@ -95,57 +94,6 @@ class SubmissionTest {
         scene.run(50);
 
         assertThat(north.attempts).hasSizeGreaterThan(1).allMatch(Attempt::resubmission);
-    }
-
-    @Test
-    void aRejectedResendIsNotSentBehindALaterOneThatWasTaken() {
-        scene.start();
-        List.of("a", "b").forEach(scene::order);
-        scene.run(1);
-        List.copyOf(north.attempts).forEach(north::unknown);
-        scene.run(100);
-
-        north.reject(north.attempts.get(2));
-        north.ack(north.attempts.get(3));
-        scene.run(300);
-
-        assertThat(north.attemptedIds()).containsExactly("a", "b", "a", "b");
-    }
-
-    @Test
-    void onlyCancelsAndStrangersPassAnActionInDoubt() {
-        scene.start().submit(action(ActionKind.REPLACE, 1, 1, "first"));
-        scene.run(1);
-        north.unknown(north.last());
-        scene.run(1);
-        north.attempts.clear();
-
-        scene.submit(action(ActionKind.REPLACE, 1, 1, "second"));
-        scene.submit(action(ActionKind.CANCEL, 1, 1, "cancel"));
-        scene.submit(action(ActionKind.NEW, 2, 1, "stranger"));
-        scene.run(100);
-
-        assertThat(north.attemptedIds()).containsExactly("cancel", "stranger", "first");
-        assertThat(scene.answers).containsExactly("2 second REJECTED");
-    }
-
-    @Test
-    void nothingPassesAnActionInDoubtWhileItsResubmissionMayYetBeRejected() {
-        scene.start().submit(action(ActionKind.REPLACE, 1, 1, "first"));
-        scene.run(1);
-        north.unknown(north.last());
-        scene.run(100);
-
-        scene.submit(action(ActionKind.REPLACE, 1, 1, "second"));
-        scene.run(1);
-        assertThat(north.attemptedIds()).containsExactly("first", "first");
-        assertThat(scene.answers).containsExactly("2 second REJECTED");
-
-        north.ack(north.last());
-        scene.run(1);
-        scene.submit(action(ActionKind.REPLACE, 1, 1, "third"));
-        scene.run(1);
-        assertThat(north.attemptedIds()).containsExactly("first", "first", "third");
     }
 
     @Test
@@ -316,7 +264,7 @@ class SubmissionTest {
 
     @Test
     void aBrokenConnectionIsSettledOnceThoughTheAckComesTwice() {
-        scene.start().order("a");
+        scene.start().submit(action(ActionKind.CANCEL, 1, 1, "a"));
         scene.run(1);
         north.drop();
         scene.run(20);
@@ -334,16 +282,18 @@ class SubmissionTest {
     }
 
     @Test
-    void withNoRetriesOnlyTheStreamSettlesADoubt() {
+    void withNoRetriesTheStreamAndTheBarrierSettleADoubt() {
+        scene.south.passesBarriers = false;
         scene.start(settings -> settings.withRetries(Retries.NONE)).order("a");
         scene.order("b");
         scene.run(1);
         north.drop();
         scene.run(20);
         scene.south.ack(north.attempts.get(0));
+        scene.south.passBarrier(0);
         scene.run(4000);
 
-        assertThat(scene.answers).containsExactly("1 a acked", "2 b UNKNOWN");
+        assertThat(scene.answers).containsExactly("1 a acked", "2 b REJECTED");
         assertThat(scene.south.attempts).isEmpty();
     }
 
@@ -390,39 +340,6 @@ class SubmissionTest {
                 .last()
                 .asString()
                 .startsWith("2 a INVALID");
-    }
-
-    @Test
-    void oneInDoubtIsARepeatOnlyIfAnothersAttemptWasSequenced() {
-        scene.start().order("own");
-        scene.order("used");
-        scene.run(1);
-        var first = List.copyOf(north.attempts);
-        first.forEach(north::unknown);
-        scene.run(100);
-
-        north.sequencedTag = first.get(0).tag();
-        north.ack(first.get(0), 0, true);
-        north.ack(first.get(1), 0, false);
-        scene.run(1);
-
-        assertThat(scene.answers).containsExactly("1 own acked", "2 used repeat");
-    }
-
-    @Test
-    @KnownBug("attempt-tags-collide")
-    void soItIsIfThatAttemptHadDrawnTheSameTag() {
-        scene.start().order("used");
-        scene.run(1);
-        Attempt lost = north.last();
-        north.unknown(lost);
-        scene.run(100);
-
-        north.sequencedTag = lost.tag();
-        north.ack(north.last(), 0, true);
-        scene.run(1);
-
-        assertThat(scene.answers).containsExactly("1 used repeat");
     }
 
     @Test
@@ -477,28 +394,15 @@ class SubmissionTest {
     }
 
     @Test
-    void everySubmissionThatNothingOvertakesIsAckedWhateverTheGatewaysAnswer() {
-        submitToFickleGateways(true);
-
-        assertThat(scene.answers).hasSize(20_000).allMatch(answer -> answer.matches(".* (acked|repeat)"));
-    }
-
-    @Test
-    void everySubmissionEndsOnceWhateverTheGatewaysAnswer() {
-        List<ActionKind> kinds = submitToFickleGateways(false);
-
-        assertThat(scene.answers)
-                .hasSize(20_000)
-                .filteredOn(answer -> !answer.matches(".* (acked|repeat)"))
-                .as("only changes can be overtaken, since all are to one order that is not among the new ones")
-                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[0]) - 1))
-                .containsOnly(ActionKind.REDUCE, ActionKind.REPLACE);
-    }
-
-    /** Returns the kinds that it submitted, having checked that each has ended. */
-    private List<ActionKind> submitToFickleGateways(boolean ordersDiffer) {
+    void everySubmissionEndsOnceAndInItsTurnWhateverTheGatewaysAnswer() {
+        var kinds = new ArrayList<ActionKind>();
         RandomGenerator random = scene.world.random();
         for (ScriptedGateway gateway : List.of(north, scene.south, scene.west)) {
+            gateway.onLogon = () -> Arrays.setAll(
+                    gateway.positions,
+                    shard -> Math.max(
+                            north.positions[shard],
+                            Math.max(scene.south.positions[shard], scene.west.positions[shard])));
             gateway.onAttempt = attempt -> {
                 int dice = random.nextInt(1000);
                 if (dice == 0) {
@@ -508,20 +412,15 @@ class SubmissionTest {
                 } else if (dice < 150) {
                     gateway.unknown(attempt);
                 } else {
-                    gateway.ack(attempt, 0, attempt.resubmission());
+                    gateway.ack(attempt);
                 }
             };
         }
         scene.start(settings -> settings.withRetries(Retries.ALL).withPatienceNs(ClientSettings.FOREVER));
-        var kinds = new ArrayList<ActionKind>();
         for (int i = 0; i < 20_000; i++) {
             ActionKind kind = ActionKind.values()[random.nextInt(4)];
             kinds.add(kind);
-            Action action = action(kind, 1 + random.nextInt(20), 1 + random.nextInt(3), "id" + random.nextInt(300));
-            if (ordersDiffer && action.hasRef()) {
-                action.refId.setText("order" + i);
-            }
-            scene.submit(action);
+            scene.submit(action(kind, 1 + random.nextInt(20), 1 + i % 2, Integer.toString(i)));
             scene.world.runFor(200_000);
         }
         scene.run(20_000);
@@ -530,6 +429,17 @@ class SubmissionTest {
                         .map(answer -> answer.split(" ", -1)[0])
                         .distinct())
                 .hasSize(20_000);
-        return kinds;
+        for (int shard : List.of(0, 1)) {
+            assertThat(scene.reports.stream().map(Integer::valueOf))
+                    .filteredOn(call -> call % 2 == shard && kinds.get(call) != ActionKind.CANCEL)
+                    .isSorted();
+        }
+        assertThat(scene.answers)
+                .hasSize(20_000)
+                .filteredOn(answer -> !answer.endsWith("acked"))
+                .as("only those that a later one passed fail")
+                .hasSizeLessThan(4000)
+                .map(answer -> kinds.get(Integer.parseInt(answer.split(" ", -1)[1])))
+                .doesNotContain(ActionKind.CANCEL);
     }
 }

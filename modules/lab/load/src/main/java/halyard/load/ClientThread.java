@@ -71,6 +71,10 @@ final class ClientThread implements AutoCloseable {
 
     /** Only on this thread. */
     void add(Client client) {
+        if (dialling instanceof DialectLoop) {
+            client.core
+                    .shareSession(); // The gateway keeps such a connection's generation, so the library has no barrier.
+        }
         clients.add(client);
         cores.add(client.core);
     }

@@ -1,11 +1,14 @@
 package halyard.load;
 
 import halyard.clientprotocol.sbe.AckEncoder;
+import halyard.clientprotocol.sbe.BarrierDecoder;
+import halyard.clientprotocol.sbe.BarrierPassedEncoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CauseCode;
 import halyard.clientprotocol.sbe.FeedEventCode;
 import halyard.clientprotocol.sbe.FeedUpdateEncoder;
 import halyard.clientprotocol.sbe.FillReportEncoder;
+import halyard.clientprotocol.sbe.GenerationOfferEncoder;
 import halyard.clientprotocol.sbe.HeartbeatEncoder;
 import halyard.clientprotocol.sbe.ListingEncoder;
 import halyard.clientprotocol.sbe.LogonAcceptedEncoder;
@@ -102,6 +105,8 @@ final class StandInGateway implements Duty {
             switch (headerIn.wrap(frame, 0).templateId()) {
                 case SubmitDecoder.TEMPLATE_ID -> onSubmit(frame);
                 case LogonDecoder.TEMPLATE_ID -> onLogon(new LogonDecoder().wrapAndApplyHeader(frame, 0, headerIn));
+                case BarrierDecoder.TEMPLATE_ID ->
+                    onBarrier(new BarrierDecoder().wrapAndApplyHeader(frame, 0, headerIn));
                 case SubscribeDecoder.TEMPLATE_ID ->
                     onSubscribe(new SubscribeDecoder().wrapAndApplyHeader(frame, 0, headerIn));
                 default -> {}
@@ -141,6 +146,10 @@ final class StandInGateway implements Duty {
                 reportNumbers[cursor.shard()] = cursor.reportNumber();
             }
             venue.instruments().stream().limit(MAX_LISTED).forEach(this::sendListing);
+            link.commit(new GenerationOfferEncoder()
+                    .wrapAndApplyHeader(link.claim(ROOM), 0, header)
+                    .generation(1)
+                    .limit());
             link.commit(new LogonAcceptedEncoder()
                     .wrapAndApplyHeader(link.claim(ROOM), 0, header)
                     .venueId(venue.id())
@@ -154,6 +163,17 @@ final class StandInGateway implements Duty {
                     .limit());
             peers.add(this);
             sendHeartbeat();
+        }
+
+        private void onBarrier(BarrierDecoder barrier) {
+            link.commit(new BarrierPassedEncoder()
+                    .wrapAndApplyHeader(link.claim(ROOM), 0, header)
+                    .request(barrier.request())
+                    .position(positions[barrier.shard()])
+                    .programPosition(0)
+                    .shard(barrier.shard())
+                    .era(0)
+                    .limit());
         }
 
         private void sendListing(Instrument instrument) {
@@ -224,6 +244,7 @@ final class StandInGateway implements Duty {
                     .repeat(submit.resubmission())
                     .request(submit.request())
                     .attemptTag(submit.attemptTag())
+                    .shared(Bool.NO)
                     .putClientId(clientId, 0, clientId.capacity())
                     .putRefId(refId, 0, refId.capacity())
                     .limit());

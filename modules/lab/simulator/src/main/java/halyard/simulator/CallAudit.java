@@ -97,6 +97,9 @@ final class CallAudit {
                 }
             });
         }
+        callsById.values().stream()
+                .flatMap(List::stream)
+                .forEach(call -> venue.tally.add(Milestone.DISPROVED, call.wasInDoubt && call.isRejected ? 1 : 0));
     }
 
     private static void require(boolean holds, Call call, String otherwise) {

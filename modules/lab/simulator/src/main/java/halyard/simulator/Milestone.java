@@ -37,6 +37,7 @@ public enum Milestone {
     FULL_DISK_REST("replicas that rested on a full disk", "the disk is full"),
     DISK_LOOKUP("ID lookups that went to disk", null),
     REPEAT("resubmissions answered with their first outcome", null),
+    DISPROVED("calls in doubt that ended as rejected, verified", null),
     PIPELINED_IN_ORDER("actions sent before their session's last was acked, verified in order", null),
     ORDER_STATUS("order status answers verified", null),
     OPEN_ORDERS("open-order answers verified", null),

@@ -7,8 +7,10 @@ import halyard.orders.Sharding;
 import halyard.orders.StepKind;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Checks that one session's actions on a shard are sequenced in the order sent, but for cancels and rejected attempts. An
@@ -21,6 +23,7 @@ final class SendOrderAudit {
     private final Tally tally;
     private final Map<Long, Attempt> awaited = new HashMap<>();
     private final Map<ScopedId, List<Attempt>> unrejected = new HashMap<>();
+    private final Set<ScopedId> unordered = new HashSet<>();
     /** Of each sequenced action's first possible cause, the one that was sent last. */
     private final Map<Integer, Attempt> newestByShard = new HashMap<>();
     /** How many attempts had been sent when the last ack came. */
@@ -34,12 +37,17 @@ final class SendOrderAudit {
         this.tally = tally;
     }
 
-    void onConnected() {
+    /** A sharer's connections have no order between them, so its earlier attempts may come at any time. */
+    void onConnected(boolean isSharers) {
         connection++;
+        if (isSharers) {
+            unrejected.values().forEach(attempts -> attempts.forEach(attempt -> unordered.add(attempt.id)));
+            unrejected.clear();
+        }
     }
 
     void onAttempt(long tag, Action action) {
-        if (action.kind != ActionKind.CANCEL) {
+        if (action.kind != ActionKind.CANCEL && !unordered.contains(ScopedId.of(action))) {
             var attempt = new Attempt(++sent, connection, ScopedId.of(action));
             awaited.put(tag, attempt);
             unrejected.computeIfAbsent(attempt.id, id -> new ArrayList<>()).add(attempt);

@@ -56,6 +56,9 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         final Action action = new Action();
         boolean idWasUsed;
         int failures;
+
+        @SuppressWarnings("NullAway.Init") // Set when it is sent.
+        CallAudit.Call latest;
     }
 
     final Site site;
@@ -74,7 +77,8 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final Retries retries;
     private final CallerNotes notes;
     private final SendOrderAudit sendOrder;
-    private final ResendAudit resends = new ResendAudit();
+    private final int session;
+    private final boolean sharesSession;
     private final ClientCore core;
     private @Nullable Listing listing;
     private long nextTag;
@@ -92,8 +96,10 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         notes = CallerNotes.of(recorded);
         sendOrder = new SendOrderAudit(venue.venue.shardCount(), venue.tally);
         core = new ClientCore(recorded, retries == Retries.NONE ? settings.withRetries(retries) : settings, this, this);
-        if (settings.session() % 3 == 2) {
-            core.shareSession(); // Like the released clients, these rest on the fence alone.
+        session = settings.session();
+        sharesSession = session % 3 == 2;
+        if (sharesSession) {
+            core.shareSession();
         }
         loop.start(self -> core);
     }
@@ -123,7 +129,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     private void send(long tag, Call call) {
-        resends.onSubmit(tag, call.action);
+        call.latest = venue.calls.onCall(this, session, call.action);
         if (!(call.idWasUsed ? core.resubmit(call.action, tag) : core.submit(call.action, tag))) {
             throw new SimulationFailure("a client's window is full");
         }
@@ -219,7 +225,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         var answer = new Answer(
                 venue.world.nowNs(), ack.epoch, ack.position, ack.sequence, ack.orderId, ack.outcome, ack.repeat);
         notes.onAnswered(ack.account, ack.instrument, ack.clientId, false);
-        calls.remove(tag);
+        Objects.requireNonNull(calls.remove(tag)).latest.onAcked(ack);
         answers.put(tag, answer);
         venue.onAcked(ack, answer);
     }
@@ -234,7 +240,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onConnected(GatewayAddress gateway, Listing latest) {
         listing = latest;
-        sendOrder.onConnected();
+        sendOrder.onConnected(sharesSession);
     }
 
     @Override
@@ -245,12 +251,13 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
         sendOrder.onAttempt(tag, action);
-        resends.onAttempt(tag, action);
+        Objects.requireNonNull(calls.get(tag)).latest.onAttempt(action);
     }
 
     @Override
     public void onUnknown(long tag, Action action, int attempt) {
         sendOrder.onUnknown(tag);
+        Objects.requireNonNull(calls.get(tag)).latest.onUnknown(sharesSession);
     }
 
     @Override
@@ -275,6 +282,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
         boolean unknown = failure.kind() == Failure.Kind.UNKNOWN;
         notes.onAnswered(action.account, action.instrument, action.clientId, unknown);
         Call call = Objects.requireNonNull(calls.get(tag));
+        call.latest.onFailed(failure);
         call.idWasUsed |= unknown;
         if (retries == Retries.ALL || (retries == Retries.IN_DOUBT && call.idWasUsed)) {
             later(Backoff.afterNs(++call.failures, failure.retryAfterMs()), () -> send(tag, call));

@@ -110,6 +110,7 @@ final class Simulation {
                     SECOND); // The last orders may have begun a call, and the record must not end inside its uncross.
         }
         queries.verify();
+        venue.calls.verify();
         venue.replayReports(random.nextInt(venue.clients.size()));
         venue.check();
         return venue.tally;

@@ -75,6 +75,7 @@ abstract class Scenario {
     @AfterEach
     final void everyPromiseHolds() {
         healAndSettle();
+        venue.calls.verify();
         if (venue.isLossAccepted()) {
             return;
         }

@@ -2,7 +2,6 @@ package halyard.load.dialect;
 
 import halyard.client.Cursors;
 import halyard.clientprotocol.sbe.Bool;
-import halyard.clientprotocol.sbe.GenerationDecoder;
 import halyard.clientprotocol.sbe.LogonDecoder;
 import halyard.clientprotocol.sbe.MessageHeaderDecoder;
 import halyard.clientprotocol.sbe.PingDecoder;
@@ -165,7 +164,6 @@ final class DialectLink implements Link {
                         .wrapAndApplyHeader(frame, 0, header)
                         .firstLogon());
             case PingDecoder.TEMPLATE_ID, PollDecoder.TEMPLATE_ID -> to.ping();
-            case GenerationDecoder.TEMPLATE_ID -> {} // It belongs in a text logon, which has left.
             default -> throw new IllegalStateException("a load sends no message " + header.templateId());
         }
     }

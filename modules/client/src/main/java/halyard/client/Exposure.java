@@ -2,18 +2,17 @@ package halyard.client;
 
 import halyard.orders.ActionKind;
 import java.util.BitSet;
-import java.util.List;
-import java.util.function.IntUnaryOperator;
 import org.agrona.collections.Int2IntHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The orders that cancel-on-disconnect would take on each shard: those that the venue listed at the start, as the reports have changed them.
- * No report tells of another session's cancel, so a shard's are checked when they keep the client from moving, and when they pile up.
+ * The orders that cancel-on-disconnect would take on each shard: those that the shard listed, as the reports have changed them.
+ * One that has yet to answer counts as having some. No report tells of another session's cancel, so a shard is asked again when
+ * its orders keep the client from moving, and when they pile up.
  */
-final class Stakes {
+final class Exposure {
     /** More than there are instruments. */
     private static final long BASE = 1 << 24;
 
@@ -29,45 +28,27 @@ final class Stakes {
     private final Int2IntHashMap checkedSizes = new Int2IntHashMap(-1);
 
     private final BitSet doubted = new BitSet();
-    private final BitSet beingChecked = new BitSet();
+    private final Int2ObjectHashMap<Check> checks = new Int2ObjectHashMap<>();
 
-    /** These may also have orders from before the counting began. */
+    /** The session has had reports on these. */
     private final BitSet used = new BitSet();
 
-    /** An earlier program had reports on these, and may have left orders. Empty once the venue has listed them. */
-    private final BitSet inherited = new BitSet();
-
-    /** While a list is awaited, which may be older than the reports. */
-    private @Nullable LongHashSet endedSinceAsked;
+    /** These have never listed the session's orders. */
+    private final BitSet silent = new BitSet();
 
     private boolean isCounting;
+
+    void layOut(int shardCount) {
+        silent.set(0, shardCount);
+        doubted.set(0, shardCount);
+    }
 
     void startCounting() {
         isCounting = true;
     }
 
-    void onInherited(int shard) {
-        inherited.set(shard);
-    }
-
-    void onAsked() {
-        endedSinceAsked = new LongHashSet();
-    }
-
-    void onAskingEnded() {
-        endedSinceAsked = null;
-    }
-
-    void onListed(List<RestingOrder> orders, IntUnaryOperator shardOf) {
-        for (RestingOrder order : orders) {
-            long key = keyOf(order.instrument(), order.orderId());
-            if (endedSinceAsked == null || !endedSinceAsked.contains(key)) {
-                ordersOn(shardOf.applyAsInt(order.instrument())).add(key);
-            }
-        }
-        used.or(inherited);
-        inherited.clear();
-        onAskingEnded();
+    void onUsed(int shard) {
+        used.set(shard);
     }
 
     /** An amendment may be of another session's order, whose end this one would never hear of. */
@@ -90,7 +71,7 @@ final class Stakes {
         }
     }
 
-    /** Ranks a gateway by the shards that it reaches: first those with open orders, then the inherited, then all, then the used. */
+    /** Ranks a gateway by the shards that it reaches: first those with orders, then all, then the used. */
     long worthOf(BitSet reached) {
         if (!isCounting) {
             return reached.cardinality();
@@ -98,8 +79,7 @@ final class Stakes {
 
         long worth = 0;
         for (int shard = reached.nextSetBit(0); shard >= 0; shard = reached.nextSetBit(shard + 1)) {
-            worth += ordersOn(shard).isEmpty() ? 0 : TIER * TIER * TIER;
-            worth += (inherited.get(shard) ? TIER * TIER : 0) + TIER + (used.get(shard) ? 1 : 0);
+            worth += (hasOrdersOn(shard) ? TIER * TIER : 0) + TIER + (used.get(shard) ? 1 : 0);
         }
         return worth;
     }
@@ -107,7 +87,7 @@ final class Stakes {
     /** Whether the first reaches a shard with orders that the second doesn't. */
     boolean hasOrdersOnlyIn(BitSet reached, BitSet other) {
         for (int shard = reached.nextSetBit(0); shard >= 0; shard = reached.nextSetBit(shard + 1)) {
-            if (!other.get(shard) && !ordersOn(shard).isEmpty()) {
+            if (!other.get(shard) && hasOrdersOn(shard)) {
                 return true;
             }
         }
@@ -121,25 +101,32 @@ final class Stakes {
     /** Begins the check of a doubted shard, if there is one. */
     @Nullable
     Check nextCheck() {
-        for (int shard = doubted.nextSetBit(0); shard >= 0; shard = doubted.nextSetBit(shard + 1)) {
+        for (int shard = doubted.nextSetBit(0); isCounting && shard >= 0; shard = doubted.nextSetBit(shard + 1)) {
             doubted.clear(shard);
-            if (!ordersOn(shard).isEmpty()) {
-                return new Check(shard);
+            if (hasOrdersOn(shard)) {
+                var check = new Check(shard);
+                checks.put(shard, check);
+                return check;
             }
         }
         return null;
     }
 
+    private boolean hasOrdersOn(int shard) {
+        return silent.get(shard) || !ordersOn(shard).isEmpty();
+    }
+
     private void doubt(int shard) {
-        doubted.set(shard, !beingChecked.get(shard));
+        doubted.set(shard, !checks.containsKey(shard));
     }
 
     private void remove(int shard, int instrument, long orderId) {
         if (isCounting) {
             ordersOn(shard).remove(keyOf(instrument, orderId));
-        }
-        if (endedSinceAsked != null) {
-            endedSinceAsked.add(keyOf(instrument, orderId));
+            Check first = silent.get(shard) ? checks.get(shard) : null;
+            if (first != null) {
+                first.ended.add(keyOf(instrument, orderId));
+            }
         }
     }
 
@@ -151,35 +138,40 @@ final class Stakes {
         return orderId * BASE + instrument;
     }
 
-    /** An order that was known before the venue was asked, and that it doesn't list, has ended. */
+    /** An order that was known before the shard was asked, and that it doesn't list, has ended. The first list adds the others. */
     final class Check {
-        /** Stands for the shard in the query. */
-        final int instrument;
+        final int shard;
 
-        private final int shard;
         private final LongHashSet unlisted;
+        /** The first list may be older than the reports. */
+        private final LongHashSet ended = new LongHashSet();
 
         private Check(int shard) {
             this.shard = shard;
             unlisted = new LongHashSet(2 * ordersOn(shard).size());
             unlisted.addAll(ordersOn(shard));
-            instrument = (int) (unlisted.iterator().nextValue() % BASE);
-            beingChecked.set(shard);
         }
 
         void onListed(RestingOrder order) {
-            unlisted.remove(keyOf(order.instrument(), order.orderId()));
+            long key = keyOf(order.instrument(), order.orderId());
+            unlisted.remove(key);
+            if (silent.get(shard) && !ended.contains(key)) {
+                ordersOn(shard).add(key);
+            }
         }
 
         void onWholeList() {
-            for (var ended = unlisted.iterator(); ended.hasNext(); ) {
-                ordersOn(shard).remove(ended.nextValue());
+            for (var gone = unlisted.iterator(); gone.hasNext(); ) {
+                ordersOn(shard).remove(gone.nextValue());
             }
-            end();
+            end(false);
         }
 
-        void end() {
-            beingChecked.clear(shard);
+        /** A shard that is still silent is asked again. */
+        void end(boolean wasUnanswered) {
+            checks.remove(shard);
+            silent.set(shard, silent.get(shard) && wasUnanswered);
+            doubted.set(shard, silent.get(shard));
             checkedSizes.put(shard, ordersOn(shard).size());
         }
     }

@@ -5,9 +5,7 @@ import halyard.runtime.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * or is not at home. The client moves only to a gateway that has been seen to be better for a while, so two sites that
  * name each other can't make it flap.
  */
-final class Scout {
+final class GatewayWatch {
     private static final long NEVER = Long.MAX_VALUE;
     /** Longer than a takeover, which no other gateway would get through sooner. */
     private static final long TROUBLE_NS = 500_000_000;
@@ -37,17 +35,11 @@ final class Scout {
     private static final long MAX_TRIAL_NS = 8_000_000_000L;
     private static final long FORGIVEN_AFTER_NS = 30_000_000_000L;
 
-    // How long a gateway that a sharing client has taken is left alone. Only a logon there can show that it is free
-    // again.
-    private static final long TAKEN_NS = 60_000_000_000L;
-    private static final long TAKEN_IN_TROUBLE_NS = 5_000_000_000L;
-
     private final Loop loop;
     private final ClientSettings settings;
     private final List<GatewayAddress> preferred;
-    private final Stakes stakes;
+    private final Exposure exposure;
     private final Connection.Owner finder;
-    private final Map<GatewayAddress, Long> takenNs = new HashMap<>();
     /** One for each site, the nearest first. */
     private final List<Probe> probes = new ArrayList<>();
 
@@ -70,8 +62,13 @@ final class Scout {
 
     private long lastReturnNs = -FORGIVEN_AFTER_NS;
 
-    Scout(Loop loop, ClientSettings settings, List<GatewayAddress> preferred, Stakes stakes, Connection.Owner finder) {
-        this.stakes = stakes;
+    GatewayWatch(
+            Loop loop,
+            ClientSettings settings,
+            List<GatewayAddress> preferred,
+            Exposure exposure,
+            Connection.Owner finder) {
+        this.exposure = exposure;
         this.finder = finder;
         this.loop = loop;
         this.settings = ClientSettings.of(settings.gateways(), settings.home(), settings.key(), 0)
@@ -88,10 +85,6 @@ final class Scout {
     void hurry(long graceNs) {
         hurried = true;
         cutOffPatienceNs = Math.max(0, graceNs - MOVE_NS) / 2;
-    }
-
-    void onTaken(GatewayAddress gateway) {
-        takenNs.put(gateway, loop.nanoTime());
     }
 
     void reset() {
@@ -155,15 +148,15 @@ final class Scout {
     }
 
     /** If the client stays for some orders at the cost of others, it makes sure of the former, ever more rarely. */
-    private void checkStakes(Connection current, Connection rival, long nowNs) {
-        if (!isTroubled(current, nowNs) || !stakes.hasOrdersOnlyIn(rival.reached(), current.reached())) {
+    private void checkExposure(Connection current, Connection rival, long nowNs) {
+        if (!isTroubled(current, nowNs) || !exposure.hasOrdersOnlyIn(rival.reached(), current.reached())) {
             return;
         }
         if (nextCheckNs == NEVER) {
             nextCheckNs = nowNs + FIRST_CHECK_NS;
         } else if (nowNs >= nextCheckNs) {
             nextCheckNs = nowNs + Math.max(MIN_CHECK_PAUSE_NS, nowNs - shortSinceNs);
-            stakes.doubtThoseOnlyIn(current.reached(), rival.reached());
+            exposure.doubtThoseOnlyIn(current.reached(), rival.reached());
         }
     }
 
@@ -185,16 +178,11 @@ final class Scout {
         return settings.rankOf(gateway.site()) < settings.rankOf(than.site());
     }
 
-    private boolean isTaken(GatewayAddress gateway, boolean troubled, long nowNs) {
-        Long sinceNs = takenNs.get(gateway);
-        return sinceNs != null && nowNs - sinceNs < (troubled ? TAKEN_IN_TROUBLE_NS : TAKEN_NS);
-    }
-
     private void planRound(GatewayAddress current, boolean troubled, long nowNs) {
         for (Probe probe : probes) {
             if (probe.connection == null && probe.round.isEmpty()) {
                 preferred.stream()
-                        .filter(gateway -> gateway.site() == probe.site && !isTaken(gateway, troubled, nowNs))
+                        .filter(gateway -> gateway.site() == probe.site)
                         .filter(gateway -> troubled ? !gateway.equals(current) : isNearer(gateway, current))
                         .forEach(probe.round::add);
             }
@@ -248,7 +236,7 @@ final class Scout {
         }
 
         private long worth() {
-            return connection == null ? -1 : stakes.worthOf(connection.reached());
+            return connection == null ? -1 : exposure.worthOf(connection.reached());
         }
 
         private long work(long nowNs) {
@@ -262,7 +250,7 @@ final class Scout {
         }
 
         private boolean rescues(Connection current, long nowNs) {
-            return isTroubled(current, nowNs) && worth() > stakes.worthOf(current.reached());
+            return isTroubled(current, nowNs) && worth() > exposure.worthOf(current.reached());
         }
 
         /** Whether it has been better for long enough. Drops a gateway that is no better. */
@@ -273,10 +261,10 @@ final class Scout {
             }
             boolean rescues = rescues(current, nowNs);
             if (!rescues) {
-                checkStakes(current, other, nowNs);
+                checkExposure(current, other, nowNs);
             }
             boolean nearer = isNearer(other.gateway, current.gateway)
-                    && worth() >= Math.max(1, stakes.worthOf(current.reached()));
+                    && worth() >= Math.max(1, exposure.worthOf(current.reached()));
             if ((!rescues && !nearer)
                     || other.listing().venueId() != current.listing().venueId()) {
                 betterSinceNs = NEVER;
