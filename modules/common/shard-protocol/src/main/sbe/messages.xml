@@ -77,11 +77,11 @@
     <field name="historyOffset" id="3" type="int64"/>
     <data name="topics" id="4" type="Bytes" description="Up to 65,536 int32s"/>
   </sbe:message>
-  <sbe:message name="QueryOrder" id="7" description="Answered by OrderState. With names, FirstId comes before that, or in its place if there is no first ID.">
+  <sbe:message name="QueryOrder" id="7" description="Answered by OrderState. With a naming, FirstId comes before that, or in its place if there is no first ID.">
     <field name="request" id="1" type="int64"/>
     <field name="account" id="2" type="int32"/>
     <field name="instrument" id="3" type="int32"/>
-    <data name="clientId" id="4" type="Bytes" description="ClientId.write, and then NameList.write unless that is the order's first ID"/>
+    <data name="clientId" id="4" type="Bytes" description="ClientId.write, and then Naming.write unless that is the order's first ID"/>
   </sbe:message>
   <sbe:message name="QueryOrders" id="8" description="Starts a view of open orders at one position. Answered by ViewStart and the first ViewPage.">
     <field name="request" id="1" type="int64"/>
@@ -268,7 +268,7 @@
     <field name="historyOffset" id="2" type="int64"/>
     <data name="blocks" id="3" type="Bytes"/>
   </sbe:message>
-  <sbe:message name="FirstId" id="111" description="What the names of a QueryOrder lead to.">
+  <sbe:message name="FirstId" id="111" description="What the naming of a QueryOrder means.">
     <field name="request" id="1" type="int64"/>
     <field name="position" id="2" type="int64"/>
     <field name="resolution" id="3" type="uint8" description="The ordinal of Resolution"/>
@@ -356,7 +356,7 @@
     <field name="request" id="1" type="int64"/>
     <data name="rankings" id="2" type="Bytes" description="Ranking.write, for each of the request"/>
   </sbe:message>
-  <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment whose names lead to two orders. Its own ID is unused.">
+  <sbe:message name="Ambiguous" id="110" description="In place of a Reject, for an amendment that may mean another order than its sender did. Its own ID is unused.">
     <field name="attempt" id="1" type="int64"/>
   </sbe:message>
   <sbe:message name="Undecided" id="196" description="In place of a Reject, for a resubmission whose lookup was given up. Its ID may have an outcome.">

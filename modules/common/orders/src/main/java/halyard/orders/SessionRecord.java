@@ -25,9 +25,6 @@ public record SessionRecord(
     /** The most records that one message may read or write. */
     public static final int MAX_IN_A_MESSAGE = 2048;
 
-    /** The same for {@link SessionValue.Slot#FAILED_IDS}. They are long to read, and are written when a shard is busiest. */
-    public static final int MAX_LOGS_IN_A_MESSAGE = 16;
-
     private static final int HAS_FORMER_NOTES = 1;
     private static final int NAMES_HOLDERS = 2;
     private static final int HAS_GUARD_MARK = 4;

@@ -21,7 +21,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
         RANK,
         /** Only of feature level 7. Its version becomes {@link SessionRecord#guardMark}, and the value itself is not kept. */
         GUARD_DATE,
-        /** The IDs of FIX amendments that got no ack, from feature level 7. The latest {@link #MAX_KEPT} values are kept. */
+        /** Only 0.4.0 wrote and read it. The latest {@link #MAX_KEPT} values are kept, since the state's hash covers them. */
         FAILED_IDS,
         /** Its version is the first generation that the holder's program has had on this shard, from feature level 8. */
         PROGRAM

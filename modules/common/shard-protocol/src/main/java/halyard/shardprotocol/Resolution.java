@@ -1,19 +1,20 @@
 package halyard.shardprotocol;
 
-/** What a {@link NameResolver} made of a list. */
+/** What the {@link NamingRule} made of a request. */
 public enum Resolution {
-    /** The first ID has been sequenced. */
-    SEQUENCED,
-    /** The first ID has not been sequenced, though a new order may yet come with it. */
+    ORDER,
+    /** The ID has not been sequenced, though a new order may yet come with it. */
     UNUSED,
-    /** The list is cut or leads to another order than expected. A later one may do. */
-    UNDECIDED,
-    /** An ID on the way has been used for another order, and there is no telling which was meant. */
+    /** The ID has been sequenced, and will never mean an order. */
+    NO_ORDER,
+    /** A replace's order came after its gateway had looked for it. Another attempt will be checked against it. */
+    UNCHECKED,
+    /** It may mean another order than its sender did. */
     AMBIGUOUS,
-    /** The use of an ID is not at hand. */
+    /** An ID's meaning is not at hand. */
     PENDING;
 
     public boolean hasFirstId() {
-        return this == SEQUENCED || this == UNUSED;
+        return this == ORDER || this == UNUSED || this == NO_ORDER;
     }
 }

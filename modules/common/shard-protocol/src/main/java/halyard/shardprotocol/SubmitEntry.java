@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 /** What goes before each action in a Submits message. Mutable and reused. */
 public final class SubmitEntry {
     /** Room that {@link #write} and the action need. */
-    public static final int MAX_ENCODED_LENGTH = 48 + NameList.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 48 + Naming.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
 
     private static final int RESUBMISSION = 1;
     private static final int HAS_GRACE = 2;
-    private static final int HAS_NAMES = 4;
+    private static final int HAS_NAMING = 4;
     private static final int HAS_GENERATION = 8;
     private static final int KEEPS_GUARD = 32;
     private static final int FOLLOWS_MASS_CANCEL = 64;
@@ -34,17 +34,17 @@ public final class SubmitEntry {
     public boolean followsMassCancel;
     /** How long after the message's sentNs anything but a cancel may be sequenced. It is sent as 17 s at most. */
     public long lifeNs;
-    /** Only of a text client's amendment. Unless the list is empty, the primary replaces the action's reference by it. */
-    public @Nullable NameList names;
+    /** Only of a text client's amendment. The primary replaces the action's reference by what it means. */
+    public @Nullable Naming naming;
 
-    private final NameList namesRead = new NameList();
+    private final Naming namingRead = new Naming();
 
     public void write(ByteWriter out) {
         long life = Math.min(MAX_LIFE, Math.max(0, lifeNs) >> LIFE_SHIFT);
         out.writeWord(attempt, Long.BYTES);
         int flags = (resubmission ? RESUBMISSION : 0)
                 | (graceMs == 0 ? 0 : HAS_GRACE)
-                | (names == null ? 0 : HAS_NAMES)
+                | (naming == null ? 0 : HAS_NAMING)
                 | (generation == 0 ? 0 : HAS_GENERATION)
                 | (keepsGuard ? KEEPS_GUARD : 0)
                 | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
@@ -56,8 +56,8 @@ public final class SubmitEntry {
         if (graceMs != 0) {
             out.writeVarLong(graceMs);
         }
-        if (names != null) {
-            names.write(out);
+        if (naming != null) {
+            naming.write(out);
         }
     }
 
@@ -70,9 +70,9 @@ public final class SubmitEntry {
         followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
         generation = (word & HAS_GENERATION) == 0 ? 0 : in.readWord(Long.BYTES);
         graceMs = (word & HAS_GRACE) == 0 ? 0 : in.readVarInt();
-        names = (word & HAS_NAMES) == 0 ? null : namesRead;
-        if (names != null) {
-            names.read(in);
+        naming = (word & HAS_NAMING) == 0 ? null : namingRead;
+        if (naming != null) {
+            naming.read(in);
         }
     }
 }

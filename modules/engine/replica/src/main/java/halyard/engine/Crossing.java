@@ -20,8 +20,8 @@ public final class Crossing {
     public static final int PROGRESS = 3;
     /** To the sequencer: the ticket of a cancel that names no open order, and whose answer needs the disk. */
     public static final int SET_ASIDE = 4;
-    /** To the sequencer: a ticket, what that attempt's names resolve to, and the first ID. */
-    public static final int RESOLVED = 5;
+    /** To the sequencer: a ticket, and what that attempt's reference and root mean. */
+    public static final int MEANINGS = 5;
     /** Either way, this tag or a higher one is a {@link RelayedLink}'s, on one of its frames. */
     public static final int FIRST_LINK = 6;
 

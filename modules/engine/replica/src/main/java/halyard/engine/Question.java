@@ -8,11 +8,11 @@ import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 
 /** An attempt whose IDs the sequencer has passed on to the matcher to look up. Mutable and reused. */
 public abstract class Question extends DiskWait {
-    public static final int MAX_ENCODED_LENGTH = 49 + NameList.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 49 + Naming.MAX_ENCODED_LENGTH + Action.MAX_ENCODED_LENGTH;
     /** In place of a ticket: the sequencer is done with it, so it ends in a repeat or a reject. */
     public static final long NO_TICKET = -1;
 
@@ -33,8 +33,10 @@ public abstract class Question extends DiskWait {
     public long expiresNs;
     /** The sequencer needs no word on the ID that it names. */
     public boolean refIsSequenced;
-    /** Those that the sequencer could not resolve, if any. */
-    public final NameList names = new NameList();
+    /** Set if the sequencer wants to know what the IDs of its {@link #naming} mean. */
+    public boolean hasNaming;
+
+    public final Naming naming = new Naming();
     /** What the latest try said of its own ID. */
     public IdState own = IdState.PENDING;
 
@@ -47,7 +49,7 @@ public abstract class Question extends DiskWait {
         out.writeWord(ticket == NO_TICKET ? Long.MAX_VALUE : attempt.expiresNs, Long.BYTES);
         out.writeByte((attempt.refIsSequenced ? REF_IS_SEQUENCED : 0) | (attempt.resubmission ? RESUBMISSION : 0));
         attempt.action.write(out);
-        NameList pending = attempt.pendingNames();
+        Naming pending = attempt.pendingNaming();
         out.writeByte(pending == null ? 0 : 1);
         if (pending != null) {
             pending.write(out);
@@ -67,9 +69,9 @@ public abstract class Question extends DiskWait {
         boolean isNew = ticket != NO_TICKET && (flags & RESUBMISSION) == 0;
         shedding = action.kind.isUrgent() ? Shedding.NEVER : isNew ? Shedding.AS_A_REJECT : Shedding.AS_UNKNOWN;
         own = IdState.PENDING;
-        names.clear();
-        if (in.readByte() != 0) {
-            names.read(in);
+        hasNaming = in.readByte() != 0;
+        if (hasNaming) {
+            naming.read(in);
         }
         firm = SessionKey.firm(action.session);
     }

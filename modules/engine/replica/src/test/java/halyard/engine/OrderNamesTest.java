@@ -9,7 +9,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -17,7 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A primary resolves the names of amendments. The orders a and z rest. */
+/** A primary says which order an amendment names. The orders a and z rest. */
 class OrderNamesTest {
     /** Where the IDs that were sent so far have got to. */
     enum Age {
@@ -26,266 +26,238 @@ class OrderNamesTest {
         ON_DISK
     }
 
+    /** The count wraps round after the first orders. */
+    private static final int FIRST_TAG = Action.MAX_ATTEMPT_TAG - 2;
+
     private final FakeWorld world = new FakeWorld(1);
     private final TestShard shard = new TestShard(world, TestShard.emptyDisks(world), ReplicaSettings.tiny());
     private ShardLink link = shard.connect(shard.primary());
+    private int count;
 
     OrderNamesTest() {
         link.follow();
-        link.submit(order("a"));
-        link.submit(order("z"));
+        link.generation = 1;
+        send(order("a"));
+        send(order("z"));
     }
 
     @ParameterizedTest
     @EnumSource
-    void aNameThatIsSequencedDecides(Age age) {
-        link.submit(replace("b", "a"), names("a"));
+    void anAmendmentBehindItsOrdersNewMeansThatOrder(Age age) {
+        link.submit(replace("binary", "a"));
+        send(replace("text", "binary"));
         reach(age);
 
-        assertThat(openAfterCancel(names("b", "z"))).containsExactly("z");
+        assertThat(openAfterCancel(named("text"))).containsExactly("z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void otherwiseTheLastDoes(Age age) {
+    void soDoesOneThatCameAfterItsOrderHadEnded(Age age) {
+        send(amendment(ActionKind.CANCEL, "ended", "a"));
+        link.submit(replace("late", "a"));
+        reach(age);
+
+        assertThat(openAfterCancel(rooted("late", "z"))).containsExactly("z");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void oneThatMetNoOrderLeadsNowhereWhoeverTakesTheIdThatItNamed(Age age) {
+        send(replace("b", "failed"));
+        send(order("failed"));
+        reach(age);
+
+        assertThat(openAfterCancel(named("b"))).containsExactly("a", "z", "failed");
+        assertThat(link.matched).endsWith("cancel");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norDoesABinaryOneThatNamedAnotherAmendment(Age age) {
         link.submit(replace("b", "a"));
-        link.submit(replace("c", "b"), names("b"));
+        link.submit(replace("c", "b"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "unused", "c", "unused-too", "b", "a")))
-                .containsExactly("z");
+        assertThat(openAfterCancel(named("c"))).containsExactly("a", "z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void aNameBetweenThatLeadsElsewhereLeavesBothOrders(Age age) {
-        link.submit(replace("b", "z"), names("z"));
+    void aReferenceThatTheSessionSentBeforeDecides(Age age) {
+        send(replace("b", "a"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "unused", "b", "a")))
-                .containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
+        assertThat(openAfterCancel(rooted("b", "z"))).containsExactly("z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void soDoesAFirstNameThatWasSequencedAfterTheRequestCame(Age age) {
-        link.submit(replace("b", "z"), names("z"));
+    void otherwiseTheRootDoes(Age age) {
+        send(replace("b", "a"));
         reach(age);
 
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "b", "a"))).containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
+        assertThat(openAfterCancel(rooted("shed", "b"))).containsExactly("z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void amendmentsThatWereJournaledAsTheyCameAreFollowedLinkByLink(Age age) {
-        link.submit(replace("replaced", "a"));
-        link.submit(replace("refused", "replaced"));
-        link.submit(replace("refused-too", "refused"));
+    void evenIfAnotherSessionHasResentTheReferenceOrACopyWasRefused(Age age) {
+        sendAsAnotherSession(replace("resent", "a"));
+        sendAsAnotherSession(replace("refused", "shed"));
+        sendAsAnotherSession(order("shed"));
         reach(age);
+        link.submit(amendment(ActionKind.CANCEL, "first", "resent"), rooted("resent", "a"));
 
-        assertThat(openAfterCancel(names("refused-too"))).containsExactly("z");
+        assertThat(openAfterCancel(rooted("refused", "z"))).containsExactly("shed");
     }
 
     @ParameterizedTest
     @EnumSource
-    void butNotToAnAmendmentThatTookTheIdLater(Age age) {
-        link.submit(replace("b", "failed"), names("failed"));
-        link.submit(replace("failed", "z"), names("z"));
+    void aReferenceThatAnotherSessionGaveToAnotherOrderTouchesNeither(Age age) {
+        sendAsAnotherSession(replace("b", "z"));
         reach(age);
 
-        assertThat(openAfterCancel(names("b"))).containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
+        assertRefused(rooted("b", "a"), "a", "z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void anAmendmentThatCameBeforeItsOrderNamesIt(Age age) {
-        link.submit(replace("b", "late"), names("late"));
+    void norDoesOneThatItsOwnSessionReusedAfterTheRequest(Age age) {
+        Naming naming = rooted("b", "a");
+        send(replace("b", "z"));
         reach(age);
-        link.submit(order("late"));
 
-        assertThat(openAfterCancel(names("b"))).containsExactly("a", "z");
+        assertRefused(naming, "a", "z");
     }
 
     @ParameterizedTest
     @EnumSource
-    void aCancelReservesTheFirstIdOfAnOrderThatHasYetToCome(Age age) {
-        link.submit(replace("b", "late"), names("late"));
+    void aRootThatWentToAnOrderAfterItWasNamedIsNotFollowed(Age age) {
+        Naming naming = rooted("shed", "failed");
+        send(order("failed"));
+        naming.ownTag = nextTag();
         reach(age);
-        openAfterCancel(names("b"));
 
-        link.submit(order("late"));
+        assertRefused(naming, "a", "z", "failed");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void norIsOneThatAnotherSessionTook(Age age) {
+        sendAsAnotherSession(order("failed"));
+        reach(age);
+
+        assertRefused(rooted("shed", "failed"), "a", "z", "failed");
+    }
+
+    @Test
+    void norOneThatALaterConnectionTook() {
+        Naming naming = rooted("shed", "failed");
+        link.generation++;
+        count = 0;
+        send(order("failed"));
+
+        assertRefused(naming, "a", "z", "failed");
+    }
+
+    @Test
+    void norOneThatACancelTookWhichMayBeAnyConnections() {
+        send(amendment(ActionKind.CANCEL, "failed", "z"));
+
+        assertRefused(rooted("shed", "failed"), "a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAnEarlierConnectionSentIsEarlierWhateverItsTag(boolean hasActed) {
+        count += 1000;
+        send(replace("b", "a"));
+        link.generation++;
+        count = 0;
+        if (hasActed) {
+            send(order("y"));
+        }
+
+        assertThat(openAfterCancel(rooted("shed", "b"))).contains("z").doesNotContain("a");
+    }
+
+    @Test
+    void aConnectionsFirstActionIsItsOwn() {
+        send(order("y"));
+        link.generation++;
+        Naming naming = rooted("b", "a");
+        send(replace("b", "z"));
+
+        assertRefused(naming, "a", "z", "y");
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCancelReservesTheRootOfAnOrderThatHasYetToCome(Age age) {
+        send(replace("b", "late"));
+        reach(age);
+        openAfterCancel(rooted("b", "late"));
+
+        send(order("late"));
 
         assertThat(openOrders()).containsExactly("a", "z");
         assertThat(link.matched).endsWith("cancel", "late");
     }
 
     @Test
-    void aPositionShowsThatANameWasInTimeWhateverTheClocksSay() {
-        link.submit(replace("b", "z"), names("z"));
+    void butNotOneThatItsConnectionHasGivenAgain() {
+        Naming naming = rooted("shed", "reused");
+        naming.rootIsReused = true;
+        assertRefused(naming, "a", "z");
 
-        assertThat(openAfterCancel(namedAt(1000, NameList.UNDATED, "unused", "b", "a")))
-                .containsExactly("a");
+        send(order("reused"));
+
+        assertThat(openOrders()).containsExactly("a", "z", "reused");
+    }
+
+    @Test
+    void aReplaceReachesOnlyTheOrderThatItWasCheckedAgainst() {
+        Naming ofAnother = named("a");
+        ofAnother.checked.setText("z");
+        Naming ofNone = named("a");
+        ofNone.checkedNoOrder = true;
+        link.submit(replace("b", "a"), ofNone);
+
+        assertRefused(ofAnother, "a", "z");
+        assertThat(link.rejected).hasSize(1);
+        assertThat(link.matched).doesNotContain("b");
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void theGatewaysMonotonicClockDecidesWhetherAUseWasInTime(boolean isNamedFirst) {
-        reach(Age.MATCHED);
-        link.ping();
-        link.submit(order("before"));
-        world.runFor(5 * MS);
-        long beforeNs = link.loop.nanoTime();
-        shard.loops.get(shard.primary().ordinal()).jumpWallClock(isNamedFirst ? -3_000_000 : 3_000_000);
-        link.submit(replace("b", "z"), names("z"));
-        world.runFor(2 * MS);
-
-        NameList names = namedAt(0, isNamedFirst ? beforeNs : link.loop.nanoTime(), "b", "a");
-        assertThat(openAfterCancel(names).contains("z")).isEqualTo(isNamedFirst);
-        assertThat(link.ambiguous).isEqualTo(isNamedFirst ? 1 : 0);
-    }
-
-    @Test
-    void aReuseJustAfterTheNamingIsNotFollowedHoweverUnevenTheLink() {
-        long namedNs = nameAndThenReuseOverAnUnevenLink();
-
-        assertThat(openAfterCancel(namedAt(0, namedNs, "b", "a"))).containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
-    }
-
-    @Test
-    void anEstimateWillDoIfTheChainLeadsToNoOtherOrder() {
-        long namedNs = nameAndThenReuseOverAnUnevenLink();
-
-        assertThat(openAfterCancel(namedAt(0, namedNs, "b", "failed-elsewhere")))
-                .containsExactly("a");
-    }
-
-    @Test
-    void aChainThatWasSentAgainElsewhereLeadsToItsOrder() {
-        link.submit(replace("b", "a"), names("a"));
-        link.submit(replace("c", "b"), names("b"));
-
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "c", "b"))).containsExactly("z");
-    }
-
-    @Test
-    void soDoesOneWhoseCopyMetNoOrder() {
-        link.submit(replace("c", "failed"), names("failed"));
-
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "c", "failed", "a")))
-                .containsExactly("z");
-    }
-
-    @Test
-    void evenIfItsListHasSinceLostTheIdThatTheCopyNamed() {
-        link.submit(replace("c", "failed"), names("failed"));
-        link.submit(replace("d", "a"), names("a"));
-
-        assertThat(openAfterCancel(namedAt(0, NameList.UNDATED, "d", "c", "a"))).containsExactly("z");
-    }
-
-    @Test
-    void butNotToALateOrderAtWhichItsListEndsEarly() {
-        link.submit(replace("c", "failed"), names("failed"));
-        NameList names = namedAt(0, NameList.UNDATED, "c", "failed", "z");
-        names.root.setText("a");
-
-        assertThat(openAfterCancel(names)).containsExactly("a", "z");
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void aFirstNameThatLeadsToTheRootIsARivalsIfTheChainHadLedElsewhere(Age age) {
-        link.submit(replace("c", "a"), names("a"));
-        reach(age);
-        NameList names = namedAt(0, NameList.UNDATED, "c", "z", "a");
-        names.root.setText("a");
-
-        assertThat(openAfterCancel(names)).containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
-    }
-
-    @ParameterizedTest
-    @EnumSource
-    void butNotIfTheMiddleIdWasTakenAfterwards(Age age) {
-        link.submit(replace("c", "a"), names("a"));
-        link.submit(order("b"));
-        reach(age);
-        NameList names = namedAt(0, NameList.UNDATED, "c", "b", "a");
-        names.root.setText("a");
-
-        assertThat(openAfterCancel(names)).containsExactlyInAnyOrder("b", "z");
-    }
-
-    @Test
-    void ringsAreAnswered() {
-        link.submit(replace("x", "y"));
-        link.submit(replace("y", "x"));
-        link.submit(replace("self", "self"));
-        link.submit(replace("of-self", "self"), names("self"));
-
-        assertThat(openAfterCancel(names("y"))).containsExactly("a", "z");
-        assertThat(link.ambiguous).isOne();
-        assertThat(link.matched).endsWith("of-self");
-    }
-
-    @Test
-    void aListThatIsCutOrLeadsToAnUnexpectedOrderIsRejected() {
-        NameList cut = namedAt(0, NameList.UNDATED, "unused", "a");
-        cut.isCut = true;
-        NameList unexpected = names("a");
-        unexpected.expected.setText("z");
-
-        openAfterCancel(cut);
-
-        assertThat(openAfterCancel(unexpected)).containsExactly("a", "z");
-        assertThat(link.rejected).hasSize(2);
-    }
-
-    @Test
-    void aPipelineOfLongIdsNeedsNoMatcher() {
+    @ValueSource(strings = {"", " is of middling size", " is an ID that is very long indeed!"})
+    void aPipelineNeedsNoMatcher(String padding) {
         shard.loops.get(shard.primary().ordinal()).stallSpawned(50 * MS);
-        List<String> ids = IntStream.range(0, 5)
-                .mapToObj(i -> i + " is an ID that is very long indeed!")
-                .toList();
-        link.submit(order(ids.get(0)));
-        for (int i = 1; i < ids.size(); i++) {
-            link.submit(replace(ids.get(i), ids.get(i - 1)), names(ids.get(i - 1)));
+        send(order(0 + padding));
+        send(replace(1 + padding, 0 + padding));
+        for (int i = 2; i < 5; i++) {
+            Naming naming = rooted(i - 1 + padding, 0 + padding);
+            Action replace = replace(i + padding, i - 1 + padding);
+            replace.attemptTag = naming.ownTag;
+            link.submit(replace, naming);
         }
         link.submit(TestShard.order(2, "of-another-session", Side.BUY, 1, 100));
 
-        assertThat(openAfterCancel(names(ids.get(4)))).containsExactly("a", "z", "of-another-session");
-        assertThat(link.matched).endsWith(ids.get(4), "of-another-session", "cancel");
+        assertThat(openAfterCancel(rooted(4 + padding, 0 + padding))).containsExactly("a", "z", "of-another-session");
+        assertThat(link.matched).endsWith(4 + padding, "of-another-session", "cancel");
     }
 
     @Test
     void whatIsSequencedWhileTheMatcherIsAskedCounts() {
-        link.submit(replace("b", "late"));
         reach(Age.MATCHED);
         shard.loops.get(shard.primary().ordinal()).stallSpawned(MS);
-        link.submit(amendment(ActionKind.CANCEL, "cancel", "b"), names("b"));
-        Action reuse = replace("late", "z");
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "b"), rooted("b", "a"));
+        Action reuse = replace("b", "z");
         reuse.session++;
         link.submit(reuse);
 
         assertThat(openOrders()).containsExactly("a", "z");
         assertThat(link.ambiguous).isOne();
-    }
-
-    private long nameAndThenReuseOverAnUnevenLink() {
-        reach(Age.MATCHED);
-        link = shard.connect(shard.primary());
-        link.delayNs = 40 * MS;
-        link.follow();
-        link.tellClock();
-        long namedNs = link.loop.nanoTime();
-        world.runFor(5 * MS);
-        link.submit(replace("b", "z"), names("z"));
-        world.runFor(30 * MS);
-        return namedNs;
     }
 
     private void reach(Age age) {
@@ -296,13 +268,15 @@ class OrderNamesTest {
             shard.trade(
                     IntStream.range(0, 10_000).mapToObj(OrderNamesTest::filler).toList());
             world.runFor(5000 * MS);
+            long generation = link.generation;
             link = shard.connect(shard.primary());
+            link.generation = generation;
             link.follow();
         }
     }
 
-    private List<String> openAfterCancel(NameList names) {
-        link.submit(amendment(ActionKind.CANCEL, "cancel", "as-it-was-given"), names);
+    private List<String> openAfterCancel(Naming naming) {
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "as-it-was-given"), naming);
         return openOrders();
     }
 
@@ -311,16 +285,40 @@ class OrderNamesTest {
         return link.openOrders().stream().map(order -> order.split(", ", -1)[3]).toList();
     }
 
-    private static NameList names(String... ids) {
-        var names = new NameList();
-        List.of(ids).forEach(id -> names.add(ClientId.of(id)));
-        return names;
+    private static Naming named(String id) {
+        return Naming.of(ClientId.of(id));
     }
 
-    private static NameList namedAt(long position, long namedNs, String... ids) {
-        var names = new NameList();
-        List.of(ids).forEach(id -> names.add(ClientId.of(id), position, namedNs));
-        return names;
+    /** Its root counts as named just now, and it as the request after that. */
+    private Naming rooted(String id, String root) {
+        Naming naming = named(id);
+        naming.root.setText(root);
+        naming.session = order(id).session;
+        naming.generation = link.generation;
+        naming.oldestTag = FIRST_TAG;
+        naming.rootTag = nextTag();
+        naming.ownTag = nextTag();
+        return naming;
+    }
+
+    private void send(Action action) {
+        action.attemptTag = nextTag();
+        link.submit(action, action.hasRef() ? Naming.of(action.refId) : null);
+    }
+
+    private void sendAsAnotherSession(Action action) {
+        action.session++;
+        send(action);
+    }
+
+    private int nextTag() {
+        return (FIRST_TAG - 1 + count++) % Action.MAX_ATTEMPT_TAG + 1;
+    }
+
+    private void assertRefused(Naming naming, String... open) {
+        assertThat(openAfterCancel(naming)).containsExactlyInAnyOrder(open);
+        assertThat(link.ambiguous).isOne();
+        assertThat(link.matched).doesNotContain("cancel");
     }
 
     private static Action order(String id) {
@@ -329,6 +327,7 @@ class OrderNamesTest {
 
     private static Action filler(int number) {
         Action order = order("filler-" + number);
+        order.session += 2;
         order.timeInForce = TimeInForce.IOC;
         return order;
     }

@@ -44,7 +44,7 @@ class SessionRecordsTest {
     }
 
     @Test
-    void theLatestPagesOfFailedIdsOutliveTheJournalAndStayOutOfTheRecord() {
+    void pagesOfFailedIdsThatWereStoredStayInEveryReplicasState() {
         int session = SessionKey.of(1, 1);
         List<SessionValue> pages = IntStream.rangeClosed(1, 200)
                 .mapToObj(
@@ -57,9 +57,9 @@ class SessionRecordsTest {
         shard.trade(flow(3001, 3100));
 
         shard.assertSameState();
-        assertThat(shard.connect(Site.WEST).recordOf(~session).values())
+        assertThat(shard.connect(Site.WEST).recordOf(session).values())
                 .map(SessionRecord.Stored::value)
-                .isEqualTo(pages.subList(200 - SessionValue.MAX_KEPT, 200));
+                .containsExactly(pages.get(199));
     }
 
     private static List<Action> flow(int first, int last) {

@@ -26,7 +26,7 @@ import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.Moment;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.SubmitEntry;
@@ -95,6 +95,7 @@ public final class ShardLink implements LinkHandler {
     public int orderStates;
     public int failedQueries;
     int ambiguous;
+    long generation;
 
     /** The status and filled quantity in the last answer about an order. */
     String orderState = "";
@@ -264,7 +265,7 @@ public final class ShardLink implements LinkHandler {
         return submit(action, null);
     }
 
-    long submit(Action action, @Nullable NameList names) {
+    long submit(Action action, @Nullable Naming naming) {
         var bytes = new ExpandableArrayBuffer();
         var writer = new ByteWriter().wrap(bytes, 0);
         var entry = new SubmitEntry();
@@ -272,7 +273,8 @@ public final class ShardLink implements LinkHandler {
         entry.resubmission = resubmits;
         entry.lifeNs = lifeNs;
         entry.followsMassCancel = followsMassCancel;
-        entry.names = names;
+        entry.naming = naming;
+        entry.generation = generation;
         entry.write(writer);
         action.write(writer);
         send(frame -> new SubmitsEncoder()

@@ -50,16 +50,16 @@ class CancelsFirstTest {
     }
 
     @Test
-    void aTextClientsReduceThatAColdPrimaryLeavesUnansweredIsNotCalledOverload() {
+    void aReduceThatAColdPrimaryLeavesUnansweredIsNotCalledOverload() {
         var venue = new TestVenue(SOUTH);
-        var client = new TextClient(venue.startCore());
+        RawClient client = venue.logOn(1);
         venue.run(50);
         venue.shard.replicas.forEach(replica -> replica.swallowing = true);
 
-        client.send(reduce);
+        client.submit(reduce);
         venue.run(1600);
 
-        assertThat(client.answers).containsExactly("r unknown");
+        assertThat(client.answers).singleElement().asString().startsWith("unknown");
     }
 
     @Test

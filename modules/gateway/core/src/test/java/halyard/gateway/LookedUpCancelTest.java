@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +40,7 @@ class LookedUpCancelTest {
 
     @Test
     void aCancelThatNeedsALookupReachesTheNewPrimaryFirst() {
-        new TextClient(core).send(cancel);
+        canceller.submit(0, cancel, false, canceller.deadlineFromNow(), Naming.of(cancel.refId));
 
         List<String> arrivals = takeOver();
 

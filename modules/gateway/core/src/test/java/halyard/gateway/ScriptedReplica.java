@@ -24,14 +24,11 @@ import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Moment;
-import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
-import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.SubmitEntry;
-import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeSessionsDecoder;
@@ -41,7 +38,6 @@ import halyard.shardprotocol.sbe.DefineDecoder;
 import halyard.shardprotocol.sbe.EventsEncoder;
 import halyard.shardprotocol.sbe.FilterDecoder;
 import halyard.shardprotocol.sbe.FilteredEncoder;
-import halyard.shardprotocol.sbe.FirstIdEncoder;
 import halyard.shardprotocol.sbe.FollowDecoder;
 import halyard.shardprotocol.sbe.FreshEncoder;
 import halyard.shardprotocol.sbe.HelloDecoder;
@@ -84,7 +80,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -146,7 +141,6 @@ final class ScriptedReplica implements Duty {
     final Map<Integer, PresenceEntry> presence = new HashMap<>();
 
     int sessionQueries;
-    final TreeMap<Long, Long> sequenced = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
     final StampTimeline timeline = new StampTimeline();
     /** By ID, how far its clock is ahead of each gateway's. */
     final Map<Long, Long> aheadNsByClock = new HashMap<>();
@@ -241,9 +235,6 @@ final class ScriptedReplica implements Duty {
         private final LinkFilter filter = new LinkFilter(new EventFanOut());
         private int following = -1;
         private int stoppedAt = -1;
-        private long aheadNs;
-
-        private long leastAheadNs;
 
         Peer(Link link, @Nullable Peer carrier) {
             this.carrier = carrier == null ? this : carrier;
@@ -419,23 +410,6 @@ final class ScriptedReplica implements Duty {
         private void onPing(PingDecoder ping) {
             aheadNsByClock.put(ping.clockId(), ping.aheadNs());
             pings++;
-            leastAheadNs = ping.aheadNs();
-            aheadNs = ping.aheadNs() + (loop.nanoTime() - ping.sentNs() - ping.aheadNs()) / 2;
-        }
-
-        private NameList.Dates datesIfAhead(long byNs) {
-            return new NameList.Dates() {
-                @Override
-                public Stamp stampAt(long gatewayNs) {
-                    return Stamp.NONE;
-                }
-
-                @Override
-                public long positionAt(long gatewayNs) {
-                    return Objects.requireNonNull(sequenced.floorEntry(gatewayNs + byNs))
-                            .getValue();
-                }
-            };
         }
 
         private void take(SubmitsDecoder submits) {
@@ -445,21 +419,14 @@ final class ScriptedReplica implements Duty {
                 entry.read(entries);
                 action.read(entries);
                 carrier.taken[action.kind.isUrgent() ? 1 : 0] += submits.epoch() == 0 ? 0 : 1;
-                if (entry.names != null) {
-                    entry.names.date(datesIfAhead(carrier.leastAheadNs));
-                    entry.names.estimate(datesIfAhead(carrier.aheadNs));
-                }
-                Resolution names = entry.names == null || entry.names.size() == 0
-                        ? Resolution.SEQUENCED
-                        : shard.resolve(action.account, action.instrument, entry.names, action.refId);
-                submit(entry.attempt, submits.epoch(), action, names);
+                submit(entry.attempt, submits.epoch(), action);
             }
             if (!withholding) {
                 carrier.release(Integer.MAX_VALUE, Integer.MAX_VALUE);
             }
         }
 
-        private void submit(long number, int sentTo, Action action, Resolution names) {
+        private void submit(long number, int sentTo, Action action) {
             attempts.add(action.clientId + "@" + sentTo);
             if (swallowing) {
                 swallowed.add(new Action());
@@ -478,9 +445,7 @@ final class ScriptedReplica implements Duty {
             ScriptedShard.Group group = shard.find(action);
             RejectCause cause = phase != Phase.PRIMARY || sentTo == 0
                     ? RejectCause.NO_PRIMARY
-                    : sentTo != epoch
-                            ? RejectCause.EPOCH_ENDED
-                            : names == Resolution.UNDECIDED ? RejectCause.OVERLOAD : rejecting;
+                    : sentTo != epoch ? RejectCause.EPOCH_ENDED : rejecting;
             if (group != null && !(stalled && group.position() > matchedPosition)) {
                 for (byte[] part : group.parts()) {
                     send(frame -> new RepeatEncoder()
@@ -497,11 +462,6 @@ final class ScriptedReplica implements Duty {
                         .wrapAndApplyHeader(frame, 0, out)
                         .attempt(number)
                         .cause((short) cause.ordinal())
-                        .limit());
-            } else if (names == Resolution.AMBIGUOUS) {
-                send(frame -> new AmbiguousEncoder()
-                        .wrapAndApplyHeader(frame, 0, out)
-                        .attempt(number)
                         .limit());
             } else {
                 shard.sequence(action);
@@ -620,12 +580,7 @@ final class ScriptedReplica implements Duty {
 
         private void find(QueryOrderDecoder query) {
             var id = new ClientId();
-            ByteReader idAndNames = bytesAt(query.buffer(), query.limit());
-            id.read(idAndNames);
-            idAndNames.readVarLong(); // The order ID.
-            if (idAndNames.hasMore() && !tellFirstId(query, idAndNames, id)) {
-                return;
-            }
+            id.read(bytesAt(query.buffer(), query.limit()));
             var order = new OpenOrder();
             boolean open = shard.books.findOpen(query.account(), query.instrument(), id, order);
             byte[] bytes = open ? encode(order::write) : new byte[0];
@@ -638,21 +593,6 @@ final class ScriptedReplica implements Duty {
                     .filledQuantity(order.filledQuantity)
                     .putOpenOrder(bytes, 0, bytes.length)
                     .limit());
-        }
-
-        private boolean tellFirstId(QueryOrderDecoder query, ByteReader list, ClientId firstId) {
-            var names = new NameList();
-            names.read(list);
-            Resolution resolution = shard.resolve(query.account(), query.instrument(), names, firstId);
-            byte[] bytes = encode(firstId::write);
-            send(frame -> new FirstIdEncoder()
-                    .wrapAndApplyHeader(frame, 0, out)
-                    .request(query.request())
-                    .position(shard.position)
-                    .resolution((short) resolution.ordinal())
-                    .putClientId(bytes, 0, bytes.length)
-                    .limit());
-            return resolution.hasFirstId();
         }
 
         private void view(QueryOrdersDecoder query) {

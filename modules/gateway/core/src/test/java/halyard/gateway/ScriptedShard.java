@@ -15,18 +15,13 @@ import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.shardprotocol.IdUses;
-import halyard.shardprotocol.NameList;
-import halyard.shardprotocol.NameResolver;
 import halyard.shardprotocol.Ranking;
-import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -41,8 +36,6 @@ final class ScriptedShard {
 
     private record Key(int account, int instrument, ClientId id) {}
 
-    private record Amendment(ClientId refId, boolean metItsOrder) {}
-
     Books books = new Books(1);
     final ExpandableArrayBuffer history = new ExpandableArrayBuffer();
     final List<ScriptedReplica> replicas = new ArrayList<>();
@@ -56,7 +49,6 @@ final class ScriptedShard {
     private final LongSupplier nowMicros;
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
-    private final Map<Key, Amendment> amendments = new HashMap<>();
     private final Map<Integer, Long> reportNumbers = new HashMap<>();
     private final Map<Integer, Long> lastReportPositions = new HashMap<>();
     private final Map<Integer, SessionRecord.Stored> owners = new HashMap<>();
@@ -97,37 +89,11 @@ final class ScriptedShard {
         return groups.get(new Key(action.account, action.instrument, action.clientId));
     }
 
-    Resolution resolve(int account, int instrument, NameList names, ClientId firstId) {
-        var uses = new IdUses() {
-            @Override
-            public Use of(ClientId id, ClientId named) {
-                Amendment amendment = amendments.get(new Key(account, instrument, id));
-                if (amendment == null) {
-                    return groups.containsKey(new Key(account, instrument, id)) ? Use.NEW_ORDER : Use.NONE;
-                }
-                named.set(amendment.refId);
-                return amendment.metItsOrder ? Use.AMENDMENT : Use.STRAY_AMENDMENT;
-            }
-
-            @Override
-            public Place placeOf(ClientId id) {
-                Group group = Objects.requireNonNull(groups.get(new Key(account, instrument, id)));
-                return new Place(group.position, new Stamp(group.epoch, group.timeMicros));
-            }
-        };
-        return new NameResolver().resolve(names, uses, firstId);
-    }
-
     void sequence(Action action) {
         var result = new Result();
         var fills = new ExpandableArrayBuffer();
         var out = new ByteWriter().wrap(fills, 0);
         books.apply(action, result, fill -> fill.write(out));
-        if (action.hasRef()) {
-            amendments.put(
-                    new Key(action.account, action.instrument, action.clientId.copy()),
-                    new Amendment(action.refId.copy(), result.orderId != 0));
-        }
         int first = length;
         writer.begin(++position, epoch, nextMicros());
         writer.action(action, result, nextReport(action.session));
@@ -147,7 +113,6 @@ final class ScriptedShard {
                 new Key(action.account, action.instrument, action.clientId.copy()),
                 new Group(position, epoch, lastStamp.micros(), parts));
         for (ScriptedReplica replica : replicas) {
-            replica.sequenced.put(replica.loop.nanoTime(), position);
             replica.wake();
         }
     }

@@ -200,7 +200,7 @@ public class ChainsTest extends SharedVenue {
     }
 
     @Test
-    void aReplaceThatWasRejectedForWantOfItsSymbolStillNamesItsOrder(@TempDir Path folder) {
+    void afterAReconnectAFailedIdCancelsNothingAndTheFirstIdIsNeeded(@TempDir Path folder) {
         try (var venue = new TestVenue(folder)) {
             try (var owner = venue.trader(NORTH)) {
                 owner.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
@@ -214,7 +214,8 @@ public class ChainsTest extends SharedVenue {
             venue.restartEnginesWith(List.of(0, 1));
 
             try (var again = venue.trader(SOUTH)) {
-                again.ask(cancel("c", "r", "S2")).has("150=4|20010=a");
+                again.ask(cancel("c1", "r", "S2")).has("35=9|102=1|37=NONE|20007=RESERVED");
+                again.ask(cancel("c2", "r", "S2") + "|20010=a").has("150=4|20010=a");
             }
         }
     }
@@ -275,7 +276,7 @@ public class ChainsTest extends SharedVenue {
     }
 
     @Test
-    void anOrderThatTookTheIdOfAnInvalidReplaceElsewhereIsTheOneCancelled() {
+    void anOrderThatTookTheIdOfAnInvalidReplaceElsewhereIsLeftAlone() {
         String symbol = venue().newSymbol();
         try (var client = venue().trader(NORTH);
                 var other = venue().trader(SOUTH)) {
@@ -283,7 +284,9 @@ public class ChainsTest extends SharedVenue {
             client.ask(replace("r", "a", symbol, "5.01")).has("35=9|39=0");
             other.ask(order("r", 1, symbol, "buy", "1", "5")).has("150=0");
 
-            client.ask(cancel("c", "r", symbol)).has("150=4|20010=r");
+            client.ask(cancel("c", "r", symbol)).has("35=j|380=0").says("no order was touched");
+            client.ask(cancel("c", "r", symbol) + "|20010=a").has("150=4|20010=a");
+            other.ask(status("r", symbol)).has("150=I|39=0");
         }
     }
 

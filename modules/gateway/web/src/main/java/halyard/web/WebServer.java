@@ -13,8 +13,6 @@ import halyard.web.http.HttpConnection;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
 import halyard.web.net.Peers;
-import halyard.web.orders.Chains;
-import halyard.web.orders.UncheckedAmendments;
 import halyard.web.socket.SocketServer;
 import halyard.web.viewers.Viewers;
 import io.netty.channel.socket.SocketChannel;
@@ -27,14 +25,12 @@ public final class WebServer implements Duty {
     private final TextCore requestCore;
     private final TextCore socketCore;
     private final Peers peers;
-    private final Chains chains;
     private final Api api;
     private final MarketData market;
     private final Viewers viewers;
     private final SocketServer sockets;
 
-    private WebServer(
-            Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits, UncheckedAmendments unchecked) {
+    private WebServer(Host host, ChannelLoop loop, WebThreads threads, Peers.Limits limits) {
         PoolThread<WebServer> thread = threads.own();
         requestCore = new TextCore(host, thread.meters(), loop);
         socketCore = threads.isFeedThread() ? requestCore : new TextCore(host, thread.meters(), loop);
@@ -44,25 +40,23 @@ public final class WebServer implements Duty {
                         loop.execute(() -> peers.review(login -> host.logins().renew(login) != null)));
         market = new MarketData(requestCore, host.feed().hub(), loop);
         viewers = new Viewers(host, requestCore.core);
-        chains = new Chains(loop, unchecked);
-        sockets = new SocketServer(host, threads, socketCore, viewers, market, chains);
-        api = new Api(host, threads, requestCore, viewers, market, sockets, chains);
+        sockets = new SocketServer(host, threads, socketCore, viewers, market);
+        api = new Api(host, threads, requestCore, viewers, market, sockets);
     }
 
     /** Call it on the loop's thread, and run what it returns in each turn. */
     public static Duty listen(Host host, ChannelLoop loop, Address address, Peers.Limits limits) {
         WorkerPool<WebServer> feeds = WorkerPool.ofFeeds(host.metersOf("feed"));
-        var unchecked = new UncheckedAmendments();
         return host.<WebServer>startPool(
                 Service.HTTP.toString(),
                 loop,
-                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits, unchecked),
+                (own, thread) -> new WebServer(host, own, new WebThreads(thread, feeds), limits),
                 server -> {
                     feeds.startWorkers(
                             loop,
                             "web-feed",
                             host.feed().workers(),
-                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits, unchecked));
+                            (own, thread) -> new WebServer(host, own, new WebThreads(thread, null), limits));
                     server.listen(loop, address);
                 });
     }
@@ -112,6 +106,6 @@ public final class WebServer implements Duty {
         long dueNs = Math.min(
                 requestCore.work(nowNs), socketCore.equals(requestCore) ? Long.MAX_VALUE : socketCore.work(nowNs));
         dueNs = Math.min(dueNs, Math.min(market.work(nowNs), viewers.work(nowNs)));
-        return Math.min(Math.min(dueNs, chains.work(nowNs)), peers.work(nowNs));
+        return Math.min(dueNs, peers.work(nowNs));
     }
 }

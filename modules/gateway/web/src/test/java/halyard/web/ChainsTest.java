@@ -5,6 +5,7 @@ import static halyard.web.Caller.order;
 import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -47,19 +48,38 @@ class ChainsTest extends VenueTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"'quantity':5,'price':'1.00001'", "'quantity':5,'price':1,'colour':'red'"})
-    void soDoesThatOfAnInvalidReplace(String terms) throws IOException {
+    void thatOfAnInvalidReplaceDoesSoOnItsWebSocket(String terms) {
         int account = 150 + terms.length();
-        south.place(account, "I3", "a", "buy", "5", "1");
-        try (var socket = new RawSocket(north.address())) {
-            socket.write(RawSocket.post("/v1/orders/replace", with(action(account, "b", "a"), terms))
-                    + RawSocket.post("/v1/orders/cancel", action(account, "c", "b")));
-            assertThat(socket.response()).startsWith("HTTP/1.1 400");
-            assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
+        try (Stream stream = north.stream("'generation':'1','session':" + account)) {
+            stream.sendAnything(with(order(account, "I3", "a", "buy", "5", "1"), "'type':'new'"));
+            stream.sendAnything(with(action(account, "b", "a"), "'type':'replace'," + terms));
+            stream.sendAnything(with(action(account, "c", "b"), "'type':'cancel'"));
+
+            assertHas(nextAck(stream), "{'outcome':'rested'}");
+            assertHas(nextAck(stream), "{'outcome':'cancelled','ref_id':'a'}");
         }
     }
 
     @Test
-    void aRequestCanTellOfActionsThatFailedAtAnotherGateway() {
+    void overHttpAFailedIdMeansNothingAndTheAnswerSaysSo() {
+        north.place(171, "I3", "a", "buy", "5", "1");
+        north.post("/v1/orders/replace", with(action(171, "b", "a"), "'quantity':5,'price':'1.00001'"))
+                .refuses(400, "price");
+        north.post("/v1/orders/replace", with(action(171, "c", "b"), TERMS)).ok();
+        north.place(171, "I3", "b", "buy", "5", "1");
+
+        for (String failed : List.of("c", "never")) {
+            assertThat(north.post("/v1/orders/cancel", action(171, "of-" + failed, failed))
+                            .ok()
+                            .get("note")
+                            .asText())
+                    .contains("no order was cancelled", "may still be open");
+        }
+        assertThat(south.get("/v1/orders?account=171").ok().get("orders")).hasSize(2);
+    }
+
+    @Test
+    void aFirstIdTakesThePlaceOfAFailedOne() {
         south.place(108, "I3", "a", "buy", "5", "1");
         String cancel = with(action(108, "d", "c"), "'earlier_ids':['b'],'first_id':'a'");
 
@@ -67,28 +87,27 @@ class ChainsTest extends VenueTest {
     }
 
     @Test
-    void whatItTellsNeverLeadsToAnOrderThatTookOneOfThoseIds() {
-        south.place(109, "I3", "a", "buy", "5", "1");
-        south.place(109, "I3", "z", "buy", "5", "1");
+    void theEarliestIdThatIsGivenCountsWhoeverHasTakenTheOthers() {
+        List.of("a", "y", "z").forEach(id -> south.place(109, "I3", id, "buy", "5", "1"));
         south.post("/v1/orders/replace", with(action(109, "b", "z"), TERMS)).ok();
+        String byFirstId = with(action(109, "d", "b"), "'earlier_ids':['b','z'],'first_id':'a'");
+        String byList = with(action(109, "e", "b"), "'earlier_ids':['z','y']");
 
-        for (String cancel : List.of(
-                with(action(109, "d", "c"), "'first_id':'b'"),
-                with(action(109, "e", "c"), "'earlier_ids':['b'],'first_id':'a'"),
-                with(action(109, "f", "b"), "'earlier_ids':['b'],'first_id':'a'"))) {
-            north.post("/v1/orders/cancel", cancel).refuses(400, "ambiguous");
-        }
-        assertThat(south.get("/v1/orders?account=109").ok().get("orders")).hasSize(2);
+        assertHas(north.post("/v1/orders/cancel", byFirstId).ok(), "{'outcome':'cancelled','ref_id':'a'}");
+        assertHas(north.post("/v1/orders/cancel", byList).ok(), "{'outcome':'cancelled','ref_id':'y'}");
     }
 
     @Test
     void anInvalidOrderTakesTheIdOfAnInvalidReplaceOver() {
-        north.place(170, "I3", "a", "buy", "5", "1");
-        north.post("/v1/orders/replace", with(action(170, "b", "a"), "'quantity':5,'price':'1.00001'"))
-                .refuses(400, "price");
-        north.post("/v1/orders", order(170, "I3", "b", "buy", "5", "1.00001")).refuses(400, "price");
+        try (Stream stream = north.stream("'generation':'1','session':170")) {
+            stream.sendAnything(with(order(170, "I3", "a", "buy", "5", "1"), "'type':'new'"));
+            stream.sendAnything(with(action(170, "b", "a"), "'type':'replace','quantity':5,'price':'1.00001'"));
+            stream.sendAnything(with(order(170, "TYPO", "b", "buy", "5", "1"), "'type':'new'"));
+            stream.sendAnything(with(action(170, "c", "b"), "'type':'cancel'"));
 
-        assertHas(north.post("/v1/orders/cancel", action(170, "c", "b")).ok(), "{'outcome':'reserved','ref_id':'b'}");
+            assertHas(nextAck(stream), "{'outcome':'rested'}");
+            assertHas(nextAck(stream), "{'outcome':'reserved','ref_id':'b'}");
+        }
     }
 
     @Test
@@ -148,6 +167,10 @@ class ChainsTest extends VenueTest {
             assertThat(socket.response()).contains("\"repeat\":true");
             assertThat(socket.response()).contains("\"outcome\":\"cancelled\"");
         }
+    }
+
+    private static JsonNode nextAck(Stream stream) {
+        return stream.await(message -> message.get("type").asText().equals("ack"));
     }
 
     private static String action(int account, String id, String refId) {

@@ -18,7 +18,7 @@ class ListingTest extends VenueTest {
     }
 
     @Test
-    void aReplaceThatItRejectedForWantOfItsSymbolStillNamesItsOrder() {
+    void aReplaceThatItRejectedForWantOfItsSymbolLeavesItsOrderToTheFirstId() {
         north.place(101, "I3", "a", "buy", "5", "1");
         String name = "{'account':101,'instrument':'i3',";
         venue.freeze(Site.values());
@@ -31,14 +31,14 @@ class ListingTest extends VenueTest {
             venue.awaitPrimaries();
         }
 
-        String cancel = name + "'client_id':'c','ref_id':'b'}";
+        String cancel = name + "'client_id':'c','ref_id':'b','first_id':'a'}";
         TestVenue.await(() -> fresh.post("/v1/orders/cancel", cancel).status() == 200);
 
         assertHas(fresh.post("/v1/orders/cancel", cancel).ok(), "{'outcome':'cancelled'}");
     }
 
     @Test
-    void aReplaceThatANewGatewayRejectedStillNamesItsOrder() {
+    void soDoesOneThatANewGatewayRejected() {
         north.place(102, "I4", "a", "buy", "5", "1");
         String ids = "{'account':102,'instrument':'i4','client_id':'%s','ref_id':'%s'";
         String replace = ids + ",'quantity':5,'price':2}";
@@ -58,33 +58,13 @@ class ListingTest extends VenueTest {
         TestVenue.await(() -> fresh.get("/v1/orders?account=102").status() == 200);
 
         assertHas(
-                fresh.post("/v1/orders/cancel", ids.formatted("d", "c") + "}").ok(),
+                fresh.post("/v1/orders/cancel", ids.formatted("d", "c") + ",'first_id':'a'}")
+                        .ok(),
                 "{'outcome':'cancelled','ref_id':'a'}");
         fresh.place(102, "I4", "b", "buy", "7", "1");
         assertHas(
                 fresh.post("/v1/orders/cancel", ids.formatted("e", "b") + "}").ok(),
                 "{'outcome':'cancelled','ref_id':'b'}");
-    }
-
-    @Test
-    void butNotAnOrderThatHasSinceTakenTheIdWhichItNamed() {
-        north.place(103, "I4", "other", "buy", "5", "1");
-        String ids = "{'account':103,'instrument':'I4','client_id':'%s','ref_id':'%s'";
-        String replace = ids + ",'quantity':5,'price':2}";
-        venue.freeze(Site.values());
-        var fresh = new Caller(venue.newServerOnThisFile(Site.WEST), "key-1");
-        try {
-            assertThat(fresh.post("/v1/orders/replace", replace.formatted("b", "lost"))
-                            .status())
-                    .isEqualTo(503);
-        } finally {
-            venue.thaw();
-            venue.awaitPrimaries();
-        }
-        TestVenue.await(() -> fresh.get("/v1/orders?account=103").status() == 200);
-        fresh.post("/v1/orders/replace", replace.formatted("lost", "other")).ok();
-
-        fresh.post("/v1/orders/cancel", ids.formatted("c", "b") + "}").refuses(400, "ambiguous");
     }
 
     @Test

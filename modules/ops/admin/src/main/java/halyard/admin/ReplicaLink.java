@@ -18,7 +18,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.runtime.BlockingLink;
 import halyard.runtime.Security;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesEncoder;
@@ -354,9 +354,7 @@ public final class ReplicaLink implements AutoCloseable {
 
     /** The ID of the new that an amendment's ID stands for. Any other ID stands for itself. */
     ClientId firstIdOf(int account, int instrument, ClientId id) throws IOException {
-        var names = new NameList();
-        names.add(id);
-        queryOrder(account, instrument, id, 0, names::write);
+        queryOrder(account, instrument, id, 0, Naming.of(id)::write);
         var answer = new UnsafeBuffer();
         new FirstIdDecoder()
                 .wrapAndApplyHeader(receive(FirstIdDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())

@@ -13,7 +13,8 @@ import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Meaning;
+import halyard.shardprotocol.NamingRule;
 import java.util.ArrayDeque;
 import java.util.function.IntFunction;
 import org.agrona.DirectBuffer;
@@ -36,7 +37,8 @@ final class Lookups {
     private final ShardMatcher matcher;
     private final SequencerView sequencer;
     private final MatchedNames names;
-    private final ClientId firstId = new ClientId();
+    private final Meaning ofReference = new Meaning();
+    private final Meaning ofRoot = new Meaning();
     private final IntFunction<@Nullable Replies> repliesByLink;
     private final ArrayDeque<Lookup> spare = new ArrayDeque<>();
     private final Lookup[] group = new Lookup[GROUP];
@@ -202,17 +204,19 @@ final class Lookups {
 
     private IdState lookUpRef(Lookup question) {
         Action action = question.action;
-        if (question.names.size() == 0) {
+        if (!question.hasNaming) {
             return matcher.state().books.isOpen(action.account, action.instrument, action.refId)
                     ? IdState.SEQUENCED
                     : history.lookUp(action.account, action.instrument, action.refId);
         }
-        Resolution resolution = names.resolve(action.account, action.instrument, question.names, firstId);
-        if (resolution == Resolution.PENDING) {
+        NamingRule.Journal journal = names.in(action.account, action.instrument);
+        NamingRule.findReference(question.naming, journal, ofReference);
+        NamingRule.findRoot(question.naming, journal, ofRoot);
+        if (ofReference.kind == Meaning.Kind.PENDING || ofRoot.kind == Meaning.Kind.PENDING) {
             return IdState.PENDING;
         }
-        sequencer.resolved(question.ticket, resolution, firstId);
-        return resolution == Resolution.UNUSED ? IdState.ABSENT : IdState.SEQUENCED;
+        sequencer.meanings(question.ticket, ofReference, ofRoot);
+        return IdState.SEQUENCED; // The sequencer goes by the meanings.
     }
 
     /** Tells the sequencer that the attempt is a repeat, and so is answered from here. */

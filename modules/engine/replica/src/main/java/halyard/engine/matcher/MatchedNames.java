@@ -3,26 +3,20 @@ package halyard.engine.matcher;
 import halyard.events.EventReader;
 import halyard.history.History;
 import halyard.history.IdState;
-import halyard.history.OrderEnding;
 import halyard.history.StoredAction;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
-import halyard.orders.OrderStatus;
-import halyard.orders.SessionKey;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.orders.StepKind;
-import halyard.shardprotocol.IdUses;
-import halyard.shardprotocol.NameList;
-import halyard.shardprotocol.NameResolver;
-import halyard.shardprotocol.Resolution;
-import halyard.shardprotocol.Stamp;
-import org.jspecify.annotations.Nullable;
+import halyard.shardprotocol.Meaning;
+import halyard.shardprotocol.NamingRule;
 
-/** Resolves an order's names from the books and the history. It is pending while that needs the disk. */
-final class MatchedNames implements IdUses {
+/** Says what IDs mean, from the books and the history. That is pending while it needs the disk. */
+final class MatchedNames implements NamingRule.Journal {
     private final ShardMatcher matcher;
     private final History history;
-    private final NameResolver resolver = new NameResolver();
-    private final OrderEnding ending = new OrderEnding();
     private final EventReader event = new EventReader();
     private final StoredAction stored = new StoredAction();
     private int account;
@@ -33,10 +27,10 @@ final class MatchedNames implements IdUses {
         this.history = history;
     }
 
-    Resolution resolve(int account, int instrument, NameList names, ClientId firstId) {
+    NamingRule.Journal in(int account, int instrument) {
         this.account = account;
         this.instrument = instrument;
-        return resolver.resolve(names, this, firstId);
+        return this;
     }
 
     /** Finds a side that a quote has set or kept. If none is open, the order ID is 0. Returns false while that needs the disk. */
@@ -64,35 +58,59 @@ final class MatchedNames implements IdUses {
 
     /** The books come first, since an old open order's new may be in the archive. */
     @Override
-    public Use of(ClientId id, ClientId named) {
-        if (matcher.state().books.isOpen(account, instrument, id)) {
-            return Use.NEW_ORDER;
+    public void findMeaning(ClientId id, boolean withSender, Meaning out) {
+        if (!withSender && matcher.state().books.isOpen(account, instrument, id)) {
+            out.setOrder(id);
+            return;
         }
-        IdState state = history.lookUp(account, instrument, id);
+        IdState state = read(id);
         if (state != IdState.SEQUENCED) {
-            return state == IdState.PENDING ? Use.PENDING : Use.NONE;
+            out.kind = state == IdState.PENDING ? Meaning.Kind.PENDING : Meaning.Kind.UNUSED;
+            return;
         }
-        if (!history.readEnding(account, instrument, id, ending)) {
-            return Use.PENDING;
+        Action action = event.action;
+        out.setOrder(action.hasRef() ? action.refId : id);
+        out.setSender(Meaning.orderedSessionOf(action), action.attemptTag, stored.position);
+        if (action.hasRef() && event.result.orderId == 0) {
+            out.kind = kindBehind(out.firstId, out.position);
         }
-        if (ending.orderId != 0 || ending.status == OrderStatus.QUOTE) {
-            return Use.NEW_ORDER;
-        }
-        if (!read(id)) {
-            return Use.PENDING;
-        }
-        event.wrapEvents(stored.events, 0, stored.length, stored.position).next();
-        // What gateways have journaled for themselves, as cancels of no session, leads nowhere.
-        named.set(SessionKey.number(event.action.session) == 0 ? id : event.action.refId);
-        return event.result.orderId == 0 ? Use.STRAY_AMENDMENT : Use.AMENDMENT;
     }
 
     @Override
-    public @Nullable Place placeOf(ClientId id) {
-        return read(id) ? new Place(stored.position, new Stamp(stored.epoch, stored.timeMicros)) : null;
+    public long generationOf(int session) {
+        return recordOf(session).versionOf(SessionValue.Slot.GENERATION);
     }
 
-    private boolean read(ClientId id) {
-        return history.readAction(account, instrument, id, stored);
+    @Override
+    public long generationPositionOf(int session) {
+        SessionRecord.Stored generation = recordOf(session).in(SessionValue.Slot.GENERATION);
+        return generation == null ? 0 : generation.position();
+    }
+
+    private SessionRecord recordOf(int session) {
+        return matcher.state().sessions.of(session, matcher.state().position);
+    }
+
+    /** Of an amendment that met no open order. Its order may have ended, or not have come yet. */
+    private Meaning.Kind kindBehind(ClientId reference, long position) {
+        IdState state = reference.isEmpty() ? IdState.ABSENT : read(reference);
+        if (state == IdState.PENDING) {
+            return Meaning.Kind.PENDING;
+        }
+        boolean isBehindNew = state == IdState.SEQUENCED && !event.action.hasRef() && stored.position < position;
+        return isBehindNew ? Meaning.Kind.ORDER : Meaning.Kind.NO_ORDER;
+    }
+
+    /** If the ID is sequenced, its first event is then at hand. */
+    private IdState read(ClientId id) {
+        IdState state = history.lookUp(account, instrument, id);
+        if (state != IdState.SEQUENCED) {
+            return state;
+        }
+        if (!history.readAction(account, instrument, id, stored)) {
+            return IdState.PENDING;
+        }
+        event.wrapEvents(stored.events, 0, stored.length, stored.position).next();
+        return state;
     }
 }

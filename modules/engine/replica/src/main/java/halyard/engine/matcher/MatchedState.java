@@ -129,7 +129,7 @@ public final class MatchedState {
     public byte[] recordsOf(List<Integer> keys) {
         return EncodedLists.encode(
                 keys.stream()
-                        .map(key -> key < 0 ? sessions.withEarlierValues(~key, position) : sessions.of(key, position))
+                        .map(key -> sessions.of(key, position))
                         .map(record -> record.atLevel(featureLevel))
                         .toList(),
                 SessionRecord::write);

@@ -9,13 +9,13 @@ import halyard.orders.ClientId;
 import halyard.orders.Definitions;
 import halyard.orders.EncodedLists;
 import halyard.orders.FeatureLevel;
-import halyard.orders.MalformedDataException;
 import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.Rules;
 import halyard.orders.SessionRecord;
 import halyard.orders.TripLog;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
+import halyard.shardprotocol.NamingRule;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.Topic;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
@@ -39,6 +39,7 @@ final class Queries {
     private final ExcerptReads excerptReads;
     private final Replies replies;
     private final MatchedNames names;
+    private final NamingRule namingRule = new NamingRule();
     private final ArrayDeque<PagedView> views = new ArrayDeque<>();
     private final OpenOrder order = new OpenOrder();
     private final OrderEnding ending = new OrderEnding();
@@ -115,14 +116,15 @@ final class Queries {
         }));
     }
 
-    void queryOrder(long request, int account, int instrument, ByteReader idAndNames) {
+    void queryOrder(long request, int account, int instrument, ByteReader idAndNaming) {
         var query = new OrderQuery(request, account, instrument);
-        query.id.read(idAndNames);
-        query.orderId = idAndNames.hasMore() ? idAndNames.readVarLong() : 0;
-        if (idAndNames.hasMore() && query.orderId != 0) {
-            query.lastBust = idAndNames.readVarLong();
-        } else if (idAndNames.hasMore()) {
-            query.names.read(idAndNames);
+        query.id.read(idAndNaming);
+        query.orderId = idAndNaming.hasMore() ? idAndNaming.readVarLong() : 0;
+        if (idAndNaming.hasMore() && query.orderId != 0) {
+            query.lastBust = idAndNaming.readVarLong();
+        } else if (idAndNaming.hasMore()) {
+            query.naming = new Naming();
+            query.naming.read(idAndNaming);
         }
         DiskWaits waits = parts.matcher().diskWaits();
         if (!waits.tryInMemory(query)) {
@@ -140,9 +142,6 @@ final class Queries {
     void querySessions(long request, ByteReader keys) {
         List<Integer> sessions =
                 EncodedLists.readAll(keys, SessionRecord.MAX_IN_A_MESSAGE, in -> (int) in.readVarLong());
-        if (sessions.stream().filter(key -> key < 0).count() > SessionRecord.MAX_LOGS_IN_A_MESSAGE) {
-            throw new MalformedDataException("a query asks for too many sessions' earlier values");
-        }
         if (parts.isServing()) {
             replies.sessions(request, parts.matcher().state().recordsOf(sessions));
         } else {
@@ -305,8 +304,8 @@ final class Queries {
         // A history that is ahead of the books would tell of orders that they don't have yet.
         if (!parts.isServing() || parts.history().end() != state.historyOffset) {
             replies.queryFailed(query.request);
-        } else if (query.names.size() > 0) {
-            return answerByNames(query);
+        } else if (query.naming != null) {
+            return answerByNaming(query, query.naming);
         } else if (query.orderId == OpenOrder.ANY_SIDE) {
             return answerForAnySide(query);
         } else if (query.orderId == 0
@@ -332,12 +331,12 @@ final class Queries {
         return answer(query);
     }
 
-    private boolean answerByNames(OrderQuery query) {
-        Resolution resolution = names.resolve(query.account, query.instrument, query.names, query.id);
+    private boolean answerByNaming(OrderQuery query, Naming naming) {
+        Resolution resolution = namingRule.resolve(naming, names.in(query.account, query.instrument), query.id);
         if (resolution == Resolution.PENDING) {
             return false;
         }
-        query.names.clear();
+        query.naming = null;
         replies.firstId(query.request, parts.matcher().state().position, resolution, query.id);
         return !resolution.hasFirstId() || answer(query);
     }
@@ -347,8 +346,8 @@ final class Queries {
         private final int account;
         private final int instrument;
         private final ClientId id = new ClientId();
-        /** Empty once {@link #id} is the order's first. */
-        private final NameList names = new NameList();
+        /** Null once {@link #id} is the order's first. */
+        private @Nullable Naming naming;
 
         /** It tells a quote's sides apart, or is 0. */
         private long orderId;

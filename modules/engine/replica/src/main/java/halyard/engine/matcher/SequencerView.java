@@ -8,14 +8,13 @@ import halyard.history.IdState;
 import halyard.journal.Anchor;
 import halyard.journal.Journal;
 import halyard.orders.ByteWriter;
-import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.Directory;
 import halyard.orders.DirectoryMark;
 import halyard.orders.Site;
 import halyard.replication.Replication;
 import halyard.runtime.Mailbox;
-import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Meaning;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -166,12 +165,12 @@ public final class SequencerView {
         news.commit(Crossing.ANSWER, ANSWER_LENGTH);
     }
 
-    void resolved(long ticket, Resolution resolution, ClientId firstId) {
-        out.wrap(news.claim(Long.BYTES + 1 + ClientId.MAX_ENCODED_LENGTH), 0);
+    void meanings(long ticket, Meaning ofReference, Meaning ofRoot) {
+        out.wrap(news.claim(Long.BYTES + 2 * Meaning.MAX_ENCODED_LENGTH), 0);
         out.writeWord(ticket, Long.BYTES);
-        out.writeByte(resolution.ordinal());
-        firstId.write(out);
-        news.commit(Crossing.RESOLVED, out.offset());
+        ofReference.write(out);
+        ofRoot.write(out);
+        news.commit(Crossing.MEANINGS, out.offset());
     }
 
     void setAside(long ticket) {

@@ -39,7 +39,7 @@ public final class SessionRecords {
         return of(session, position, List.of());
     }
 
-    SessionRecord withEarlierValues(int session, long position) {
+    private SessionRecord withEarlierValues(int session, long position) {
         return of(session, position, earlier == null ? List.of() : earlier.of(session));
     }
 

@@ -5,11 +5,11 @@ import halyard.engine.Question;
 import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.replication.Replication;
+import halyard.shardprotocol.Meaning;
 import halyard.shardprotocol.Resolution;
 
 /**
@@ -49,7 +49,7 @@ public final class Admission implements MatcherView.Answers {
         this.pulse = pulse;
         ids = sequencer.ids();
         holders = sequencer.holders();
-        firstIds = new FirstIds(ids);
+        firstIds = new FirstIds(ids, holders);
         held = new HeldAttempts(maxHeld);
     }
 
@@ -77,11 +77,11 @@ public final class Admission implements MatcherView.Answers {
     }
 
     @Override
-    public void onResolved(long ticket, Resolution resolution, ClientId firstId) {
+    public void onMeanings(long ticket, Meaning ofReference, Meaning ofRoot) {
         Attempt attempt = held.find(ticket);
-        if (attempt != null && attempt.names != null) {
-            attempt.names.matchers = resolution;
-            attempt.names.matchersFirstId.set(firstId);
+        if (attempt != null && attempt.search != null) {
+            attempt.search.ofReference.set(ofReference);
+            attempt.search.ofRoot.set(ofRoot);
         }
     }
 
@@ -156,8 +156,8 @@ public final class Admission implements MatcherView.Answers {
             attempt.reject(RejectCause.OVERLOAD);
             return true;
         }
-        if (attempt.names != null && !attempt.names.resolution.hasFirstId()) {
-            refuseForNames(attempt, attempt.names.resolution);
+        if (attempt.search != null && !attempt.search.resolution.hasFirstId()) {
+            refuseForNaming(attempt, attempt.search.resolution);
             return true;
         }
         if (!sequencer.hasRoomFor(action)) {
@@ -180,8 +180,8 @@ public final class Admission implements MatcherView.Answers {
     }
 
     private IdState stateOfRef(Attempt attempt) {
-        if (attempt.names != null && attempt.names.list.size() > 0) {
-            return firstIds.resolve(attempt, attempt.names);
+        if (attempt.search != null) {
+            return firstIds.resolve(attempt, attempt.search);
         }
         Action action = attempt.action;
         return action.kind != ActionKind.CANCEL || action.refId.equals(action.clientId)
@@ -246,7 +246,7 @@ public final class Admission implements MatcherView.Answers {
         return false;
     }
 
-    private static void refuseForNames(Attempt attempt, Resolution resolution) {
+    private static void refuseForNaming(Attempt attempt, Resolution resolution) {
         if (resolution == Resolution.AMBIGUOUS) {
             attempt.from.direct.ambiguous(attempt.number);
         } else {

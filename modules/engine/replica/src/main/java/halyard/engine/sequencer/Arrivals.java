@@ -11,10 +11,8 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Sharding;
-import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.SubmitEntry;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +65,7 @@ public final class Arrivals {
     }
 
     /** Returns whether the frame has more. Throws {@link MalformedDataException}. */
-    boolean readGroup(Consumer<NameList> dating) {
+    boolean readGroup() {
         while (count < group.length && in.hasMore()) {
             entry.read(in);
             Attempt attempt = next(entry.attempt, entry.resubmission, entry.graceMs);
@@ -79,10 +77,7 @@ public final class Arrivals {
 
             attempt.generation = generationOf(action, entry.generation);
             attempt.keepsGuard = entry.keepsGuard;
-            if (entry.names != null) {
-                dating.accept(entry.names);
-            }
-            attempt.setNames(action.hasRef() ? entry.names : null);
+            attempt.setNaming(action.hasRef() ? entry.naming : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {
                 Objects.requireNonNull(account).take(action.kind.isUrgent());
@@ -103,7 +98,7 @@ public final class Arrivals {
 
         attempt.generation = generationOf(attempt.action, generation);
         attempt.keepsGuard = false;
-        attempt.setNames(null);
+        attempt.setNaming(null);
         if (!followsAnother) {
             attempt.from.convoys.put(session, new Convoy());
         }

@@ -5,7 +5,7 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.Resolution;
 import org.jspecify.annotations.Nullable;
 
@@ -35,9 +35,9 @@ public final class Attempt {
 
     /** Only of a text client's amendment. */
     @Nullable
-    OrderNames names;
+    OrderSearch search;
 
-    private @Nullable OrderNames spareNames;
+    private @Nullable OrderSearch spareSearch;
 
     // For KnownIds.
     long ownHash;
@@ -76,7 +76,7 @@ public final class Attempt {
         expiresNs = other.expiresNs;
         keepsGuard = other.keepsGuard;
         convoy = other.convoy;
-        setNames(other.names == null ? null : other.names.list);
+        setNaming(other.search == null ? null : other.search.naming);
         ownHash = other.ownHash;
         refHash = other.refHash;
         ownInHistory = other.ownInHistory;
@@ -84,21 +84,21 @@ public final class Attempt {
         historyReaches = other.historyReaches;
     }
 
-    void setNames(@Nullable NameList list) {
-        if (list == null) {
-            names = null;
+    void setNaming(@Nullable Naming naming) {
+        if (naming == null) {
+            search = null;
             return;
         }
-        if (spareNames == null) {
-            spareNames = new OrderNames();
+        if (spareSearch == null) {
+            spareSearch = new OrderSearch();
         }
-        names = spareNames;
-        names.set(list);
+        search = spareSearch;
+        search.start(naming);
     }
 
-    /** Its names, if only the matcher can resolve them. */
-    public @Nullable NameList pendingNames() {
-        return names != null && names.resolution == Resolution.PENDING ? names.list : null;
+    /** Null unless only the matcher knows what it means. */
+    public @Nullable Naming pendingNaming() {
+        return search != null && search.resolution == Resolution.PENDING ? search.naming : null;
     }
 
     /** It will not be sequenced, though it may yet be answered as a repeat. */

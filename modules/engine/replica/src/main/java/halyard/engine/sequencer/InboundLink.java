@@ -12,7 +12,6 @@ import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
 import halyard.runtime.Role;
 import halyard.shardprotocol.ChannelLink;
-import halyard.shardprotocol.NameList;
 import halyard.shardprotocol.ReplicaFrames;
 import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Bool;
@@ -35,7 +34,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongUnaryOperator;
 import org.agrona.DirectBuffer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.concurrent.UnsafeBuffer;
@@ -76,12 +74,6 @@ public final class InboundLink implements LinkHandler {
     private final UnsafeBuffer inner = new UnsafeBuffer();
     private final PingDecoder ping = new PingDecoder();
     private final TransitClock transit = new TransitClock();
-    private final NameList.Dates provenDates = new SendersDates(transit::leastAt);
-    private final NameList.Dates likelyDates = new SendersDates(transit::timeAt);
-    private final Consumer<NameList> dating = names -> {
-        names.date(provenDates);
-        names.estimate(likelyDates);
-    };
     private final Int2ObjectHashMap<InboundChannel> channels = new Int2ObjectHashMap<>();
     /** A turn visits only these, so that it costs the same however many workers a gateway has. */
     private final List<InboundChannel> busyChannels = new ArrayList<>();
@@ -184,7 +176,7 @@ public final class InboundLink implements LinkHandler {
         for (boolean first = true; more; first = false) {
             long writesBefore = desk.sequencer.writesBegun();
             try {
-                more = first ? read(frame) : desk.arrivals.readGroup(dating);
+                more = first ? read(frame) : desk.arrivals.readGroup();
             } catch (RuntimeException e) {
                 if (desk.sequencer.writesBegun() != writesBefore) {
                     throw e; // Not the caller's fault, and half applied.
@@ -246,7 +238,7 @@ public final class InboundLink implements LinkHandler {
         if (!wasBusy && channel.isBusy()) {
             busyChannels.add(channel);
         }
-        return more && desk.arrivals.readGroup(dating);
+        return more && desk.arrivals.readGroup();
     }
 
     private InboundChannel newChannel(Link carrier) {
@@ -258,24 +250,6 @@ public final class InboundLink implements LinkHandler {
             action.accept(own);
         }
         channels.values().forEach(action);
-    }
-
-    private final class SendersDates implements NameList.Dates {
-        private final LongUnaryOperator toOwnClock;
-
-        SendersDates(LongUnaryOperator toOwnClock) {
-            this.toOwnClock = toOwnClock;
-        }
-
-        @Override
-        public Stamp stampAt(long gatewayNs) {
-            return desk.pastStamps.reachedBy(toOwnClock.applyAsLong(gatewayNs));
-        }
-
-        @Override
-        public long positionAt(long gatewayNs) {
-            return desk.sequencer.positionAt(toOwnClock.applyAsLong(gatewayNs));
-        }
     }
 
     private void onCommand(List<Control> controls, OptionalLong rulesHash) {

@@ -7,8 +7,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
-import halyard.shardprotocol.IdUses;
-import halyard.shardprotocol.IdUses.Use;
+import halyard.shardprotocol.Meaning;
 import halyard.shardprotocol.Resolution;
 import org.agrona.collections.LongArrayList;
 
@@ -139,13 +138,15 @@ public final class KnownIds {
         return attempt.refInHistory;
     }
 
-    /** See {@link IdUses#of}. It is pending if only the matcher knows. */
-    Use useOf(Action scope, ClientId id, ClientId named) {
+    /** It is pending if only the matcher knows. */
+    void findMeaning(Action scope, ClientId id, boolean withSender, Meaning out) {
         IdState state = latest.find(latest.hash(scope, id), scope, id);
         if (state == IdState.SEQUENCED) {
-            return latest.useOfFound(id, named);
+            latest.describeFound(id, withSender, out);
+        } else {
+            boolean isUnused = state == IdState.RESERVED || historyLacks(scope, id);
+            out.kind = isUnused ? Meaning.Kind.UNUSED : Meaning.Kind.PENDING;
         }
-        return state == IdState.RESERVED || historyLacks(scope, id) ? Use.NONE : Use.PENDING;
     }
 
     boolean mayBeSequencedSince(long number, Action scope, ClientId id) {
@@ -165,12 +166,14 @@ public final class KnownIds {
         attempt.historyReaches = firstUnmatched;
     }
 
-    /** Notes an attempt that is being sequenced. */
-    void add(Attempt attempt) {
-        if (attempt.names == null || attempt.action.kind == ActionKind.CANCEL) {
+    /** Notes an attempt that is being sequenced at a position. */
+    void add(Attempt attempt, long position) {
+        if (attempt.search == null || attempt.action.kind == ActionKind.CANCEL) {
             add(attempt.action, attempt.ownHash, attempt.refHash);
+        } else if (attempt.search.resolution == Resolution.ORDER) {
+            latest.addAmendment(attempt.ownHash, attempt.action, position);
         } else {
-            latest.addWithRef(attempt.ownHash, attempt.action, attempt.names.resolution == Resolution.UNUSED);
+            latest.addStray(attempt.ownHash, attempt.action);
         }
     }
 

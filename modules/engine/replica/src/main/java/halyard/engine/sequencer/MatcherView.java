@@ -11,7 +11,6 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
-import halyard.orders.ClientId;
 import halyard.orders.Control;
 import halyard.orders.FirmRequest;
 import halyard.orders.RejectCause;
@@ -19,7 +18,7 @@ import halyard.orders.Setting;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
 import halyard.runtime.Mailbox;
-import halyard.shardprotocol.Resolution;
+import halyard.shardprotocol.Meaning;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,8 +37,8 @@ public final class MatcherView {
     interface Answers {
         void onAnswer(long ticket, IdState own, IdState ref, long nowNs);
 
-        /** See {@link Crossing#RESOLVED}. The answer follows. */
-        void onResolved(long ticket, Resolution resolution, ClientId firstId);
+        /** See {@link Crossing#MEANINGS}. The answer follows. */
+        void onMeanings(long ticket, Meaning ofReference, Meaning ofRoot);
 
         /** See {@link Crossing#SET_ASIDE}. The answer follows. */
         void onSetAside(long ticket, long nowNs);
@@ -55,7 +54,6 @@ public final class MatcherView {
             List<Setting.Limits> oldBands) {}
 
     private static final IdState[] STATES = IdState.values();
-    private static final Resolution[] RESOLUTIONS = Resolution.values();
     /** A sweep's events come faster than they can be sent, and must not make a long turn. */
     private static final int BYTES_A_TURN = 512 << 10;
 
@@ -74,7 +72,8 @@ public final class MatcherView {
     private final List<RelayedLink> unsettled = new ArrayList<>();
     private final ByteWriter out = new ByteWriter();
     private final ByteReader in = new ByteReader();
-    private final ClientId firstId = new ClientId();
+    private final Meaning ofReference = new Meaning();
+    private final Meaning ofRoot = new Meaning();
     private @Nullable MatchingStage stage;
     private int nextLinkId = Crossing.FIRST_LINK;
     private long questionsSent;
@@ -222,9 +221,10 @@ public final class MatcherView {
                 progress.read(message);
             } else if (tag == Crossing.ANSWER) {
                 answers.onAnswer(message.getLong(0), STATES[message.getByte(8)], STATES[message.getByte(9)], nowNs);
-            } else if (tag == Crossing.RESOLVED) {
-                firstId.read(in.wrap(message, 9, message.capacity() - 9));
-                answers.onResolved(message.getLong(0), RESOLUTIONS[message.getByte(8)], firstId);
+            } else if (tag == Crossing.MEANINGS) {
+                ofReference.read(in.wrap(message, Long.BYTES, message.capacity() - Long.BYTES));
+                ofRoot.read(in);
+                answers.onMeanings(message.getLong(0), ofReference, ofRoot);
             } else if (tag == Crossing.SET_ASIDE) {
                 answers.onSetAside(message.getLong(0), nowNs);
             } else if (links.containsKey(tag)) {

@@ -4,8 +4,7 @@ import halyard.history.IdState;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
-import halyard.shardprotocol.IdUses;
-import halyard.shardprotocol.IdUses.Use;
+import halyard.shardprotocol.Meaning;
 import java.nio.ByteBuffer;
 import org.agrona.BufferUtil;
 import org.agrona.UnsafeApi;
@@ -22,13 +21,16 @@ public final class SequencedIds {
     static final int PLACES_AN_ACTION = 4;
 
     // A place is the ID's scope and three words of it. A longer ID runs on into the next place, whose scope is 0.
-    // So is that of the ID which a text client's replace or reduce names, which follows its own.
+    // A text client's replace or reduce is followed by its position, its sender, and its order's first ID.
     private static final int PLACE_BYTES = 32;
     private static final int SHORT_WORDS = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
     private static final long NEW_ORDER = 1L << 31;
     private static final long AMENDMENT = 1L << 30;
     private static final long STRAY_AMENDMENT = 1L << 29;
+    /** No instrument has this bit, so the place that follows an amendment never passes for an ID's. */
+    private static final long FOLLOWER = 1L << 28;
+
     private static final long USES = RESERVATION | NEW_ORDER | AMENDMENT | STRAY_AMENDMENT;
 
     // A line has a tag byte and a number for each slot, which it fills in turn. When all are live it spills into the
@@ -92,19 +94,16 @@ public final class SequencedIds {
         return found;
     }
 
-    /** Of the action with this ID that {@link #find} last called sequenced. See {@link IdUses#of}. */
-    Use useOfFound(ClientId id, ClientId named) {
+    /** Of the action with this ID that {@link #find} last called sequenced. It is pending if too little is kept here. */
+    void describeFound(ClientId id, boolean withSender, Meaning out) {
         long use = UnsafeApi.getLong(placeAt((int) found)) & USES;
-        if (use != AMENDMENT && use != STRAY_AMENDMENT) {
-            return use == NEW_ORDER ? Use.NEW_ORDER : Use.PENDING;
+        if (use == AMENDMENT) {
+            describeAmendment((int) found + (id.wordCount() > SHORT_WORDS ? 2 : 1), out);
+        } else if (use == NEW_ORDER && !withSender) {
+            out.setOrder(id);
+        } else {
+            out.kind = use == STRAY_AMENDMENT ? Meaning.Kind.NO_ORDER : Meaning.Kind.PENDING;
         }
-        int number = (int) found + (id.wordCount() > SHORT_WORDS ? 2 : 1);
-        named.clear();
-        for (int word = 0; word < named.wordCount(); word++) { // The first word has the length.
-            long place = placeAt(number + word / SHORT_WORDS);
-            named.setWord(word, UnsafeApi.getLong(place + (1L + word % SHORT_WORDS) * Long.BYTES));
-        }
-        return use == AMENDMENT ? Use.AMENDMENT : Use.STRAY_AMENDMENT;
     }
 
     void clear() {
@@ -159,20 +158,42 @@ public final class SequencedIds {
         add(hash, scopeOf(scope) | use, id);
     }
 
-    /** Notes a replace or reduce together with the ID that it names, which is an order's first unless it is unused. */
-    void addWithRef(long hash, Action amendment, boolean isRefUnused) {
-        add(hash, scopeOf(amendment) | (isRefUnused ? STRAY_AMENDMENT : AMENDMENT), amendment.clientId);
-        write(0, amendment.refId);
+    /** Notes a replace or reduce that names its order by the first ID, and is journaled behind that order's new. */
+    void addAmendment(long hash, Action amendment, long position) {
+        add(hash, scopeOf(amendment) | AMENDMENT, amendment.clientId);
+        ClientId order = amendment.refId;
+        long sender = (long) Meaning.orderedSessionOf(amendment) << 32 | amendment.attemptTag;
+        write(position / FOLLOWER << 32 | FOLLOWER | position % FOLLOWER, sender, order.word(0), order.word(1));
+        if (order.wordCount() >= SHORT_WORDS) {
+            write(0, order.word(2), order.word(3), order.word(4));
+        }
+    }
+
+    /** Notes a replace or reduce that means no order. */
+    void addStray(long hash, Action amendment) {
+        add(hash, scopeOf(amendment) | STRAY_AMENDMENT, amendment.clientId);
     }
 
     /** Makes the ID that {@link #find} last called sequenced the newest, if it is half way to leaving. */
     void keepFound(long hash, ClientId id) {
         if (next - found > capacity / 2) {
             long place = placeAt((int) found);
-            long scopeAndUse = UnsafeApi.getLong(place) & ~(AMENDMENT | STRAY_AMENDMENT);
+            long scopeAndUse = UnsafeApi.getLong(place) & ~AMENDMENT;
             UnsafeApi.putLong(place, 0);
             add(hash, scopeAndUse, id);
         }
+    }
+
+    private void describeAmendment(int follower, Meaning out) {
+        out.kind = Meaning.Kind.ORDER;
+        out.firstId.clear();
+        for (int word = 0; word < out.firstId.wordCount(); word++) { // The first word has the length.
+            long place = placeAt(follower + (word + 1) / SHORT_WORDS);
+            out.firstId.setWord(word, UnsafeApi.getLong(place + (1L + (word + 1) % SHORT_WORDS) * Long.BYTES));
+        }
+        long position = UnsafeApi.getLong(placeAt(follower));
+        long sender = UnsafeApi.getLong(placeAt(follower) + Long.BYTES);
+        out.setSender((int) (sender >> 32), (int) sender, (position >>> 32) * FOLLOWER + (position & (FOLLOWER - 1)));
     }
 
     private void add(long hash, long scopeAndUse, ClientId id) {

@@ -43,9 +43,6 @@ public final class Sequencer {
     private final ByteReader inherited = new ByteReader();
     private final Action inheritedAction = new Action();
 
-    /** What it had sequenced at each moment of the last three seconds. */
-    private final PositionTimeline timeline = new PositionTimeline(200_000, 1 << 14);
-
     private long position;
     private int epoch;
     private State state = State.NOT_LEADING;
@@ -118,10 +115,6 @@ public final class Sequencer {
         return wantedEpoch == epoch && isReady();
     }
 
-    long positionAt(long clockNs) {
-        return timeline.positionAt(clockNs);
-    }
-
     /** Once the matcher is here, it has matched all that was appended so far. */
     long end() {
         return journal.end() + (out.offset() > Batch.HEADER_LENGTH ? 1 : 0);
@@ -142,7 +135,6 @@ public final class Sequencer {
         if (state != State.NOT_LEADING && !leadsStill()) {
             state = State.NOT_LEADING;
             epoch = 0;
-            timeline.forget();
             startBatch();
             matcher.lead(0);
         }
@@ -222,7 +214,7 @@ public final class Sequencer {
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.isShared = holders.isShared(attempt);
         action.write(out);
-        ids.add(attempt);
+        ids.add(attempt, position + 1);
         room.work().count(action);
         attemptsInBatch++;
         position++;
@@ -292,7 +284,6 @@ public final class Sequencer {
                     batch, out.offset(), epoch, replication.stamps().microsAt(clockNs));
             long nowNs = loop.nanoTime();
             unmatched.add(journal.end(), attemptsInBatch, ids.nextNumber(), nowNs);
-            timeline.note(position, nowNs);
         }
         startBatch();
     }

@@ -1,5 +1,6 @@
 package halyard.gateway.core;
 
+import halyard.gateway.core.session.FairBudget;
 import halyard.runtime.SharedBudget;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +9,11 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /** What one core has taken of the {@link SharedLimits}, so that it can give all back when it starts anew. */
 public final class CoreLimits {
+    private static final int MAX_CHAIN_LINKS = 131_072;
+
     public final SharedLimits shared;
+    /** For the {@link halyard.gateway.core.session.ChainRoots} of this core's connections. */
+    public final FairBudget chainLinks = new FairBudget(MAX_CHAIN_LINKS);
 
     private final Map<String, SharedBudget.Part> parts = new HashMap<>();
     private final Int2ObjectHashMap<SharedBudget.Part> backlogByFirm = new Int2ObjectHashMap<>();

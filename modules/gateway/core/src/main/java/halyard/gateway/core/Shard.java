@@ -4,7 +4,6 @@ import halyard.events.EventBlock;
 import halyard.events.EventKind;
 import halyard.events.EventReader;
 import halyard.gateway.core.directory.ShardRules;
-import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.orders.Acks;
 import halyard.gateway.core.orders.Dispatch;
 import halyard.gateway.core.orders.Lookups;
@@ -31,7 +30,6 @@ import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
@@ -44,7 +42,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     final EventFilter eventFilter;
     public final Replicas replicas;
     public final Queries queries;
-    public final NameChecks names;
     public final FreshRounds fresh;
     public final SessionRecords records;
     /** Only shard 0 gives any. */
@@ -93,7 +90,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         eventFilter = new EventFilter();
         replicas = new Replicas(context, index, eventFilter, this);
         queries = new Queries(context, index, replicas);
-        names = new NameChecks(context.loop(), queries, this::stampSeenBy);
         fresh = new FreshRounds(queries);
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);
@@ -317,9 +313,5 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (event.endsStep) {
             sequences.onSequenced(event.action.instrument, event.result.sequence);
         }
-    }
-
-    private Stamp stampSeenBy(long clockNs) {
-        return timeline.reachedBy(clockNs);
     }
 }

@@ -63,7 +63,7 @@ public final class AllowedTags {
         Tag.EXPIRE_DATE,
         Tag.SELF_TRADE_MODE
     };
-    private static final int[] NAMED = {Tag.ORIG_CL_ORD_ID, Tag.ORDER_ID};
+    private static final int[] NAMED = {Tag.ORIG_CL_ORD_ID, Tag.FIRST_CL_ORD_ID, Tag.ORDER_ID};
 
     private static final IntHashSet NEW_ORDER = request(SCOPE, TERMS);
     private static final IntHashSet REPLACE = request(SCOPE, TERMS, NAMED);

@@ -39,9 +39,9 @@ final class InvalidRequests {
         }
     }
 
-    /** Returns whether any still wait for an earlier request's answer, or for the check of the ID that they name. */
+    /** Returns whether any still wait for an earlier request's answer. */
     boolean advance() {
-        for (Request next = waiting.peek(); next != null && !mustWait(next); next = waiting.peek()) {
+        for (Request next = waiting.peek(); next != null && !requests.awaitsEarlier(next); next = waiting.peek()) {
             Request request = waiting.remove();
             lookUp(request, request.action.clientId, first -> repeat(request, first), () -> seekOrder(request));
         }
@@ -49,12 +49,6 @@ final class InvalidRequests {
             nextSteps.remove().run();
         }
         return !waiting.isEmpty();
-    }
-
-    private boolean mustWait(Request request) {
-        return requests.awaitsEarlier(request)
-                || (request.note != null
-                        && request.note.isBeingChecked(context.server().loop.nanoTime()));
     }
 
     private void repeat(Request request, Action first) {

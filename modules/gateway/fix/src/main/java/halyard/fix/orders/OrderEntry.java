@@ -12,11 +12,9 @@ import halyard.fix.reports.PastOrders;
 import halyard.fix.reports.ReportWriter;
 import halyard.fix.reports.ReportWriter.Delivery;
 import halyard.fix.reports.Reports;
-import halyard.fix.resume.FailedIds;
 import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
-import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.OwnFill;
@@ -33,7 +31,6 @@ import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.orders.StepKind;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +52,7 @@ public final class OrderEntry extends QuietClient {
     public final Session session;
     private final Orders orders;
     private final OpenRequests openRequests;
-    private final ChainNotes notes;
+    private final Namings namings;
     private final OrderQueries queries;
     private final PastOrders pastOrders;
     private final HeldReports heldReports;
@@ -90,9 +87,8 @@ public final class OrderEntry extends QuietClient {
         heldReports = new HeldReports(context, orders, marks, queries, pastOrders, this::deliver);
         openRequests = new OpenRequests(context.server().sharedCaches);
         reader = new RequestReader(context);
-        notes = new ChainNotes(context, orders, reader, marks.failedIds);
-        requests =
-                new Requests(context, session, orders, openRequests, notes, marks, refusals, queries, this::addInvalid);
+        namings = new Namings(context, session.chains, orders, reader);
+        requests = new Requests(context, session, orders, openRequests, marks, refusals, queries, this::addInvalid);
         invalidRequests = new InvalidRequests(context, session, requests, refusals);
         writer = new ReportWriter(context);
         reports = new Reports(context, orders, writer);
@@ -117,16 +113,21 @@ public final class OrderEntry extends QuietClient {
         }
         // The core would reject it too, but a socket that is behind must be read out quickly.
         if (context.server().loop.nanoTime() >= deadline.expiryOf(ActionKind.NEW) && mayBeShed(message)) {
-            noteUnsent(message, number, deadline, shed -> notes.onAnswered(shed, notes.note(shed)));
+            namings.noteUnread(message, number);
             refusals.retry(message, number, RejectCause.OVERLOAD, "it may have been too long on its way");
             return;
         }
         try {
             switch (MsgType.of(message)) {
-                case MsgType.NEW_ORDER, MsgType.CANCEL, MsgType.REPLACE, MsgType.STATUS_REQUEST, MsgType.MASS_CANCEL ->
-                    requests.add(
-                            reader.read(message, number, deadline),
-                            context.core().awakeNs());
+                case MsgType.NEW_ORDER,
+                        MsgType.CANCEL,
+                        MsgType.REPLACE,
+                        MsgType.STATUS_REQUEST,
+                        MsgType.MASS_CANCEL -> {
+                    Request request = reader.read(message, number, deadline);
+                    request.naming = namings.note(request);
+                    requests.add(request, context.core().awakeNs());
+                }
                 case MsgType.MASS_QUOTE, MsgType.QUOTE_CANCEL ->
                     quotes.onRequest(message, Request.of(message, number, deadline));
                 case MsgType.RISK_CHANGE -> risk.onChange(message, Request.of(message, number, deadline));
@@ -134,22 +135,15 @@ public final class OrderEntry extends QuietClient {
                 default -> refusals.unsupported(message, number, "the venue has no such request");
             }
         } catch (Refusals.Invalid e) {
-            notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
+            namings.noteUnread(message, number);
             refusals.invalid(message, number, e);
         }
     }
 
-    /** For a resent message whose answer the client has confirmed. It may be one of the {@link FailedIds}. */
-    public void onAnsweredBefore(FIXMessage message, long number, Deadline deadline) {
-        if (!context.logon().dropCopy() && marks.mayHaveFailedIdAt(number)) {
-            noteUnsent(message, number, deadline, request -> notes.note(request).onUnsent(context.core()));
-        }
-    }
-
     /** For a message that is about to get a Reject in its turn. */
-    public void onMalformed(FIXMessage message) {
+    public void onMalformed(FIXMessage message, long number) {
         if (!context.logon().dropCopy()) {
-            notes.noteUnread(message, false);
+            namings.noteUnread(message, number);
         }
     }
 
@@ -164,12 +158,10 @@ public final class OrderEntry extends QuietClient {
 
     public void close() {
         marks.finishWithdrawals();
-        marks.finishFailedIds();
         session.close();
         orders.clear();
         heldReports.clear();
         pastOrders.close();
-        notes.close();
     }
 
     @Override
@@ -202,7 +194,7 @@ public final class OrderEntry extends QuietClient {
         if (event.stepKind == StepKind.OFFER) {
             quotes.onOffer(event, repeat);
         }
-        takeAck(event, repeat, false);
+        takeAck(event, repeat);
     }
 
     @Override
@@ -227,13 +219,13 @@ public final class OrderEntry extends QuietClient {
         if (repeat && MassQuotes.owns(number)) {
             withholdsRepeat = true;
         } else {
-            takeAck(event, repeat, isOriginal);
+            takeAck(event, repeat);
         }
     }
 
-    private void takeAck(EventReader event, boolean repeat, boolean isOriginal) {
+    private void takeAck(EventReader event, boolean repeat) {
         if (event.stepKind == StepKind.ACTION) {
-            notes.onAck(event, isOriginal);
+            session.chains.onAck(event.action);
         }
         if (repeat && event.stepKind == StepKind.ACTION) {
             withholdsRepeat = wouldPassOlderReports(event);
@@ -342,20 +334,6 @@ public final class OrderEntry extends QuietClient {
         }
         writer.delivery = delivery;
         reports.send(event, own, order);
-    }
-
-    private void noteUnsent(FIXMessage message, long number, Deadline deadline, Consumer<Request> noteAmendment) {
-        if (Echo.amends(MsgType.of(message))) {
-            try {
-                noteAmendment.accept(reader.read(message, number, deadline));
-            } catch (Refusals.Invalid e) {
-                notes.noteUnread(message, e.reason == Refusals.MAYBE_LISTED);
-            } catch (Malformed e) {
-                notes.noteUnread(message, false); // It is told why when it comes again.
-            }
-        } else {
-            notes.noteUnread(message, false);
-        }
     }
 
     /**

@@ -2,13 +2,13 @@ package halyard.fix.orders;
 
 import com.paritytrading.philadelphia.FIXMessage;
 import halyard.fix.wire.MsgType;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Deadline;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.Naming;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,16 +51,13 @@ public final class Request {
     /** Earlier requests with one of its IDs, where either is invalid or this asks for a status. Their answers decide its own. */
     List<Request> after = List.of();
 
-    /** It was noted before its shard's {@link halyard.fix.resume.FailedIds} were known. */
-    boolean wasNotedEarly;
-
     boolean resubmission;
     long arrivedNs;
     final Deadline deadline;
 
-    /** Null unless it is about one order. */
+    /** Null unless it names an order. */
     @Nullable
-    RequestNote note;
+    Naming naming;
 
     /** For a cancel that has stepped aside: the unanswered request whose ID it names, which must go first. */
     @Nullable
@@ -99,8 +96,7 @@ public final class Request {
         var invalid = new Request(number, type, deadline);
         invalid.action.set(action);
         invalid.namedId = namedId;
-        invalid.note = note;
-
+        invalid.naming = naming;
         invalid.flaw = found;
         return invalid;
     }

@@ -7,7 +7,7 @@ import halyard.fix.wire.Fields;
 import halyard.fix.wire.Malformed;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
-import halyard.gateway.core.names.SpelledId;
+import halyard.gateway.core.session.ChainRoots;
 import halyard.gateway.core.session.Deadline;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -16,7 +16,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionKey;
 import halyard.orders.Side;
 import halyard.venue.Instrument;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a client's request. It throws {@link Malformed} or {@link Invalid} for one that must not be sent on, unless its
@@ -29,9 +28,6 @@ public final class RequestReader {
     public static final char ALL_INSTRUMENTS = '7';
 
     private static final int[] REQUIRED = {Tag.CL_ORD_ID, Tag.ACCOUNT, Tag.SYMBOL};
-
-    /** No listed one is longer. */
-    private static final int MAX_SYMBOL_LENGTH = 32;
 
     static final String ID_RULE = " must be 1 to 36 printable ASCII characters";
 
@@ -92,43 +88,32 @@ public final class RequestReader {
         return request;
     }
 
-    /** The ClOrdID that an order or amendment gives itself, whatever else is wrong with it. Null if there is none. */
-    @Nullable
-    SpelledId ownId(FIXMessage message) {
-        char type = MsgType.of(message);
-        ClientId id = idOrEmpty(message, Tag.CL_ORD_ID);
-        return (type == MsgType.NEW_ORDER || Echo.amends(type)) && !id.isEmpty()
-                ? new SpelledId(accountOrAny(message), symbolOrAny(message), id)
-                : null;
-    }
-
-    static ClientId idOrEmpty(FIXMessage message, int tag) {
-        var id = new ClientId();
-        try {
-            return Fields.readId(message, tag, id) ? id : new ClientId();
-        } catch (Malformed e) {
-            return id;
+    /** Reads the IDs and their scope, whatever else is wrong. An ID that is bad is left empty. */
+    void readNames(FIXMessage message, Action action) {
+        readIdOrClear(message, Tag.CL_ORD_ID, action.clientId);
+        if (action.hasRef()) {
+            readIdOrClear(message, referenceTagOf(message), action.refId);
         }
-    }
-
-    private int accountOrAny(FIXMessage message) {
         try {
-            return readAccount(message);
+            action.account = readAccount(message);
+            action.instrument = readInstrument(message).id();
         } catch (Invalid | Malformed e) {
-            return SpelledId.ANY_ACCOUNT;
+            action.account = ChainRoots.ANY_SCOPE;
+            action.instrument = ChainRoots.ANY_SCOPE;
         }
     }
 
-    private String symbolOrAny(FIXMessage message) {
+    private static int referenceTagOf(FIXMessage amendment) {
+        return Fields.has(amendment, Tag.FIRST_CL_ORD_ID) ? Tag.FIRST_CL_ORD_ID : Tag.ORIG_CL_ORD_ID;
+    }
+
+    private static void readIdOrClear(FIXMessage message, int tag, ClientId id) {
         try {
-            return readInstrument(message).symbol();
-        } catch (Invalid e) {
-            String symbol = Fields.required(message, Tag.SYMBOL).toString();
-            return e.reason == Refusals.MAYBE_LISTED && symbol.length() <= MAX_SYMBOL_LENGTH
-                    ? symbol
-                    : SpelledId.ANY_SYMBOL;
+            if (!Fields.readId(message, tag, id)) {
+                id.clear();
+            }
         } catch (Malformed e) {
-            return SpelledId.ANY_SYMBOL;
+            id.clear();
         }
     }
 
@@ -193,12 +178,14 @@ public final class RequestReader {
         Action action = request.action;
         var namedId = new ClientId();
         request.namedId = namedId;
-        boolean namesAnId = Fields.readId(message, Tag.ORIG_CL_ORD_ID, namedId);
+        int referenceTag = referenceTagOf(message);
+        boolean namesAnId = Fields.readId(message, referenceTag, namedId);
         action.kind = ActionKind.CANCEL;
         action.refId.set(namedId);
         readClOrdId(message, action.clientId);
         if (!namesAnId) {
-            throw new Invalid(Refusals.OTHER, "OrigClOrdID" + ID_RULE);
+            throw new Invalid(
+                    Refusals.OTHER, (referenceTag == Tag.ORIG_CL_ORD_ID ? "OrigClOrdID" : "FirstClOrdID") + ID_RULE);
         }
         if (request.type == MsgType.REPLACE) {
             request.terms = OrderFields.readReplace(message, action, instrument);

@@ -7,7 +7,6 @@ import halyard.fix.resume.Marks;
 import halyard.fix.resume.ShardCursor;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Lookup;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Action;
@@ -35,7 +34,6 @@ public final class Requests {
     private final Marks marks;
     private final Refusals refusals;
     private final OpenRequests open;
-    private final ChainNotes notes;
     private final TermsCheck termsCheck;
     /** Takes over a request that has turned out to have a flaw. */
     private final Consumer<Request> onInvalid;
@@ -63,19 +61,17 @@ public final class Requests {
             Session session,
             Orders orders,
             OpenRequests open,
-            ChainNotes notes,
             Marks marks,
             Refusals refusals,
             OrderQueries queries,
             Consumer<Request> onInvalid) {
         this.onInvalid = onInvalid;
-        termsCheck = new TermsCheck(context, session, marks, orders, queries, open::newest);
+        termsCheck = new TermsCheck(context, session, orders, queries, open::newest);
         this.context = context;
         this.session = session;
         this.marks = marks;
         this.refusals = refusals;
         this.open = open;
-        this.notes = notes;
         for (int shard = 0; shard < context.shardCount(); shard++) {
             aside.add(new ArrayDeque<>());
         }
@@ -90,8 +86,6 @@ public final class Requests {
     }
 
     void add(Request request, long arrivedNs) {
-        request.note = request.massCancel == null && request.body == null ? notes.note(request) : null;
-        request.wasNotedEarly = request.note != null && !marks.failedIds.areKnown(request.action.instrument);
         if (request.flaw != null) {
             onInvalid.accept(request);
             return;
@@ -104,7 +98,6 @@ public final class Requests {
                 ? 1
                 : 2;
         if (waitingCount >= MAX_WAITING / share || open.size() >= MAX_UNANSWERED / share) {
-            endNote(request);
             refusals.retry(request, RejectCause.OVERLOAD, Refusals.RETRY_AFTER_MS, null);
             return;
         }
@@ -221,7 +214,6 @@ public final class Requests {
     Request take(long number) {
         Request request = open.remove(number);
         if (request != null) {
-            endNote(request);
             marks.onAnswer(request.action.instrument);
         }
         return request;
@@ -251,8 +243,8 @@ public final class Requests {
         if (isFromBeforeLogon(request)) {
             request.terms = null;
             lookUpOwnId(request);
-        } else if (request.namedId != null && request.note != null) {
-            termsCheck.begin(request, request.note);
+        } else if (request.naming != null) {
+            termsCheck.begin(request, request.naming);
         }
         if (request.isCancel()
                 && (request.isUnresolved() || !marks.of(action.instrument).isStarted())) {
@@ -296,12 +288,6 @@ public final class Requests {
         });
     }
 
-    private void endNote(Request request) {
-        if (request.note != null) {
-            notes.onAnswered(request, request.note);
-        }
-    }
-
     private void enqueue(ArrayDeque<Request> queue, Request request) {
         queue.add(request);
         waitingCount++;
@@ -333,11 +319,6 @@ public final class Requests {
             // Only the primary can end these waits, and it answers lookups under overload too.
             request.failure =
                     Objects.requireNonNullElse(request.failure, context.core().absenceCause(index));
-        } else if (request.wasNotedEarly
-                && request.namedId != null
-                && !isFromBeforeLogon(request)
-                && marks.failedIds.include(request.action, request.namedId)) {
-            request.failure = RejectCause.NO_PRIMARY; // Its resend will be bound to the order.
         }
         return false;
     }
@@ -373,26 +354,30 @@ public final class Requests {
             refusals.inDoubt(request);
         } else if (request.misfit != null) {
             take(request.number);
-            notes.onInvalid(Objects.requireNonNull(request.note));
             onInvalid.accept(request.asInvalid(request.misfit));
         } else if (request.massCancel != null) {
             session.massCancel(request.number, request.massCancel, request.deadline);
         } else {
-            sendByName(request, Objects.requireNonNull(request.note));
+            sendByName(request);
         }
     }
 
-    private void sendByName(Request request, RequestNote note) {
+    private void sendByName(Request request) {
         Action action = request.action;
         if (request.isQuestion()) {
-            session.queryOrder(request.number, action.account, action.instrument, note, request.deadline);
+            session.queryOrder(
+                    request.number,
+                    action.account,
+                    action.instrument,
+                    Objects.requireNonNull(request.naming),
+                    request.deadline);
         } else if (!action.hasRef() && marks.of(action.instrument).isReplaying()) {
             // It would be live and unreported for as long as the replay takes. A resubmission still gets its outcome.
-            session.submit(request.number, action, request.resubmission, request.deadline.expire(), note);
+            session.submit(request.number, action, request.resubmission, request.deadline.expire());
         } else if (isFromBeforeLogon(request)) {
             session.submit(request.number, action, request.resubmission, request.deadline); // It is a repeat.
         } else {
-            session.submit(request.number, action, request.resubmission, request.deadline, note);
+            session.submit(request.number, action, request.resubmission, request.deadline, request.naming);
         }
     }
 }

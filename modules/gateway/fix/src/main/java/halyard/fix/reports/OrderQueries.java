@@ -1,13 +1,13 @@
 package halyard.fix.reports;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.BustLookup;
 import halyard.orders.Action;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.shardprotocol.Naming;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -57,9 +57,10 @@ public final class OrderQueries {
 
     /** The same for the order that a request means, in an action's account and instrument. The state has its first ID. */
     public void ask(
-            Action scope, RequestNote note, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
+            Action scope, Naming naming, BooleanSupplier isWanted, BiConsumer<OrderStatus, OpenOrder> listener) {
         add(new Query(
-                number -> session.queryOrder(number, scope.account, scope.instrument, note, session.deadlineFromNow()),
+                number ->
+                        session.queryOrder(number, scope.account, scope.instrument, naming, session.deadlineFromNow()),
                 isWanted,
                 listener));
     }

@@ -30,8 +30,6 @@ public final class Marks {
     private static final long NEVER = Long.MAX_VALUE;
     static final long ASK_AGAIN_NS = 5_000_000_000L;
 
-    public final FailedIds failedIds;
-
     private final SessionContext context;
     private final Session session;
     private final List<ShardCursor> shards;
@@ -56,9 +54,8 @@ public final class Marks {
     public Marks(SessionContext context, Session session) {
         this.session = session;
         this.context = context;
-        failedIds = new FailedIds(context);
         shards = IntStream.range(0, context.shardCount())
-                .mapToObj(shard -> new ShardCursor(context, session, failedIds, shard))
+                .mapToObj(shard -> new ShardCursor(context, session, shard))
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
@@ -79,7 +76,6 @@ public final class Marks {
 
     public void onFullDisk() {
         periodNs = FULL_DISK_PERIOD_NS;
-        failedIds.onFullDisk();
     }
 
     public void advance(boolean loggedOn) {
@@ -88,7 +84,6 @@ public final class Marks {
                 shards.get(i).advance(loggedOn);
             }
         }
-        failedIds.advance();
         if (origin == null && isSearchOver()) {
             begin();
             context.stir().run();
@@ -96,7 +91,7 @@ public final class Marks {
     }
 
     public boolean hasWork() {
-        return shards.stream().anyMatch(ShardCursor::hasWork) || failedIds.hasWork();
+        return shards.stream().anyMatch(ShardCursor::hasWork);
     }
 
     /** Whether every shard's last mark is known or, when it is late, any one's.  */
@@ -124,25 +119,17 @@ public final class Marks {
     }
 
     public boolean areSettled() {
-        return !awaitsReceipt && failedIds.areSettled() && shards.stream().allMatch(ShardCursor::isSettled);
+        return !awaitsReceipt && shards.stream().allMatch(ShardCursor::isSettled);
     }
 
-    /** The first of the client's messages whose answer, or whose failed ID, an earlier connection may have lost. */
+    /** The first of the client's messages whose answer an earlier connection may have lost. */
     public long firstUnanswered() {
-        long marked = origin().firstUnanswered();
-        return Math.min(
-                marked,
-                failedIds.firstWanted(Math.max(marked, origin().answered().beforeNumber())));
+        return origin().firstUnanswered();
     }
 
     /** Whether the client has confirmed the answer to this request from before the Logon. */
     public boolean isAnswered(long number, long firstSentMillis) {
         return origin().answered().covers(number, firstSentMillis);
-    }
-
-    /** Whether this answered request is late enough to have been asked for because of {@link FailedIds}. */
-    public boolean mayHaveFailedIdAt(long number) {
-        return number >= origin().answered().beforeNumber() - FailedIds.MAX_REREAD;
     }
 
     /** Whether a later connection has the session. */
@@ -247,14 +234,6 @@ public final class Marks {
         shards.stream().filter(ShardCursor::owesWithdrawal).forEach(shard -> shard.advance(false));
         if (owesWithdrawal()) {
             context.server().stir(this::finishWithdrawals);
-        }
-    }
-
-    /** For a connection that has ended. See {@link LeftoverIds}. */
-    public void finishFailedIds() {
-        failedIds.onClosed();
-        if (origin != null) {
-            new LeftoverIds(context, failedIds, origin.logonMicros()).advance();
         }
     }
 

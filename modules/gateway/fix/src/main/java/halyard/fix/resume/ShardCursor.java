@@ -24,7 +24,6 @@ public final class ShardCursor {
 
     private final SessionContext context;
     private final Session session;
-    private final FailedIds failedIds;
     private final int shard;
     private final MarkStore store;
 
@@ -63,8 +62,7 @@ public final class ShardCursor {
     /** The first of the gateway's MsgSeqNums that the client has said it lacks. */
     private long firstLacked;
 
-    ShardCursor(SessionContext context, Session session, FailedIds failedIds, int shard) {
-        this.failedIds = failedIds;
+    ShardCursor(SessionContext context, Session session, int shard) {
         this.context = context;
         this.session = session;
         this.shard = shard;
@@ -149,17 +147,11 @@ public final class ShardCursor {
         if (!store.isReady()) {
             return;
         }
-        failedIds.logOf(shard).onRecord(store.record());
         Mark found = atLogon();
         if (found == null) {
             last = store.latest();
             searched = true;
-            boolean knowsFailedIds = failedIds
-                    .logOf(shard)
-                    .read(store.record(), last == null ? 0 : last.mark().position());
-            if (knowsFailedIds
-                    && origin != null
-                    && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
+            if (origin != null && (origin.isNew() || cuts().includeAllAfter(last == null ? 0 : last.era()))) {
                 writeAgain(origin);
             }
         } else if (!started && loggedOn) {
@@ -255,7 +247,7 @@ public final class ShardCursor {
         }
         asked = new Mark(
                 position,
-                storesAnswered ? failedIds.firstWanted(firstUnanswered) : firstUnanswered,
+                firstUnanswered,
                 0,
                 false,
                 Objects.requireNonNull(atLogon).replays(),
@@ -380,11 +372,6 @@ public final class ShardCursor {
                 writer,
                 from.answered());
         storesAnswered = store.record().namesHolders();
-        if (mark.answered().equals(from.answered())
-                && mark.firstUnanswered() < mark.answered().beforeNumber()) {
-            failedIds.onUnstored(
-                    new MessageRange(mark.firstUnanswered(), mark.answered().beforeNumber() - 1));
-        }
         store.write(atLogon);
     }
 

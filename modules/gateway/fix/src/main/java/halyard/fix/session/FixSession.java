@@ -272,7 +272,7 @@ public final class FixSession implements Sequencing.Listener {
         try {
             serve(message, number, deadline);
         } catch (Malformed e) {
-            orderEntry.onMalformed(message);
+            orderEntry.onMalformed(message, number);
             throw e;
         }
     }
@@ -311,8 +311,6 @@ public final class FixSession implements Sequencing.Listener {
                 if (number > logon.number()
                         || !orderEntry.marks.isAnswered(number, Header.millisOf(message, Tag.ORIG_SENDING_TIME))) {
                     orderEntry.onRequest(message, number, deadline);
-                } else {
-                    orderEntry.onAnsweredBefore(message, number, deadline);
                 }
             }
         }

@@ -2,7 +2,6 @@ package halyard.fix.session;
 
 import halyard.fix.reports.Order;
 import halyard.gateway.core.SharedLimits;
-import halyard.gateway.core.names.PortNotes;
 import halyard.gateway.core.orders.Name;
 import halyard.gateway.core.session.FairPlaces;
 import halyard.orders.ClientId;
@@ -22,7 +21,6 @@ public final class SharedCaches {
 
     private record SessionId(int firm, int number, boolean dropCopy) {}
 
-    public final PortNotes notes = new PortNotes();
     /** Each takes about 400 bytes. A session that finds no room still holds the rest of its block. */
     public final FairPlaces heldReports;
 

@@ -34,18 +34,17 @@ final class ActionLine {
         this.later = later;
     }
 
-    /** Returns whether it has to wait. A cancel does only behind an order, whose ID it may name. */
-    boolean add(Exchange exchange, @Nullable ActionKind kind, Runnable start) {
+    /** A cancel waits only behind an order, whose ID it may name. */
+    void add(Exchange exchange, @Nullable ActionKind kind, Runnable start) {
         Role role = kind == null ? Role.MASS_CANCEL : kind == ActionKind.CANCEL ? Role.CANCEL_OR_QUERY : Role.ORDER;
         if (kind == ActionKind.CANCEL && waitingOrders == 0) {
             watch(exchange);
             start.run();
-            return false;
+            return;
         }
         waitingOrders += role == Role.ORDER ? 1 : 0;
         waiting.add(new Waiting(exchange, role, start));
         advance();
-        return !waiting.isEmpty();
     }
 
     /** For a query or cancel that starts by itself. Mass cancels behind it still wait for its answer. */

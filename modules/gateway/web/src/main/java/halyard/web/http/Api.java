@@ -13,7 +13,6 @@ import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.runtime.Loop;
-import halyard.venue.Firm;
 import halyard.venue.Venue;
 import halyard.web.WebServer;
 import halyard.web.WebThreads;
@@ -28,7 +27,6 @@ import halyard.web.json.Risk;
 import halyard.web.market.MarketData;
 import halyard.web.net.Allowance;
 import halyard.web.net.Peer;
-import halyard.web.orders.Chains;
 import halyard.web.socket.SocketServer;
 import halyard.web.viewers.Viewers;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -71,14 +69,7 @@ public final class Api {
     private final byte[] description = readDescription();
     private final Allowance keylessRequests = new Allowance(KEYLESS_PER_SECOND);
 
-    public Api(
-            Host host,
-            WebThreads threads,
-            TextCore text,
-            Viewers viewers,
-            MarketData market,
-            SocketServer sockets,
-            Chains chains) {
+    public Api(Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market, SocketServer sockets) {
         this.host = host;
         this.threads = threads;
         this.viewers = viewers;
@@ -88,7 +79,7 @@ public final class Api {
         this.market = market;
         this.sockets = sockets;
         date = new HttpDate(loop);
-        sessions = new SharedSessions(host.venue().current().shardCount(), chains, host.limits());
+        sessions = new SharedSessions(host.venue().current().shardCount(), host.limits());
         fillPages = new FillPage.Shared(sessions.shardCount, new ArrayList<>(), text::later);
     }
 
@@ -145,12 +136,11 @@ public final class Api {
         exchange.asked = route;
         boolean keyless = route.isPublic() && !exchange.showsKey && (!route.isForViewers() || viewers.arePublic());
         if (keyless ? !admitKeyless(exchange) : !admit(exchange)) {
-            noteIds(exchange, route.kind, body);
             return;
         }
         ActionKind kind = route.kind;
         if (!route.isAction() && !keyless && text.core.logins().areStale()) {
-            // An action goes on to its own reject, since later ones may name its IDs.
+            // An action goes on, since a resubmission is owed its first outcome.
             exchange.reject(RejectCause.UNREACHABLE, LIMIT_RETRY_MS, null);
         } else if (!route.isAction()) {
             exchange.route = route;
@@ -161,9 +151,7 @@ public final class Api {
         } else {
             boolean isShed = kind != null && !kind.isUrgent() && exchange.deadline.isShed();
             exchange.endsConnection |= isShed && exchange.peer().isOverrun();
-            if (exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body))) {
-                noteIds(exchange, kind, body);
-            }
+            exchange.connection.actions.add(exchange, kind, () -> start(exchange, kind, body));
         }
     }
 
@@ -183,31 +171,6 @@ public final class Api {
             onCore(exchange, (core, login) -> massCancel(exchange, Fields.ofJson(body), core, login));
         } else {
             onCore(exchange, (core, login) -> act(exchange, kind, Fields.ofJson(body), core, login));
-        }
-    }
-
-    /** Another connection's cancel may name an action that has not started. */
-    private void noteIds(Exchange exchange, @Nullable ActionKind kind, byte[] body) {
-        Login login = exchange.login;
-        if (kind != null && login != null && login.role().trades()) {
-            GatewayCore core = text.core;
-            exchange.peer().guard(() -> {
-                try {
-                    exchange.note = sessions.chains.note(kind, Fields.ofJson(body), core, login);
-                    if (exchange.note != null && exchange.answer != null) {
-                        exchange.note.onUnsent(core);
-                    }
-                } catch (BadRequest e) {
-                    // It has no IDs to name, and gets its own answer elsewhere.
-                }
-            });
-        }
-    }
-
-    void noteUnchecked(Exchange exchange, HttpRequest request, byte[] body) {
-        String key = keyOf(request);
-        if (key != null && exchange.asked != null && exchange.asked.kind != null) {
-            sessions.chains.noteUnchecked(exchange.asked.kind, body, Firm.digestOf(key));
         }
     }
 
@@ -272,16 +235,13 @@ public final class Api {
     }
 
     private void act(Exchange exchange, ActionKind kind, Fields fields, GatewayCore core, Login login) {
-        sessions.chains.take(kind, fields, core, login, exchange.note, exchange, (attempt, note) -> {
-            int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
-            fields.requireAllRead();
-            SharedSession session = sessions.find(core, login, number, exchange);
-            if (session != null) {
-                session.submit(exchange, attempt, note);
-            } else {
-                note.onUnsent(core);
-            }
-        });
+        Requests.Attempt attempt = Requests.attempt(kind, fields, core);
+        int number = (int) fields.number(Field.SESSION, 1, SessionKey.MAX_NUMBER, DEFAULT_SESSION);
+        fields.requireAllRead();
+        SharedSession session = sessions.find(core, login, number, exchange);
+        if (session != null) {
+            session.submit(exchange, attempt);
+        }
     }
 
     private void massCancel(Exchange exchange, Fields fields, GatewayCore core, Login login) {

@@ -2,7 +2,6 @@ package halyard.web.http;
 
 import halyard.adapter.HttpRules;
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Deadline;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
@@ -62,10 +61,6 @@ final class Exchange implements Reply {
     /** Of a query that waits to be started. */
     @Nullable
     Route route;
-
-    /** Of an action that waits to be started. */
-    @Nullable
-    RequestNote note;
 
     private Runnable onOver = () -> {};
     private boolean isOver;

@@ -277,9 +277,6 @@ public final class HttpConnection implements Peer.Protocol {
         exchanges.add(exchange);
         peer.hold(exchange.keptBytes);
         api.accept(exchange, body);
-        if (isKeyInDoubt) {
-            api.noteUnchecked(exchange, request, body);
-        }
         body = NOTHING;
         ending = exchange.endsConnection;
         if (!exchange.started || !hasRoom()) {

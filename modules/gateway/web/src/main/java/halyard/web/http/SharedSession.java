@@ -5,11 +5,11 @@ import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.OwnFill;
 import halyard.gateway.core.directory.Login;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.queries.ViewPart;
 import halyard.gateway.core.session.EndCause;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Action;
 import halyard.orders.MassCancel;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
@@ -18,6 +18,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Sharding;
 import halyard.orders.Site;
+import halyard.shardprotocol.Naming;
 import halyard.venue.Instrument;
 import halyard.web.json.Fields;
 import halyard.web.json.JsonOut;
@@ -78,11 +79,12 @@ final class SharedSession extends QuietClient {
         session = core.open(login, SessionKey.number(key), List.of(), this);
     }
 
-    void submit(Exchange exchange, Requests.Attempt attempt, RequestNote note) {
-
+    void submit(Exchange exchange, Requests.Attempt attempt) {
+        Action action = attempt.action();
+        Naming naming = action.hasRef() ? Naming.of(action.refId) : null;
         var waiter = new Waiter(nextRequest(), exchange, attempt.instrument());
         waiters.put(waiter.request, waiter);
-        session.submit(waiter.request, attempt.action(), attempt.resubmission(), exchange.deadline, note);
+        session.submit(waiter.request, action, attempt.resubmission(), exchange.deadline, naming);
     }
 
     void massCancel(Exchange exchange, MassCancel cancel) {
@@ -143,7 +145,6 @@ final class SharedSession extends QuietClient {
             quotes.onAnswer(request, event, slot == sessions.shardCount, wasUsed);
             return;
         }
-        sessions.chains.onAck(core, event, !wasUsed);
         Waiter waiter = waiters.get(request);
         if (waiter == null) {
             return; // It has been told that its fate is unknown.

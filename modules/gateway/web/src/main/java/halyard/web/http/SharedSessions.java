@@ -6,7 +6,6 @@ import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.FairBudget;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
-import halyard.web.orders.Chains;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -17,15 +16,13 @@ final class SharedSessions {
     private static final int FULL_RETRY_MS = 1000;
 
     final int shardCount;
-    final Chains chains;
     final FairBudget listBudget;
 
     private final Int2ObjectHashMap<SharedSession> byKey = new Int2ObjectHashMap<>();
     private final Int2IntCounterMap countByFirm = new Int2IntCounterMap(0);
 
-    SharedSessions(int shardCount, Chains chains, SharedLimits limits) {
+    SharedSessions(int shardCount, SharedLimits limits) {
         listBudget = limits.ordersInLists;
-        this.chains = chains;
         this.shardCount = shardCount;
     }
 

@@ -9,6 +9,7 @@ import halyard.orders.Era;
 import halyard.orders.MassCancelResult;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
+import halyard.orders.Outcome;
 import halyard.orders.RejectCause;
 import halyard.orders.Result;
 import halyard.orders.SessionKey;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes what only a request's own firm may see. The caller may add fields before it finishes a message. */
 public final class Reports {
+    /** Its sender may have named a failed request, and must not take its order for ended. */
+    private static final String NO_ORDER_TOUCHED =
+            "no order was cancelled or changed; unless ref_id is that of your order's new, that order may still be open";
+
     private Reports() {}
 
     public static JsonOut ack(EventReader event, Instrument instrument, int shard, boolean repeat) {
@@ -37,6 +42,9 @@ public final class Reports {
                 .decimal("filled_quantity", instrument.lot(), result.filledQuantity)
                 .integer("fill_count", result.fillCount)
                 .flag("repeat", repeat);
+        if (result.outcome == Outcome.RESERVED || result.outcome == Outcome.REFUSED_NO_OPEN_ORDER) {
+            out.text("note", NO_ORDER_TOUCHED);
+        }
         return action.isQuote()
                 ? out.flag("quote", true).name("side", result.side)
                 : Terms.describe(out, result.details.terms, instrument);

@@ -1,7 +1,7 @@
 package halyard.web.json;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.names.ToldChain;
+import halyard.gateway.core.session.ChainRoots;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -13,7 +13,6 @@ import halyard.venue.Instrument;
 import halyard.venue.Step;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Reads what HTTP and WebSocket requests have in common. Every method throws {@link BadRequest}. */
 public final class Requests {
@@ -76,48 +75,53 @@ public final class Requests {
     }
 
     /** An action with only its kind, account, instrument and IDs. */
-    public static Action withoutTerms(ActionKind kind, OrderName name, Fields fields) {
+    private static Action withoutTerms(ActionKind kind, OrderName name, Fields fields) {
         var action = new Action();
         action.kind = kind;
         action.account = name.account;
         action.instrument = name.instrument.id();
         action.clientId.set(name.clientId);
         if (action.hasRef()) {
-            readId(fields, Field.REF_ID, action.refId);
+            readReference(fields, action.refId);
         }
         return action;
     }
 
-    /** Null unless the amendment tells of the requests behind its reference. */
-    public static @Nullable ToldChain chain(Action amendment, Fields fields) {
-        List<String> earlier = fields.earlierIds();
-        boolean hasFirstId = fields.optional(Field.FIRST_ID) != null;
-        if (earlier.isEmpty() && !hasFirstId) {
-            return null;
+    /** Reads an action's IDs and their scope, whatever else is wrong. An ID that is bad is left empty. */
+    public static Action namesOfInvalid(ActionKind kind, Fields fields, GatewayCore core) {
+        var action = new Action();
+        action.kind = kind;
+        try {
+            action.clientId.set(readId(fields, Field.CLIENT_ID, new ClientId()));
+            if (action.hasRef()) {
+                action.refId.set(readReference(fields, new ClientId()));
+            }
+            OrderName name = orderName(fields, core);
+            action.account = name.account;
+            action.instrument = name.instrument.id();
+        } catch (BadRequest e) {
+            action.account = ChainRoots.ANY_SCOPE;
+            action.instrument = ChainRoots.ANY_SCOPE;
         }
-        List<ClientId> ids = new ArrayList<>(List.of(amendment.refId));
+        return action;
+    }
+
+    /** The earliest ID that the client gives takes the place of the others. */
+    private static ClientId readReference(Fields fields, ClientId id) {
+        readId(fields, Field.REF_ID, id);
+        List<String> earlier = fields.earlierIds();
         for (String text : earlier) {
-            var id = new ClientId();
             if (!id.setText(text) || earlier.size() > MAX_EARLIER_IDS) {
                 throw new BadRequest(Field.EARLIER_IDS + " must be at most " + MAX_EARLIER_IDS + " client IDs");
             }
-            ids.add(id);
         }
-        if (hasFirstId) {
-            ids.add(readId(fields, Field.FIRST_ID, new ClientId()));
-        }
-        return new ToldChain(ids, hasFirstId);
+        return fields.optional(Field.FIRST_ID) == null ? id : readId(fields, Field.FIRST_ID, id);
     }
 
     public static OrderName orderName(Fields fields, GatewayCore core) {
         int account = readAccount(fields);
         Instrument instrument = instrument(fields.text(Field.INSTRUMENT), core);
         return new OrderName(account, instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
-    }
-
-    /** The same, whatever symbol it gives. */
-    public static OrderName orderName(Fields fields, Instrument instrument) {
-        return new OrderName(readAccount(fields), instrument, readId(fields, Field.CLIENT_ID, new ClientId()));
     }
 
     public static int readAccount(Fields fields) {

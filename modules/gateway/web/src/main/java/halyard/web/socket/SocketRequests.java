@@ -12,6 +12,7 @@ import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
+import halyard.shardprotocol.Naming;
 import halyard.web.json.BadRequest;
 import halyard.web.json.Field;
 import halyard.web.json.Fields;
@@ -138,18 +139,41 @@ final class SocketRequests {
     }
 
     private void submit(ActionKind kind, long request, Fields fields, Deadline deadline) {
-        server.chains.take(kind, fields, core, login, null, answers.replyTo(request), (attempt, note) -> {
-            long ownExpiryNs = ownExpiryNs(fields);
-            attempt.action().attemptTag = attemptTag(fields);
+        Requests.Attempt attempt;
+        long ownExpiryNs;
+        try {
+            attempt = Requests.attempt(kind, fields, core);
+            ownExpiryNs = ownExpiryNs(fields);
+            readTag(fields, attempt.action());
             fields.requireAllRead();
-            session.submit(
-                    request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), note);
-            // An order that is read before its own deadline shows that the queue is short enough for its client.
-            boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
-            if (isLate && connection.peer.isOverrun()) {
-                connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
-            }
-        });
+        } catch (BadRequest problem) {
+            noteInvalid(kind, fields);
+            throw problem;
+        }
+        Naming naming = session.chains.note(attempt.action(), null);
+        session.submit(request, attempt.action(), attempt.resubmission(), withOwnExpiry(deadline, ownExpiryNs), naming);
+        // An order that is read before its own deadline shows that the queue is short enough for its client.
+        boolean isLate = deadline.isShed() && !kind.isUrgent() && ownExpiryNs <= connection.peer.clockNs();
+        if (isLate && connection.peer.isOverrun()) {
+            connection.close(Closing.UNAVAILABLE, SocketQueue.OVERRUN);
+        }
+    }
+
+    private void readTag(Fields fields, Action action) {
+        action.attemptTag = attemptTag(fields);
+        if (session.chains.wouldPassForEarlier(action)) {
+            throw new BadRequest("the gateway has given this attempt_tag on this connection; choose another");
+        }
+    }
+
+    /** A later request may name its ID all the same. */
+    private void noteInvalid(ActionKind kind, Fields fields) {
+        Action names = Requests.namesOfInvalid(kind, fields, core);
+        if (names.clientId.isEmpty() || names.refId.isEmpty()) {
+            session.chains.onOtherUse(names);
+        } else {
+            session.chains.note(names, null);
+        }
     }
 
     private static int attemptTag(Fields fields) {

@@ -7,7 +7,6 @@ import halyard.web.WebServer;
 import halyard.web.WebThreads;
 import halyard.web.market.MarketData;
 import halyard.web.net.Peer;
-import halyard.web.orders.Chains;
 import halyard.web.viewers.Viewers;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -31,20 +30,17 @@ public final class SocketServer {
     final PoolThread<WebServer> thread;
     final TextCore text;
     final MarketData market;
-    final Chains chains;
     final WebThreads threads;
     final Viewers viewers;
     final int shardCount;
 
-    public SocketServer(
-            Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market, Chains chains) {
+    public SocketServer(Host host, WebThreads threads, TextCore text, Viewers viewers, MarketData market) {
         this.host = host;
         this.threads = threads;
         this.viewers = viewers;
         thread = threads.own();
         this.text = text;
         this.market = market;
-        this.chains = chains;
         shardCount = host.venue().current().shardCount();
     }
 

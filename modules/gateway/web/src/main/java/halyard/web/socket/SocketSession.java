@@ -190,7 +190,7 @@ final class SocketSession implements Client {
     private void takeAnswer(long request, EventReader event, boolean repeat, boolean isOriginal) {
         boolean isOfMassQuote = MassQuotes.owns(request);
         if (!isOfMassQuote) {
-            server.chains.onAck(core, event, isOriginal);
+            session.chains.onAck(event.action);
         }
         sendAck(isOfMassQuote ? NO_REQUEST : request, event, repeat, repeat && isOriginal ? "original" : null);
         if (isOfMassQuote) {

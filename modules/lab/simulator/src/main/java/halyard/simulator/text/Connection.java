@@ -29,7 +29,6 @@ abstract class Connection implements LinkHandler {
     private final long dialledNs;
     private final List<Request> unanswered = new ArrayList<>();
     private int messagesToLive = Integer.MAX_VALUE;
-    private boolean hasHadAnAnswer;
     private boolean closed;
 
     /** One in five comes from any site, so that its bytes are slow, and can be held by a cut. */
@@ -50,6 +49,11 @@ abstract class Connection implements LinkHandler {
 
     /** Whether it has got far enough to send requests. */
     abstract boolean isLoggedOn();
+
+    /** Whether what is sent now surely has one. */
+    boolean hasGeneration() {
+        return false;
+    }
 
     abstract void write(Request request);
 
@@ -84,7 +88,7 @@ abstract class Connection implements LinkHandler {
 
     final void submit(Request request) {
         request.isTimed = loop.zone() == port.thread().zone() && port.isServing();
-        request.followsAnAnswer = hasHadAnAnswer;
+        request.isOrdered = hasGeneration();
         venue.sent.add(request);
         unanswered.add(request);
         write(request);
@@ -113,7 +117,6 @@ abstract class Connection implements LinkHandler {
                 Promise.ONE_ANSWER_IN_TIME,
                 () -> request + " had a second answer, " + answer);
         unanswered.remove(request);
-        hasHadAnAnswer = true;
         request.answer = answer;
         request.answeredNs = venue.world.nowNs();
     }

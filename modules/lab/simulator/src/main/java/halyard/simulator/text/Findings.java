@@ -13,7 +13,6 @@ final class Findings {
         TRUE_REJECTS,
         EXACT_REPEATS,
         NO_OTHER_ORDER,
-        NO_RIVAL_ORDER,
         CHAINS_ARE_FOLLOWED,
         TRUE_REPORTS,
         TRUE_FIX_REPORTS,

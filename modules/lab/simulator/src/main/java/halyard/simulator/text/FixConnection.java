@@ -53,6 +53,11 @@ final class FixConnection extends Connection {
     }
 
     @Override
+    boolean hasGeneration() {
+        return true;
+    }
+
+    @Override
     void write(Request request) {
         if (!request.isQuestion) {
             store.sentByNumber.put(store.nextOut, new FixStore.Sent(request, timeOfDay()));

@@ -29,7 +29,6 @@ final class HttpPipeline extends Connection {
 
     @Override
     void write(Request request) {
-        request.mayBeUnauthenticated = !venue.portsThatHaveAcked.contains(port);
         String path = request.action.hasRef() ? "/v1/orders/" + Json.wordFor(request.action.kind) : "/v1/orders";
         ask("POST " + path, Json.of(request).put("session", session).toString(), answer -> {
             onAnswer(request, Json.answerIn(answer));
@@ -38,7 +37,6 @@ final class HttpPipeline extends Connection {
                     throw new SimulationFailure(request + " had another's answer: " + answer);
                 }
                 venue.sent.onAcked(request.id, venue.world.nowNs());
-                venue.portsThatHaveAcked.add(port);
                 onAck.accept(answer);
             }
         });

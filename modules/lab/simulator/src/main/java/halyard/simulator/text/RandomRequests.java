@@ -107,11 +107,16 @@ final class RandomRequests {
                 new Request(action, drawFlaw(action, percentFlawed), isResubmission, connection, venue.world.nowNs()));
     }
 
-    /** Each names the last, and many may be invalid. Soon afterwards one ID goes to another order, and the last is named. */
+    /** Each names the last, from an old order or a new one, and many may be invalid. Soon afterwards one ID goes to another order, and the last is named. */
     private void pipelineARun(Connection connection) {
         List<Action> run = new ArrayList<>();
         int percentFlawed = venue.pick(List.of(0, 50, 90));
         Action last = recent(this::isAcked).action;
+        if (venue.oneIn(2)) {
+            last = newOrder();
+            run.add(last);
+            submit(connection, last, percentFlawed / 2);
+        }
         for (int length = random.nextInt(2, venue.oneIn(4) ? 24 : 6); run.size() < length; ) {
             last = amendmentOf(last);
             run.add(last);
@@ -129,8 +134,9 @@ final class RandomRequests {
                     : amendmentOf(recent(each -> shareAScope(each.action, follower)).action);
             reuse.account = last.account;
             reuse.instrument = last.instrument;
-            reuse.clientId.set(venue.pick(run).clientId);
-            soon(() -> submit(venue.pick(readyConnections()), reuse, 0));
+            reuse.clientId.set(venue.pick(List.of(run.get(0), venue.pick(run), last)).clientId);
+            soon(() -> submit(
+                    connection.isReady() && venue.oneIn(2) ? connection : venue.pick(readyConnections()), reuse, 0));
         }
     }
 

@@ -45,10 +45,8 @@ final class Request {
     boolean isQuestion;
     /** Whether its gateway has run, and its connection has been clear, ever since it was sent. */
     boolean isTimed;
-    /** A gateway that has heard no shard knows no key, and keeps nothing of an HTTP request that it turns away. */
-    boolean mayBeUnauthenticated;
-    /** Its connection had had an answer, so it waited for no logon. */
-    boolean followsAnAnswer;
+    /** Its connection had a generation, so its gateway remembers what it named. */
+    boolean isOrdered;
 
     @Nullable
     FixMessage statusReport;

@@ -5,9 +5,7 @@ import halyard.fakeruntime.LogLine;
 import halyard.orders.Sharding;
 import halyard.simulator.Tally;
 import halyard.venue.Service;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -25,7 +23,6 @@ public final class TextVenue {
     final Findings findings = new Findings();
     final FirstForms firstForms;
     final SentRequests sent = new SentRequests();
-    final Set<Port> portsThatHaveAcked = new HashSet<>();
 
     private final Function<Service, List<Port>> ports;
     private final Consumer<LogLine> log;

@@ -49,6 +49,11 @@ final class WebSocketConnection extends Connection {
     }
 
     @Override
+    boolean hasGeneration() {
+        return logon.has("generation");
+    }
+
+    @Override
     void write(Request request) {
         transmit(Json.of(request).put("type", Json.wordFor(request.action.kind)).put("request", request.number));
     }

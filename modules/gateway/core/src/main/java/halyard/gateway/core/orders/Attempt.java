@@ -1,6 +1,5 @@
 package halyard.gateway.core.orders;
 
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.Submission;
 import halyard.orders.Action;
@@ -30,10 +29,6 @@ public final class Attempt extends Submission {
     /** Null while the attempt is in the pool. */
     @Nullable
     Session session;
-
-    /** Only of a text client's action. */
-    @Nullable
-    RequestNote note;
 
     long request;
 

@@ -2,10 +2,8 @@ package halyard.gateway.core.orders;
 
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
-import halyard.gateway.core.names.NameChecks;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.ActionKind;
-import halyard.shardprotocol.NameList;
 
 /** The three ways on for a shard's attempt, once it is decided: to a replica, into the {@link Backlog}, or out of the table. */
 public final class Dispatch {
@@ -15,15 +13,12 @@ public final class Dispatch {
     private final Context context;
     private final int shard;
     private final SessionOrderQueue sessionOrderQueue;
-    private final NameChecks nameChecks;
-    private final NameList names = new NameList();
     private final LookupWindow lookups = new LookupWindow();
 
     public Dispatch(Context context, Shard parts) {
         this.context = context;
         shard = parts.index;
         sessionOrderQueue = parts.sessionOrderQueue;
-        nameChecks = parts.names;
         backlog = new Backlog(context.clock(), shard, parts.replicas::lacksANearSite);
         table = new AttemptTable(
                 shard, context.limits(), context.loop().random().nextLong());
@@ -45,11 +40,6 @@ public final class Dispatch {
         attempt.state = epoch == Attempt.LOOKUP ? Attempt.State.LOOKING_UP : Attempt.State.SENT;
         boolean isOrdered = attempt.action.kind != ActionKind.CANCEL && epoch != Attempt.LOOKUP;
         attempt.followsMassCancel = isOrdered && sessionOrderQueue.hasMassCancelBefore(attempt);
-        attempt.names = null;
-        if (attempt.note != null && attempt.action.hasRef() && epoch != Attempt.LOOKUP) {
-            nameChecks.list(attempt.note, names);
-            attempt.names = names;
-        }
         to.requests.submit(attempt, nowNs);
     }
 
@@ -65,10 +55,7 @@ public final class Dispatch {
         lookups.onEnded(attempt);
         backlog.remove(attempt);
         table.remove(attempt);
-        if (attempt.note != null) {
-            nameChecks.onAnswered(attempt.note);
-            attempt.note = null;
-        }
+        attempt.naming = null;
     }
 
     boolean hasRoomToLookUp(Attempt attempt, ReplicaLink link) {

@@ -3,7 +3,7 @@ package halyard.gateway.core.orders;
 import halyard.gateway.core.Context;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.ShardRules;
-import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.ChainRoots;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.ReplicaLink;
@@ -11,6 +11,7 @@ import halyard.gateway.core.uplink.Replicas;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.Naming;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -38,7 +39,6 @@ public final class Router {
     private final ShardRules rules;
     private final Backlog backlog;
     private final Handover handover;
-    private final NameWaits nameWaits;
     private final SessionOrderQueue sessionOrderQueue;
     private final Consumer<Attempt> giveUp;
     private final Predicate<Attempt> leavesLine = this::leavesLine;
@@ -65,17 +65,16 @@ public final class Router {
         giveUp = rejects::giveUp;
         handover = new Handover(context.clock());
         quoteDates = new QuoteDates(parts::streamPosition);
-        nameWaits = new NameWaits(context.loop(), parts.names, dispatch);
     }
 
-    /** Takes an action that its session has admitted. Returns false if it is rejected before it becomes an attempt. */
-    public boolean submit(
+    /** Takes an action that its session has admitted. */
+    public void submit(
             Session session,
             long request,
             Action action,
             boolean resubmission,
             Deadline deadline,
-            @Nullable RequestNote note) {
+            @Nullable Naming naming) {
         long nowNs = context.loop().recentNanoTime();
         long expiresNs = deadline.expiryOf(action.kind);
         boolean urgent = action.kind.isUrgent();
@@ -93,14 +92,14 @@ public final class Router {
                     request,
                     action,
                     bar != null ? bar : withinRate ? RejectCause.OVERLOAD : RejectCause.RATE_LIMIT);
-            return false;
+            return;
         }
         Attempt attempt = table.add(session, action);
         if (resubmission) {
             table.hashAll(); // Its first attempt's event may then answer it, even if no replica will.
         }
         attempt.request = request;
-        attempt.note = note;
+        attempt.naming = naming;
         attempt.resubmission = resubmission;
         attempt.graceMs = session.graceMs;
         attempt.hasLoan =
@@ -123,7 +122,6 @@ public final class Router {
         } else if (!route(attempt, nowNs)) {
             hold(attempt);
         }
-        return true;
     }
 
     /** Until then, a session's attempts may be parked, and its mass cancel would pass them. */
@@ -181,7 +179,7 @@ public final class Router {
             awaitFirstSending(attempt);
         } else if (attempt != null) {
             if (attempt.owner().isOpen()) {
-                attempt.owner().client.onInvalid(attempt.request, RequestNote.AMBIGUOUS);
+                attempt.owner().client.onInvalid(attempt.request, ChainRoots.AMBIGUOUS);
             }
             dispatch.forget(attempt);
         }
@@ -245,9 +243,6 @@ public final class Router {
         if (handover.isOverdue()) {
             endHandover(false);
         }
-        if (hadPrimary) {
-            nameWaits.release();
-        }
         serveBacklog();
         if (!sessionOrderQueue.isEmpty()) {
             sessionOrderQueue.release(leavesLine);
@@ -257,9 +252,7 @@ public final class Router {
         }
         backlog.forEachOverdue(context.clock().turnNs(), shedOrder);
 
-        return sessionOrderQueue.isEmpty() && ((backlog.isEmpty() && nameWaits.isEmpty()) || !hadPrimary)
-                ? Long.MAX_VALUE
-                : Backlog.LOOK_NS;
+        return sessionOrderQueue.isEmpty() && (backlog.isEmpty() || !hadPrimary) ? Long.MAX_VALUE : Backlog.LOOK_NS;
     }
 
     /** Only the second sending of this cancel is known to be dead. */
@@ -307,9 +300,6 @@ public final class Router {
         if (primary == null) {
             rejects.turnAway(attempt, rejects.ownCause());
             return true;
-        }
-        if (nameWaits.holdsUp(attempt)) {
-            return nameWaits.takesAside(attempt);
         }
         if (isBehindUnsent(attempt)) {
             return false;
@@ -406,9 +396,6 @@ public final class Router {
         backlog.remove(attempt);
         if (attempt.owner().access.disowns(shard, attempt.turn)) {
             rejects.giveUp(attempt);
-            return;
-        }
-        if (nameWaits.takesAside(attempt)) {
             return;
         }
         if (wanted && !isBehindUnsent(attempt)) {

@@ -3,7 +3,6 @@ package halyard.gateway.core.queries;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Permissions;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.StatusWatch;
@@ -12,6 +11,7 @@ import halyard.orders.AccountRanges;
 import halyard.orders.ClientId;
 import halyard.orders.Generation;
 import halyard.orders.RejectCause;
+import halyard.shardprotocol.Naming;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +33,7 @@ public final class SessionQueries {
             int instrument,
             ClientId id,
             @Nullable BustLookup bust,
-            @Nullable RequestNote note,
+            @Nullable Naming naming,
             long from,
             Deadline deadline) {
         if (id.isEmpty()) {
@@ -43,7 +43,7 @@ public final class SessionQueries {
                 && (bust != null || permissions.admitAccount(request, account))
                 && permissions.admitInstrument(request, instrument)
                 && admit(request, core.shardOf(instrument))) {
-            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), note)
+            new StatusQuery(session, core.shardOf(instrument), request, account, instrument, id.copy(), naming)
                     .forBust(bust)
                     .start(from, core.context.answerByNs(deadline));
         }

@@ -30,10 +30,8 @@ public final class SessionRecords {
 
     private final Loop loop;
     private final Queries queries;
-    private final Line reads = new Line(false, SessionRecord.MAX_IN_A_MESSAGE);
-    private final Line writes = new Line(true, SessionRecord.MAX_IN_A_MESSAGE);
-    private final Line logReads = new Line(false, SessionRecord.MAX_LOGS_IN_A_MESSAGE);
-    private final Line logWrites = new Line(true, SessionRecord.MAX_LOGS_IN_A_MESSAGE);
+    private final Line reads = new Line(false);
+    private final Line writes = new Line(true);
     private final Map<Object, Runnable> retries = new LinkedHashMap<>();
     private long nextRetryNs = Long.MIN_VALUE;
 
@@ -47,15 +45,9 @@ public final class SessionRecords {
         reads.add(new Request(session, null, listener));
     }
 
-    /** The same, with what {@link SessionValue.Slot#FAILED_IDS} held before. */
-    public void readWithEarlier(int session, Listener listener) {
-        logReads.add(new Request(~session, null, listener));
-    }
-
     /** The answer is from after the write. */
     public void write(SessionValue value, Listener listener) {
-        Line line = value.slot() == SessionValue.Slot.FAILED_IDS ? logWrites : writes;
-        line.add(new Request(value.session(), value, listener));
+        writes.add(new Request(value.session(), value, listener));
     }
 
     /** They may have come with a key that has just ended. The sessions that go on write again. */
@@ -78,18 +70,14 @@ public final class SessionRecords {
         }
         reads.work();
         writes.work();
-        logReads.work();
-        logWrites.work();
     }
 
     private final class Line {
         private final boolean isOfWrites;
-        private final int maxInAMessage;
         private final ArrayDeque<Request> waiting = new ArrayDeque<>();
         private boolean isBusy;
 
-        Line(boolean isOfWrites, int maxInAMessage) {
-            this.maxInAMessage = maxInAMessage;
+        Line(boolean isOfWrites) {
             this.isOfWrites = isOfWrites;
         }
 
@@ -101,7 +89,7 @@ public final class SessionRecords {
         void work() {
             if (!isBusy && !waiting.isEmpty()) {
                 isBusy = true;
-                int count = Math.min(waiting.size(), maxInAMessage);
+                int count = Math.min(waiting.size(), SessionRecord.MAX_IN_A_MESSAGE);
                 queries.start(new Message(
                         this, Stream.generate(waiting::remove).limit(count).toList()));
             }

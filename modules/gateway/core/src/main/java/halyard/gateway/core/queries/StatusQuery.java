@@ -1,7 +1,7 @@
 package halyard.gateway.core.queries;
 
 import halyard.gateway.core.Shard;
-import halyard.gateway.core.names.RequestNote;
+import halyard.gateway.core.session.ChainRoots;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.uplink.BustLookup;
 import halyard.gateway.core.uplink.ReplicaRequests;
@@ -9,7 +9,7 @@ import halyard.orders.ByteReader;
 import halyard.orders.ClientId;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.Resolution;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +20,7 @@ final class StatusQuery extends AccountQuery {
 
     private final ClientId clientId;
     /** If it has one, that says which order is meant. */
-    private final @Nullable RequestNote note;
-
-    private final NameList names = new NameList();
+    private final @Nullable Naming naming;
 
     private @Nullable BustLookup bust;
 
@@ -33,10 +31,10 @@ final class StatusQuery extends AccountQuery {
             int account,
             int instrument,
             ClientId clientId,
-            @Nullable RequestNote note) {
+            @Nullable Naming naming) {
         super(session, shard, request, account, instrument);
         this.clientId = clientId;
-        this.note = note;
+        this.naming = naming == null || naming.isFirstId ? null : naming.asQuestion();
     }
 
     StatusQuery forBust(@Nullable BustLookup lookup) {
@@ -50,15 +48,8 @@ final class StatusQuery extends AccountQuery {
     }
 
     @Override
-    public boolean isReady() {
-        return note == null || shard.names.listWhole(note, names);
-    }
-
-    @Override
     public void ask(ReplicaRequests replica, long id) {
-        names.expected.clear();
-        names.expectsNoOrder = false;
-        replica.queryOrder(id, account, instrument, clientId, bust, names.size() == 0 ? null : names);
+        replica.queryOrder(id, account, instrument, clientId, bust, naming);
     }
 
     @Override
@@ -68,7 +59,7 @@ final class StatusQuery extends AccountQuery {
         } else {
             finish();
             session.pendingQueries--;
-            session.client.onInvalid(request, RequestNote.AMBIGUOUS);
+            session.client.onInvalid(request, ChainRoots.AMBIGUOUS);
         }
     }
 

@@ -7,7 +7,6 @@ import halyard.gateway.core.StandIns;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Permissions;
 import halyard.gateway.core.directory.SessionAccess;
-import halyard.gateway.core.names.RequestNote;
 import halyard.gateway.core.orders.Attempt;
 import halyard.gateway.core.orders.AttemptTable;
 import halyard.gateway.core.orders.Backlog;
@@ -33,6 +32,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
 import halyard.orders.Setting;
 import halyard.orders.Site;
+import halyard.shardprotocol.Naming;
 import halyard.venue.Firm;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -62,6 +62,7 @@ public final class Session {
     public final long[] passingTurns;
 
     public final Tenure tenure;
+    public final ChainRoots chains;
     public final Outflow outflow;
     public final SessionTicks.Timer timer;
     public final SessionStart start;
@@ -102,6 +103,11 @@ public final class Session {
         this.client = new GuardedClient(client, failure -> core.onClientFailed(this, failure));
         outflow = new Outflow(core, this.client, firm.id());
         tenure = new Tenure(core, this);
+        chains = new ChainRoots(
+                key,
+                tenure::generation,
+                core.context.limits().chainLinks,
+                core.context.loop().random());
         timer = core.ticks.start(this);
         access = new SessionAccess(core, login);
         permissions = new Permissions(core, this, firm);
@@ -185,13 +191,11 @@ public final class Session {
         submit(request, action, resubmission, deadline, null);
     }
 
-    /** The same for a text client's action. Its note says which order it means. */
-    public void submit(
-            long request, Action action, boolean resubmission, Deadline deadline, @Nullable RequestNote note) {
-        if (note != null && action.hasRef()) {
-            action.refId.set(note.named());
+    /** The same for a text client's action. The naming says which order an amendment means. */
+    public void submit(long request, Action action, boolean resubmission, Deadline deadline, @Nullable Naming naming) {
+        if (action.isQuote()) {
+            chains.onOtherUse(action);
         }
-        boolean isUnderWay = false;
         String problem = isNamed() ? problemOf(action) : "session 0 can't send actions";
         if (problem != null) {
             client.onInvalid(request, problem);
@@ -203,18 +207,13 @@ public final class Session {
             var copy = new Action();
             copy.set(action);
             Deadline kept = deadline.copy();
-            hold(request, () -> submit(request, copy, resubmission, kept, note));
-            isUnderWay = true;
+            hold(request, () -> submit(request, copy, resubmission, kept, naming));
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
         } else if (permissions.admitAction(request, action)) {
             action.session = key;
             action.reservation = false;
-            isUnderWay =
-                    core.shardOf(action.instrument).router.submit(this, request, action, resubmission, deadline, note);
-        }
-        if (note != null && !isUnderWay) {
-            note.onUnsent(core);
+            core.shardOf(action.instrument).router.submit(this, request, action, resubmission, deadline, naming);
         }
     }
 
@@ -275,8 +274,8 @@ public final class Session {
     }
 
     /** Asks about the order that a text client's request means. The answer has its first ID. */
-    public void queryOrder(long request, int account, int instrument, RequestNote note, Deadline deadline) {
-        queries.order(request, account, instrument, note.named(), null, note, NO_POSITION, deadline);
+    public void queryOrder(long request, int account, int instrument, Naming naming, Deadline deadline) {
+        queries.order(request, account, instrument, naming.reference, null, naming, NO_POSITION, deadline);
     }
 
     /**
@@ -407,6 +406,7 @@ public final class Session {
                 core.shards[shard].streams.remove(reports[shard]);
             }
             outflow.close();
+            chains.close();
             core.onClosed(this);
         }
     }
@@ -415,6 +415,7 @@ public final class Session {
     public void forsake() {
         open = false;
         subscription = null;
+        chains.close();
     }
 
     public void onPassing(int shard, long turn) {

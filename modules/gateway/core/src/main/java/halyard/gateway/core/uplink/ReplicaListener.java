@@ -44,7 +44,7 @@ public interface ReplicaListener {
     /** The primary has journaled that generation, so the session's lower ones are over. */
     void onHolder(int session, long generation);
 
-    /** An amendment's names lead to two orders. */
+    /** An amendment may mean another order than its sender did. */
     void onAmbiguous(long attempt);
 
     /** The replica has given up looking for the first outcome of a resubmission. */

@@ -11,7 +11,7 @@ import halyard.orders.MassCancel;
 import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.sbe.AskRanksEncoder;
@@ -142,9 +142,6 @@ public final class ReplicaRequests extends LinkRequests {
             loop.wake(); // This turn's flush may be over.
         }
         attempt.action.fitToLevel(levelOfReplica);
-        if (attempt.names != null) {
-            attempt.names.fitToLevel(levelOfReplica);
-        }
         batch.add(attempt, nowNs);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
         if (paidBy != null) {
@@ -339,8 +336,8 @@ public final class ReplicaRequests extends LinkRequests {
             int instrument,
             ClientId id,
             @Nullable BustLookup bust,
-            @Nullable NameList names) {
-        MutableDirectBuffer frame = claim(ROOM + NameList.MAX_ENCODED_LENGTH);
+            @Nullable Naming naming) {
+        MutableDirectBuffer frame = claim(ROOM + Naming.MAX_ENCODED_LENGTH);
         var query = new QueryOrderEncoder()
                 .wrapAndApplyHeader(frame, 0, header)
                 .request(request)
@@ -350,9 +347,8 @@ public final class ReplicaRequests extends LinkRequests {
         out.writeVarLong(bust == null ? 0 : bust.orderId());
         if (bust != null && bust.sequence() != BustLookup.NOW) {
             out.writeVarLong(bust.sequence());
-        } else if (names != null) {
-            names.fitToLevel(levelOfReplica);
-            names.write(out);
+        } else if (naming != null) {
+            naming.write(out);
         }
         commit(endWritten(frame, query.limit()));
     }

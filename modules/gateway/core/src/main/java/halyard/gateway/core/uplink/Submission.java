@@ -1,7 +1,7 @@
 package halyard.gateway.core.uplink;
 
 import halyard.orders.Action;
-import halyard.shardprotocol.NameList;
+import halyard.shardprotocol.Naming;
 import org.jspecify.annotations.Nullable;
 
 /** An action, and what a replica is told with it. Mutable and reused. */
@@ -24,5 +24,5 @@ public class Submission {
     public long generation;
     public boolean keepsGuard;
     public boolean followsMassCancel;
-    public @Nullable NameList names;
+    public @Nullable Naming naming;
 }

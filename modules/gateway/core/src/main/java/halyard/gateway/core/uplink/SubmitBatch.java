@@ -46,7 +46,7 @@ final class SubmitBatch {
         entry.generation = attempt.generation;
         entry.keepsGuard = attempt.keepsGuard;
         entry.followsMassCancel = attempt.followsMassCancel;
-        entry.names = attempt.names;
+        entry.naming = attempt.naming;
         entry.lifeNs = attempt.expiresNs - sentNs;
         entry.write(out);
         attempt.action.write(out);

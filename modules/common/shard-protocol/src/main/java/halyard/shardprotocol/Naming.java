@@ -1,0 +1,146 @@
+package halyard.shardprotocol;
+
+import halyard.orders.Action;
+import halyard.orders.ByteReader;
+import halyard.orders.ByteWriter;
+import halyard.orders.ClientId;
+import halyard.orders.MalformedDataException;
+
+/** How a text client named an order. {@link NamingRule} says which order that is. Mutable and reused. */
+public final class Naming {
+    /** Room that {@link #write} needs. */
+    public static final int MAX_ENCODED_LENGTH = 48 + 3 * ClientId.MAX_ENCODED_LENGTH;
+
+    private static final int IS_FIRST_ID = 1;
+    private static final int HAS_ROOT = 2;
+    private static final int ROOT_IS_FIRST_ID = 4;
+    private static final int ROOT_IS_REUSED = 8;
+    private static final int HAS_CHECKED = 16;
+    private static final int CHECKED_NO_ORDER = 32;
+
+    public final ClientId reference = new ClientId();
+    /** A report has shown the reference to be an order's first ID. */
+    public boolean isFirstId;
+
+    /** If the reference is an amendment of this connection that has no ack: the ID that its chain began with. Else empty. */
+    public final ClientId root = new ClientId();
+
+    public boolean rootIsFirstId;
+    /** The connection has given the root to another request since it named it. */
+    public boolean rootIsReused;
+
+    // Only with a root. The connection counts its requests in their attempt tags, from the oldest that is compared.
+    public int session;
+    public long generation;
+    public int oldestTag;
+    /** Of the request that named the root. */
+    public int rootTag;
+
+    public int ownTag;
+
+    /** The first ID of the order that the gateway checked a replace's terms against, or empty. */
+    public final ClientId checked = new ClientId();
+    /** The gateway found no order to check them against. */
+    public boolean checkedNoOrder;
+
+    /** With no root. */
+    public static Naming of(ClientId reference) {
+        var naming = new Naming();
+        naming.reference.set(reference);
+        return naming;
+    }
+
+    /** A copy that asks which order is meant, whatever a replace was checked against. */
+    public Naming asQuestion() {
+        var question = new Naming();
+        question.set(this);
+        question.checked.clear();
+        question.checkedNoOrder = false;
+        return question;
+    }
+
+    public boolean hasRoot() {
+        return !root.isEmpty();
+    }
+
+    /** The earliest ID of the chain that is known. */
+    public ClientId earliestId() {
+        return hasRoot() ? root : reference;
+    }
+
+    /** Whether the connection gave the one tag before the other. Tags wrap round. */
+    boolean isCountedBefore(int tag, int laterTag) {
+        return tag != Action.NO_ATTEMPT && countOf(tag) < countOf(laterTag);
+    }
+
+    public void set(Naming other) {
+        reference.set(other.reference);
+        isFirstId = other.isFirstId;
+        root.set(other.root);
+        rootIsFirstId = other.rootIsFirstId;
+        rootIsReused = other.rootIsReused;
+        session = other.session;
+        generation = other.generation;
+        oldestTag = other.oldestTag;
+        rootTag = other.rootTag;
+        ownTag = other.ownTag;
+        checked.set(other.checked);
+        checkedNoOrder = other.checkedNoOrder;
+    }
+
+    public void write(ByteWriter out) {
+        out.writeByte((isFirstId ? IS_FIRST_ID : 0)
+                | (hasRoot() ? HAS_ROOT : 0)
+                | (rootIsFirstId ? ROOT_IS_FIRST_ID : 0)
+                | (rootIsReused ? ROOT_IS_REUSED : 0)
+                | (checked.isEmpty() ? 0 : HAS_CHECKED)
+                | (checkedNoOrder ? CHECKED_NO_ORDER : 0));
+        reference.write(out);
+        if (hasRoot()) {
+            root.write(out);
+            out.writeWord(session, Integer.BYTES);
+            out.writeWord(generation, Long.BYTES);
+            out.writeWord(oldestTag, Integer.BYTES);
+            out.writeWord(rootTag, Integer.BYTES);
+            out.writeWord(ownTag, Integer.BYTES);
+        }
+        if (!checked.isEmpty()) {
+            checked.write(out);
+        }
+    }
+
+    /** Throws {@link MalformedDataException}. */
+    public void read(ByteReader in) {
+        int flags = in.readByte();
+        isFirstId = (flags & IS_FIRST_ID) != 0;
+        rootIsFirstId = (flags & ROOT_IS_FIRST_ID) != 0;
+        rootIsReused = (flags & ROOT_IS_REUSED) != 0;
+        checkedNoOrder = (flags & CHECKED_NO_ORDER) != 0;
+        readValid(in, reference);
+        root.clear();
+        if ((flags & HAS_ROOT) != 0) {
+            readValid(in, root);
+            session = (int) in.readWord(Integer.BYTES);
+            generation = in.readWord(Long.BYTES);
+            oldestTag = (int) in.readWord(Integer.BYTES);
+            rootTag = (int) in.readWord(Integer.BYTES);
+            ownTag = (int) in.readWord(Integer.BYTES);
+        }
+        checked.clear();
+        if ((flags & HAS_CHECKED) != 0) {
+            checked.read(in);
+        }
+    }
+
+    private int countOf(int tag) {
+        return Math.floorMod(tag - oldestTag, Action.MAX_ATTEMPT_TAG);
+    }
+
+    /** Either name may be journaled. */
+    private static void readValid(ByteReader in, ClientId id) {
+        id.read(in);
+        if (!id.hasValidText()) {
+            throw new MalformedDataException("a name must unpack to 1 to 36 printable ASCII characters");
+        }
+    }
+}

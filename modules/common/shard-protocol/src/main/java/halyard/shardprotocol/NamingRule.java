@@ -1,0 +1,88 @@
+package halyard.shardprotocol;
+
+import halyard.orders.ClientId;
+
+/**
+ * Says which order a {@link Naming} means, by the journal alone. Without a root, that is whatever its reference means.
+ * With one, the reference may have failed, and either ID may since have gone to another order. So an ID then counts only
+ * if the session had sent it before it was named.
+ */
+public final class NamingRule {
+    /** One account and instrument of a journal, as far as it has come. */
+    public interface Journal {
+        /** The sender is needed only if it is asked for. */
+        void findMeaning(ClientId id, boolean withSender, Meaning out);
+
+        /** Of the connection that holds the session. */
+        long generationOf(int session);
+
+        /** Where that generation was journaled. */
+        long generationPositionOf(int session);
+    }
+
+    private final Meaning named = new Meaning();
+    private final Meaning rooted = new Meaning();
+
+    /** Sets the ID that the request is journaled with, if the answer {@link Resolution#hasFirstId}. */
+    public Resolution resolve(Naming naming, Journal journal, ClientId firstId) {
+        findReference(naming, journal, named);
+        if (named.kind == Meaning.Kind.PENDING) {
+            return Resolution.PENDING;
+        }
+        if (!naming.hasRoot() || (named.isOrder() && wasSentBefore(named, naming.ownTag, naming, journal))) {
+            return take(named, naming.reference, naming, firstId);
+        }
+        findRoot(naming, journal, rooted);
+        if (rooted.kind == Meaning.Kind.PENDING) {
+            return Resolution.PENDING;
+        }
+        boolean followsRoot = rooted.isOrder()
+                ? (naming.rootIsFirstId || wasSentBefore(rooted, naming.rootTag, naming, journal))
+                        && (!named.isOrder() || named.firstId.equals(rooted.firstId))
+                // A cancel would reserve a reused root, and so end the other order as that arrives.
+                : !named.isOrder() && !naming.rootIsReused;
+        return followsRoot ? take(rooted, naming.root, naming, firstId) : Resolution.AMBIGUOUS;
+    }
+
+    public static void findReference(Naming naming, Journal journal, Meaning out) {
+        if (naming.isFirstId) {
+            out.setOrder(naming.reference);
+        } else {
+            journal.findMeaning(naming.reference, naming.hasRoot(), out);
+        }
+    }
+
+    public static void findRoot(Naming naming, Journal journal, Meaning out) {
+        if (!naming.hasRoot()) {
+            out.kind = Meaning.Kind.UNUSED;
+        } else if (naming.rootIsFirstId) {
+            out.setOrder(naming.root);
+        } else {
+            journal.findMeaning(naming.root, true, out);
+        }
+    }
+
+    /** A connection that has been passed can't tell its own actions from its successor's. */
+    private static boolean wasSentBefore(Meaning action, int tag, Naming naming, Journal journal) {
+        if (action.session != naming.session) {
+            return false;
+        }
+        long holder = journal.generationOf(naming.session);
+        if (naming.generation != holder) {
+            return naming.generation > holder;
+        }
+        return action.position <= journal.generationPositionOf(naming.session)
+                || naming.isCountedBefore(action.attemptTag, tag);
+    }
+
+    private static Resolution take(Meaning meaning, ClientId id, Naming naming, ClientId firstId) {
+        firstId.set(meaning.isOrder() ? meaning.firstId : id);
+        if (!meaning.isOrder()) {
+            return meaning.kind == Meaning.Kind.UNUSED ? Resolution.UNUSED : Resolution.NO_ORDER;
+        }
+        if (naming.checkedNoOrder) {
+            return Resolution.UNCHECKED;
+        }
+        return naming.checked.isEmpty() || naming.checked.equals(firstId) ? Resolution.ORDER : Resolution.AMBIGUOUS;
+    }
+}

@@ -1,0 +1,232 @@
+package halyard.gateway.core.session;
+
+import halyard.gateway.core.orders.Name;
+import halyard.orders.Action;
+import halyard.orders.ClientId;
+import halyard.orders.Generation;
+import halyard.orders.SessionKey;
+import halyard.shardprotocol.Naming;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A FIX or WebSocket client may name an amendment that has no ack, and the primary may never hear of that one. So its
+ * connection remembers the ID that each such chain began with, and counts its requests in their attempt tags. This only
+ * repeats the client's own words: the {@link halyard.shardprotocol.NamingRule} decides what they mean.
+ */
+public final class ChainRoots {
+    public static final String AMBIGUOUS = "ambiguous chain, so no order was touched; give the first ID";
+
+    /** As both the account and the instrument, of a request that didn't give them rightly. */
+    public static final int ANY_SCOPE = 0;
+
+    public static final int MAX_LINKS = 1024;
+    /** A connection keeps so many even if its firm is over its share of the worker's budget. */
+    static final int ASSURED_LINKS = 16;
+
+    /** Tags wrap round, so only the latest half of them are compared. */
+    private static final int COMPARED_TAGS = Action.MAX_ATTEMPT_TAG / 2;
+
+    /**
+     * @param namedAt the count of the request that named it
+     * @param usesBefore how often its ID had been given by then
+     * @param isResent that request was first sent on an earlier connection, so no count tells it from a reuse
+     */
+    private record Root(Name name, boolean isFirstId, long namedAt, Uses uses, long usesBefore, boolean isResent) {
+        boolean isReused() {
+            return uses.given != usesBefore;
+        }
+    }
+
+    /** Of an ID, for as long as it is some link's root. */
+    private static final class Uses {
+        int links;
+        long given;
+    }
+
+    private final int session;
+    private final LongSupplier generation;
+    private final FairBudget budget;
+    private final long seed;
+    /** It is random, so that two senders of one ID give it different tags. */
+    private final int firstTag;
+
+    /** By the amendment's own ID, oldest first. */
+    private final Map<Name, Root> links = new LinkedHashMap<>();
+
+    private final Map<Name, Uses> usesOfRoots = new HashMap<>();
+    private long count;
+    /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
+    private boolean hasVagueNames;
+
+    public ChainRoots(int session, LongSupplier generation, FairBudget budget, RandomGenerator random) {
+        this.session = session;
+        this.generation = generation;
+        this.budget = budget;
+        seed = random.nextLong();
+        firstTag = random.nextInt(Action.MAX_ATTEMPT_TAG);
+    }
+
+    public boolean isEmpty() {
+        return links.isEmpty();
+    }
+
+    /**
+     * Call it for each order and amendment as it is read, whatever becomes of it. One that has no attempt tag gets the
+     * connection's count. A client that gives its own tags has to give first IDs too.
+     *
+     * @param firstId of the order that a report has shown its reference to mean, if any
+     * @return null for a new order
+     */
+    public @Nullable Naming note(Action action, @Nullable ClientId firstId) {
+        return note(action, firstId, false);
+    }
+
+    /** The same for a FIX message that was first sent on an earlier connection. */
+    public @Nullable Naming noteResent(Action action) {
+        return note(action, null, true);
+    }
+
+    /** For a question about the order that an ID means. */
+    public Naming ask(Action scope, ClientId id, @Nullable ClientId firstId) {
+        return naming(id, firstId, rootOf(scope, id));
+    }
+
+    /** Whether a client's own tag would make this new use of a chain's ID pass for an earlier one. */
+    public boolean wouldPassForEarlier(Action action) {
+        if (links.isEmpty() || action.attemptTag == Action.NO_ATTEMPT) {
+            return false;
+        }
+        Name own = nameOf(action, action.clientId);
+        return (links.containsKey(own) || usesOfRoots.containsKey(own))
+                && Math.floorMod(action.attemptTag - tagOf(oldestCount()), Action.MAX_ATTEMPT_TAG)
+                        < count - oldestCount();
+    }
+
+    /** The action's ID has been given to a request that leaves no link. */
+    public void onOtherUse(Action action) {
+        if (links.isEmpty()) {
+            return;
+        }
+        if (action.account == ANY_SCOPE) {
+            Stream.concat(links.keySet().stream(), usesOfRoots.keySet().stream())
+                    .filter(name -> name.id.equals(action.clientId))
+                    .toList()
+                    .forEach(this::onUse);
+            return;
+        }
+        onUse(nameOf(action, action.clientId));
+        if (hasVagueNames) {
+            onUse(vagueNameOf(action.clientId));
+        }
+    }
+
+    /** From now on the journal says what the action's ID means. */
+    public void onAck(Action action) {
+        if (!links.isEmpty()) {
+            unlink(nameOf(action, action.clientId));
+        }
+    }
+
+    public void close() {
+        List.copyOf(links.keySet()).forEach(this::unlink);
+    }
+
+    private @Nullable Naming note(Action action, @Nullable ClientId firstId, boolean isResent) {
+        boolean isCounted = action.attemptTag == Action.NO_ATTEMPT;
+        Root root = action.hasRef() ? rootOf(action, action.refId) : null;
+        Naming naming = action.hasRef() ? naming(action.refId, firstId, root) : null;
+        // Nothing orders the connections of a session that is shared.
+        if (naming != null && isCounted && generation.getAsLong() != Generation.NONE) {
+            link(action, root != null ? root : newRoot(action, naming, isResent));
+        } else {
+            onOtherUse(action);
+        }
+        if (isCounted) {
+            action.attemptTag = tagOf(count++);
+        }
+        return naming;
+    }
+
+    private Naming naming(ClientId reference, @Nullable ClientId firstId, @Nullable Root root) {
+        // With a link, the report may be of another session's use of the ID.
+        Naming naming = Naming.of(firstId != null && root == null ? firstId : reference);
+        naming.isFirstId = firstId != null && root == null;
+        if (root != null) {
+            naming.root.set(root.name.id);
+            naming.rootIsFirstId = root.isFirstId;
+            naming.rootIsReused = root.isReused();
+            naming.session = session;
+            naming.generation = generation.getAsLong();
+            naming.oldestTag = tagOf(oldestCount());
+            naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
+            naming.ownTag = tagOf(count);
+        }
+        return naming;
+    }
+
+    private @Nullable Root rootOf(Action scope, ClientId id) {
+        Root root = links.isEmpty() ? null : links.get(nameOf(scope, id));
+        if (root == null && hasVagueNames) {
+            root = links.get(vagueNameOf(id));
+        }
+        return root != null && root.isResent && root.isReused() ? null : root;
+    }
+
+    private Root newRoot(Action amendment, Naming naming, boolean isResent) {
+        Name name = nameOf(amendment, naming.reference.copy());
+        Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
+        return new Root(name, naming.isFirstId, count, uses, uses.given, isResent);
+    }
+
+    private void link(Action amendment, Root root) {
+        root.uses.links++;
+        onOtherUse(amendment);
+        hasVagueNames = root.name.account == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
+        links.put(nameOf(amendment, amendment.clientId.copy()), root);
+        budget.add(SessionKey.firm(session), 1);
+        if (links.size() > MAX_LINKS || (links.size() > ASSURED_LINKS && budget.isOver(SessionKey.firm(session)))) {
+            unlink(links.keySet().iterator().next());
+        }
+    }
+
+    private void onUse(Name name) {
+        unlink(name);
+        Uses uses = usesOfRoots.get(name);
+        if (uses != null) {
+            uses.given++;
+        }
+    }
+
+    private void unlink(Name name) {
+        Root root = links.remove(name);
+        if (root != null) {
+            budget.add(SessionKey.firm(session), -1);
+            if (--root.uses.links == 0) {
+                usesOfRoots.remove(root.name);
+            }
+        }
+    }
+
+    private Name nameOf(Action scope, ClientId id) {
+        return new Name(seed, scope.account, scope.instrument, id);
+    }
+
+    private Name vagueNameOf(ClientId id) {
+        return new Name(seed, ANY_SCOPE, ANY_SCOPE, id);
+    }
+
+    private long oldestCount() {
+        return Math.max(0, count - COMPARED_TAGS);
+    }
+
+    private int tagOf(long number) {
+        return (int) ((firstTag + number) % Action.MAX_ATTEMPT_TAG) + 1;
+    }
+}

@@ -1,0 +1,74 @@
+package halyard.fix.orders;
+
+import com.paritytrading.philadelphia.FIXMessage;
+import halyard.fix.reports.Order;
+import halyard.fix.reports.Orders;
+import halyard.fix.session.SessionContext;
+import halyard.fix.wire.MsgType;
+import halyard.gateway.core.session.ChainRoots;
+import halyard.orders.Action;
+import halyard.orders.ActionKind;
+import halyard.orders.ClientId;
+import halyard.shardprotocol.Naming;
+import org.jspecify.annotations.Nullable;
+
+/** Tells the {@link ChainRoots} of each message as it is read: whatever becomes of one, a later one may name its ClOrdID. */
+final class Namings {
+    private final SessionContext context;
+    private final ChainRoots chains;
+    private final Orders orders;
+    private final RequestReader reader;
+
+    Namings(SessionContext context, ChainRoots chains, Orders orders, RequestReader reader) {
+        this.context = context;
+        this.chains = chains;
+        this.orders = orders;
+        this.reader = reader;
+    }
+
+    /** Null unless it names an order. */
+    @Nullable
+    Naming note(Request request) {
+        Action action = request.action;
+        if (request.type == MsgType.STATUS_REQUEST) {
+            return ask(action, action.clientId);
+        }
+        return request.isAction() ? note(action, request.number, request.type) : null;
+    }
+
+    /** For a message that is not made a request. */
+    void noteUnread(FIXMessage message, long number) {
+        char type = MsgType.of(message);
+        if (!Echo.amends(type) && (type != MsgType.NEW_ORDER || chains.isEmpty())) {
+            return;
+        }
+        var action = new Action();
+        action.kind = Echo.amends(type) ? ActionKind.CANCEL : ActionKind.NEW;
+        reader.readNames(message, action);
+        note(action, number, type);
+    }
+
+    private @Nullable Naming note(Action action, long number, char type) {
+        boolean namesAnId = action.hasRef() && !action.refId.isEmpty();
+        if (action.clientId.isEmpty() || (action.hasRef() && !namesAnId)) {
+            chains.onOtherUse(action);
+            return namesAnId ? ask(action, action.refId) : null;
+        }
+        if (context.logon().follows(number, type)) {
+            return chains.noteResent(action);
+        }
+        return chains.note(action, namesAnId ? reportedFirstId(action, action.refId) : null);
+    }
+
+    private Naming ask(Action scope, ClientId id) {
+        return chains.ask(scope, id, reportedFirstId(scope, id));
+    }
+
+    private @Nullable ClientId reportedFirstId(Action scope, ClientId id) {
+        if (scope.account == ChainRoots.ANY_SCOPE) {
+            return null;
+        }
+        Order order = orders.anyNamed(context.server().sharedCaches.name(scope.account, scope.instrument, id));
+        return order == null ? null : order.name.id;
+    }
+}
