@@ -327,7 +327,6 @@ public final class ShardReplica implements Duty {
         if (space.isFull()) {
             return Long.MAX_VALUE;
         }
-
         long neededByPeers = Math.min(replication.neededByPeersFrom(), matcher.progress.neededByCopiesFrom);
         long replayFrom = matcher.progress.replayFrom;
         long keepFrom = Math.max(

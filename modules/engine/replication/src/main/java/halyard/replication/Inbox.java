@@ -24,7 +24,6 @@ final class Inbox implements PeerLinks.Listener {
             Leadership leadership,
             StateMarks marks,
             Outbox outbox,
-
             Consumer<String> stop) {}
 
     /** Where a status of {@link FeatureLevel#OLDEST_PEER} ends. */
@@ -80,7 +79,6 @@ final class Inbox implements PeerLinks.Listener {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
                 readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Divergence.SET_IT_ASIDE);
             }
-
         } else if (!isOnlyOfLaterRelease(template)) {
             throw new MalformedDataException("it sent a frame that no replica sends");
         }

@@ -157,7 +157,6 @@ final class Leadership {
         if (isStuck(nowNs)) {
             return "its disk or matcher is stuck, or too slow";
         }
-
         return isOnlyLowDisk(nowNs) ? "its peers have more room on disk" : successor.site + " is better placed";
     }
 

@@ -20,7 +20,6 @@ final class Outbox {
     private final Ballot ballot;
     private final Campaign campaign;
     private final Leadership leadership;
-
     private final StatusSender[] statuses = new StatusSender[Site.COUNT];
     private final Shipper[] shippers = new Shipper[Site.COUNT];
     private long nextSparedSendNs;
@@ -40,7 +39,6 @@ final class Outbox {
         this.ballot = ballot;
         this.campaign = campaign;
         this.leadership = leadership;
-
         for (Peer peer : peers) {
             statuses[peer.site.ordinal()] = new StatusSender(self, peer, timeouts);
             shippers[peer.site.ordinal()] = new Shipper(self, peer, timeouts);
@@ -74,7 +72,6 @@ final class Outbox {
                 deadline = Math.min(deadline, nextSparedSendNs);
                 continue;
             }
-
             StatusSender status = statuses[peer.site.ordinal()];
 
             Peer third = peers[peer == peers[0] ? 1 : 0];

@@ -37,7 +37,6 @@ public final class Replication {
     private final Campaign campaign;
     private final Backing backing;
     private final Leadership leadership;
-
     private final Outbox outbox;
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;

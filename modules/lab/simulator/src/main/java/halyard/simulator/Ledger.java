@@ -32,7 +32,6 @@ final class Ledger {
     private final Map<Long, Node> syncedByLife = new HashMap<>();
 
     private final Tally tally;
-
     private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
 

@@ -134,7 +134,6 @@ final class MarketCheckTest extends MarketScenario {
             }
             case DESK_CANCELS -> command(new MarketControl.Cancel(1, 3, stop.clientId, 0));
             case DELISTINGS -> command(new MarketControl.Delist(1));
-
             case SWEPT_QUOTES -> renewAQuoteBehindAMassCancel(session, unrecorded());
             case SHARED_STOPS -> {
                 Action cancel = buy(3, "cancel", 0, 0);

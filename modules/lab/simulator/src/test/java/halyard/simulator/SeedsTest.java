@@ -40,7 +40,6 @@ final class SeedsTest {
             try {
                 totals.addAll(clients.run(seed, line -> {}));
             } catch (RuntimeException e) {
-
                 throw new AssertionError(
                         "replay it with: halyard simulate --clients " + clients + " --seed " + seed, e);
             }

@@ -141,12 +141,10 @@ final class SocketConnection extends JsonSocket {
         }
         PoolThread<WebServer> worker =
                 logon.session() == 0 ? server.threads.forMarketData() : server.threads.forOrders(login);
-
         if (problem != null) {
             close(Closing.BAD_CURSOR, problem);
         } else if (!worker.equals(server.thread)) {
             leaveFor(worker, login, logon, json);
-
         } else if (!peer.admit(login)) {
             close(Closing.UNAVAILABLE, "this gateway has all the connections that it takes");
         } else {

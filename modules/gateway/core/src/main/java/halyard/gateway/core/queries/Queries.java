@@ -122,7 +122,6 @@ public final class Queries {
                 onVerdict(new RiskVerdictDecoder().wrapAndApplyHeader(frame, 0, header));
             case RiskStateDecoder.TEMPLATE_ID -> onRisk(new RiskStateDecoder().wrapAndApplyHeader(frame, 0, header));
             case TripsDecoder.TEMPLATE_ID -> onTrips(new TripsDecoder().wrapAndApplyHeader(frame, 0, header));
-
             case HistoryPageDecoder.TEMPLATE_ID -> onHistoryPage(historyPage.wrapAndApplyHeader(frame, 0, header));
             case FirstIdDecoder.TEMPLATE_ID -> onFirstId(new FirstIdDecoder().wrapAndApplyHeader(frame, 0, header));
             case OrderStateDecoder.TEMPLATE_ID -> onOrderState(orderState.wrapAndApplyHeader(frame, 0, header));
