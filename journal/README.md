@@ -39,7 +39,8 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
 | [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |
 | [described-orders](described-orders.md) | Events that say all that a FIX report needs, and orders from before they did. |
-| [order-names](order-names.md) | Which order an ID of a chain names, and why the primary decides it. |
+| [order-names](order-names.md) | Lists of dated names, by which the primary chose an amendment's order until 0.4.0. |
+| [chain-roots](chain-roots.md) | Which order an ID names: the journal, one root, and no clock. |
 | [security](security.md) | Digests in the venue file, the loopback handshake, and shutting out a replaced machine. |
 | [monitoring](monitoring.md) | Metrics that cost the order path nothing, and a console that outlives a site. |
 | [inspection](inspection.md) | Reading a replica's folder from outside. |

@@ -1,5 +1,7 @@
 # Which order an ID names
 
+This was the design of 0.3.0 and 0.4.0. [Roots](chain-roots.md) have replaced it.
+
 The books know an order by the ID of its new. A FIX, HTTP or WebSocket client may name it by any ID of its chain, even that of a request which was rejected or
 unreadable, and which no primary ever saw. A failed request's ID is also free for another order.
 

@@ -95,6 +95,7 @@
     <message name="OrderCancelRequest" msgtype="F" msgcat="app">
       <field name="ClOrdID" required="Y"/>
       <field name="OrigClOrdID" required="Y"/>
+      <field name="FirstClOrdID" required="N"/>
       <field name="OrderID" required="N"/>
       <field name="Account" required="Y"/>
       <field name="Symbol" required="Y"/>
@@ -108,6 +109,7 @@
     <message name="OrderCancelReplaceRequest" msgtype="G" msgcat="app">
       <field name="ClOrdID" required="Y"/>
       <field name="OrigClOrdID" required="Y"/>
+      <field name="FirstClOrdID" required="N"/>
       <field name="OrderID" required="N"/>
       <field name="Account" required="Y"/>
       <field name="Symbol" required="Y"/>

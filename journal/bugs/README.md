@@ -12,7 +12,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [From West, a cancel behind many shed replaces got `no_primary`](cancel-behind-shed-replaces.md)
 - [A chain that began with a quote stopped its shard](chain-to-quote-stops-shard.md)
 - [After a takeover, a sound chain was called invalid](chain-invalid-after-takeover.md)
-- [Open: after a takeover, a name that came just after its use is called ambiguous](name-just-after-its-use.md) †
+- [After a takeover, a name that came just after its use is called ambiguous](name-just-after-its-use.md) †
 - [A cancel that named a replace which an out-of-touch gateway had rejected left the order resting](cancel-behind-unheard-replace.md)
 - [A FIX cancel that named an unreadable replace left the order resting](cancel-behind-unreadable-replace.md)
 - [A cancel took the wrong one of two waiting replaces with one ID](cancel-follows-duplicate-of-waiting-replace.md)
@@ -55,9 +55,9 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Another firm's past rejects made a cancel miss its order](others-rejects-erase-chains.md)
 - [`desk cancel` said that a quote was cancelled, and its kept side then traded](desk-cancel-leaves-kept-side.md)
 - [A chain was called ambiguous if a copy of one link overtook the link before it](copy-overtakes-its-link.md)
-- [Open: a chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
+- [A chain is called ambiguous if more than 8 of its failed links are resent elsewhere](long-resend-hides-its-link.md) †
 - [A chain was called ambiguous if a lookup took one of its links for an order](lookup-takes-link-for-order.md)
-- [Open: a refused copy of a replace can lead a cancel to a later order](refused-copy-cancels-reused-id.md)
+- [A refused copy of a replace can lead a cancel to a later order](refused-copy-cancels-reused-id.md)
 
 ## Firms, keys and listings from copied files
 
@@ -690,7 +690,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [One worker's malformed query closed the link that all workers share](one-query-closes-shared-link.md)
 - [A FIX replace's terms went unchecked if its order came just before it](replace-passes-its-terms-check.md)
 - [Resubmissions kept an overload going after the load had ended](resubmissions-bury-the-venue.md)
-- [Open: a cancel is called ambiguous if an ID of its chain was reused before its lookup](reuse-wins-the-lookup.md)
+- [A cancel is called ambiguous if an ID of its chain was reused before its lookup](reuse-wins-the-lookup.md)
 - [The scrub skipped the index's ranges and seed](scrub-skips-ranges-and-seed.md)
 - [Open: a shard takes no orders while no running replica can look its old IDs up](shard-waits-for-its-past.md)
 - [A cancel missed its order by the ID of a replace that a new gateway had rejected](unchecked-replace-names-nothing.md)
@@ -699,7 +699,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [Open: two programs that use one session at once can both take an ack for their own](attempt-tags-collide.md)
 - [After a dispute was settled, the right replica stayed `recovering`](dispute-outlasts-its-repair.md)
 - [Once a log of failed IDs was full, its new pages couldn't be read](full-failed-id-log-unreadable.md) †
-- [Open: a cancel is called ambiguous if two sites gave its ID to two orders at once](id-of-two-orders-at-once.md)
+- [A cancel is called ambiguous if two sites gave its ID to two orders at once](id-of-two-orders-at-once.md)
 - [One FIX session's invalid replace made another's cancel miss its order](invalid-replace-erases-a-name.md)
 - [A firm on many workers could hold more unfinished input than its gateway had memory](limits-for-each-thread.md)
 - [A FIX Logout dropped a failed ID that was still to be stored](logout-drops-failed-id.md)

@@ -1,5 +1,7 @@
 # A FIX Logout dropped a failed ID that was still to be stored
 
+**Fixed in 0.5.0,** where [the journal names the order](../chain-roots.md). Failed IDs are no longer stored. On a later connection they name no order, as in FIX 4.4, and the answer says that nothing was cancelled. `FailedLinksTest` tells the story. The rest of this page is about 0.4.0.
+
 **Found by** the model tester of clients. It was a hole in [the log of failed IDs](fix-cancel-misses-after-failover.md).
 
 **How it showed.** The second of two pipelined replaces was rejected. The session logged out at once, logged on elsewhere with a reset, and cancelled by that ID. It got `RESERVED`, and the order stayed open.
@@ -15,5 +17,3 @@ What is left then, or never reached its shard, waits until every shard answers (
 to a new order, and a cancel of that one then ended the old order. The ID is also dropped if too many closed connections are waiting.
 
 **Cost.** A Logout just after a reject takes 50 ms longer, or a second in an outage. A closed connection that owes an ID stays in memory for a minute, and up to 320 at a gateway stay until the outage ends.
-
-**Test.** `OwedFailedIdsTest`, of which `orTheSessionHasLoggedOnAgainInTheOutage` is expected to fail.

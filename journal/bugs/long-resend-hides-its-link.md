@@ -1,4 +1,6 @@
-# Open: a chain is called ambiguous if more than 8 of its failed links are resent elsewhere
+# A chain is called ambiguous if more than 8 of its failed links are resent elsewhere
+
+**Fixed in 0.5.0,** where [the journal names the order](../chain-roots.md). Refused copies mean nothing, so the cancel reaches its order by its root, however many there are. `FailedLinksTest` tells the story. The rest of this page is about 0.4.0.
 
 **Found by** reasoning about [the fix for late copies](copy-overtakes-its-link.md), which left it.
 
@@ -8,5 +10,3 @@ The cancel gets Invalid. No order is touched, and the answer asks for the first 
 **Cause.** The copies end at an ID that lookups have left out of the cancel's list. A list tells of only 8 such IDs, so the copies look like reuses.
 
 **What is left to try.** A higher bound only moves the limit. The primary could answer with the ID that it met, for the gateway to find in the chain and ask again. The gateway would then have to keep every link of every chain, which lookups let it drop.
-
-**Test.** `LongChainTest.soItIsIfManyWere` is expected to fail. The case before it resends 8, and passes.

@@ -1,4 +1,6 @@
-# Open: after a takeover, a name that came just after its use is called ambiguous
+# After a takeover, a name that came just after its use is called ambiguous
+
+**Fixed in 0.5.0,** where [the journal names the order](../chain-roots.md). Names have no dates. On its own connection the cancel reaches its order through any takeover, and over HTTP it gives the first ID. `FailedLinksTest` tells the story. The rest of this page is about 0.4.0.
 
 **Found by** reasoning about the [dating of names by stamps](chain-invalid-after-takeover.md), which left it.
 
@@ -27,5 +29,3 @@ The answer doesn't say that the order is gone: it asks for the first ID.
 | 5908 | a lost disk | 9 ms | 19 ms |
 
 `ChainAudit` doesn't excuse these. A primary accepts an estimate of its own gateway's date for such a chain, but has only proofs of an earlier primary's stamps. Estimating those too might narrow the gap, and has not been tried.
-
-**Test.** `NameJustAfterItsUseTest`, whose second case is expected to fail.

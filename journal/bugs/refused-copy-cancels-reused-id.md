@@ -1,4 +1,6 @@
-# Open: a refused copy of a replace can lead a cancel to a later order
+# A refused copy of a replace can lead a cancel to a later order
+
+**Fixed in 0.5.0,** where [the journal names the order](../chain-roots.md). An amendment that met no order now leads nowhere. `FailedLinksTest` tells the story. The rest of this page is about 0.4.0.
 
 **Found by** the model tester of the fixes to chains, with a fuzzer. 0.3.0 has it too.
 
@@ -17,5 +19,3 @@
 - The link is more than 8 back, as after nine cancels that each name the last, or the replica is of 0.3.0.
 
 **What is left to try.** Let no refused amendment lead to a later new, unless the list ends at that new. A cancel that names only a replace which overtook its order would then be invalid, where it works today.
-
-**Test.** `LongChainTest.aRefusedCopyDoesNotLeadToAnOrderThatHasSinceTakenItsLinksId`. The two cases after it are expected to fail.

@@ -1,4 +1,6 @@
-# Open: a cancel is called ambiguous if an ID of its chain was reused before its lookup
+# A cancel is called ambiguous if an ID of its chain was reused before its lookup
+
+**Fixed in 0.5.0,** where [the journal names the order](../chain-roots.md). The IDs between a request's reference and its root no longer count, so the cancel reaches A. `FailedLinksTest` tells the story. The rest of this page is about 0.4.0.
 
 **Found by** the model developer who added [that lookup](id-reused-elsewhere-redirects-request.md).
 
@@ -11,5 +13,3 @@ No order is touched, and the answer asks for the first ID, which works.
 Cancelling either order is wrong in one of them. Journaling C would order the two, but C has failed because it could not be journaled.
 
 A reuse that is later by a whole trip could be proven so. That matters only while the gateway can't make its lookup, and was not built.
-
-**Test.** `LongChainTest.aUseJustAfterTheNamingKeepsNoCancelFromItsOrder` is expected to fail.

@@ -1,0 +1,47 @@
+# The journal names the order
+
+The books know an order by the ID of its new. FIX lets a cancel name a replace that has no answer yet, and overload sheds replaces. So a request may name an ID that no primary will ever see, and that ID is free for another order.
+
+## The problem
+
+0.4.0 sent each amendment with [a list of up to eight dated names](order-names.md). An ID counted if it had been sequenced before it was named, which compared a gateway's clock with a primary's.
+Gateways kept notes for a whole firm, looked failed IDs up, held requests back, and stored FIX's failed IDs in the shards. That was 2,800 lines.
+
+It left six known issues. [One](bugs/refused-copy-cancels-reused-id.md) cancelled the wrong order, and the pages of three prove that no measurement can date a name. Each patch narrowed a window and added a field.
+
+## The design
+
+An ID *means* an order if it is that order's new, or an amendment journaled behind that new. Any other ID means nothing.
+
+A connection remembers, for its amendments that have no ack, the ID that began the chain: the *root* (`session/ChainRoots`). It counts its requests in their attempt tags. The primary applies `shardprotocol/NamingRule` in the step that sequences the request, and journals the first ID, as before.
+
+1. Without a root, the request takes what its reference means. A first ID that the client gives replaces the reference.
+2. With one, it takes the reference's order if this session sent that ID before this request.
+3. Otherwise it takes the root's order, if this session sent the root before naming it, and the reference means no other order.
+4. If neither ID means anything there is no order, and a cancel reserves the root. Any other case is invalid, and touches nothing.
+
+An action was sent *before* if it lies ahead of the connection's generation in the journal, or has a lower count. The sequencer's ring keeps a text amendment's order and sender, so a pipeline needs no matcher. A root is looked up only if the reference has failed.
+
+## What was tried
+
+The rule was first searched in a model, with two connections, five requests, sheds, delays and a rival session. The model had no reservations, cancels' IDs or resends by a FIX engine. The last five rows came from adding those.
+
+| option | result |
+| --- | --- |
+| No root: an ID means only what the journal says. | In the model, a FIX 4.4 client misses its order behind one shed replace. |
+| Follow the root whoever sent it, or whenever. | Each reaches a wrong order in the model. |
+| Let an amendment that met no order lead on to a later new, as in 0.4.0. | The same. |
+| Reserve the root whenever neither ID means anything. | If the client has given the root to another order that is still on its way, that order is cancelled as it arrives. The connection now says that it has seen the root again, and the request is invalid. |
+| Order a cancel's ID like any other. | A cancel can pass a change of connections, so its tag may be of another count. It never counts as earlier, and nor does a sharer's action or a quote. |
+| Compare a WebSocket client's own tags while they rise. | A random tag may fall only after a rooted cancel has left. So a request with its own tag leaves no link, and may not reuse a chain's ID with a tag that the gateway has given. |
+| Let FIX take a first ID from its reports before it looks for a link. | The report may be of another session's use of that ID. The link now comes first. |
+| Keep no link for a message that FIX resends after a logon. | A cancel behind a replace that was lost with its gateway would miss its order. It leaves a link, which ends if its root is sent again. |
+
+We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed, and count under any account and symbol.
+
+## What it costs
+
+- Over HTTP, or after a reconnect, a failed ID names no order. The ack says that nothing was cancelled, but the client must then give the first ID.
+- A client that resends a shed new, and then names a replace from before that resend, is told that the chain is ambiguous. The venue can't tell a resend from another order.
+- A request that itself names a reused ID reaches the order that the journal has under it. Nothing can know better.
+- A binary action pays a test of a null, as before. A text order pays a hash lookup only while its connection has an amendment with no ack. Neither has been timed.
