@@ -174,4 +174,4 @@ tests:
       - eval_time: 1m
         expr: *firing
         exp_samples:
-          - {labels: '{alertname="HalyardCloseWasMissed"}', value: 1}
+          - {labels: '{alertname="HalyardCloseWasMissed",shard="0"}', value: 1}
