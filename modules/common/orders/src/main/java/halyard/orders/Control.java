@@ -20,6 +20,8 @@ public sealed interface Control
                 Control.Disconnect,
                 Control.Signature,
                 Control.SetSessionValues,
+                Control.CopiedNote,
+                Control.NotesCopied,
                 Control.CancelOrder,
                 Control.EndSweep,
                 Control.RestoreTrail,
@@ -69,6 +71,30 @@ public sealed interface Control
                 taken.add(waiting.remove());
             }
             return new SetSessionValues(taken);
+        }
+    }
+
+    /**
+     * Fills an empty slot with what a release before 0.3.0 kept among the actions, as of that note's own entry. Its event is that of
+     * {@link SetSessionValues}.
+     */
+    record CopiedNote(SessionRecord.Stored note) implements Control {
+        public CopiedNote {
+            SessionValue value = note.value();
+            if (value.version() != 1
+                    || value.text().length() > ClientId.MAX_TEXT_LENGTH
+                    || value.slot().compareTo(SessionValue.Slot.DROP_COPY_MARK) > 0) {
+                throw new IllegalArgumentException("a note is a short first value of a mark or an owner");
+            }
+        }
+    }
+
+    /** Each of a firm's notes has had its {@link CopiedNote}. */
+    record NotesCopied(int firm) implements Control {
+        public NotesCopied {
+            if (firm < 1 || firm > SessionKey.MAX_FIRM) {
+                throw new IllegalArgumentException("there is no firm " + firm);
+            }
         }
     }
 

@@ -47,6 +47,9 @@ final class ControlCodec {
     private static final int STEP_WITH_FINGERPRINT = 0x7A;
     private static final int TAGGED_FIRM_REQUEST = 0x7B;
 
+    private static final int COPIED_NOTE = 0x7E;
+    private static final int NOTES_COPIED = 0x7F;
+
     private static final TradingState[] STATES = TradingState.values();
 
     private ControlCodec() {}
@@ -76,6 +79,11 @@ final class ControlCodec {
         } else if (control instanceof Control.SetSessionValues set) {
             write(out, SESSION_VALUES);
             EncodedLists.writeCounted(set.values(), SessionValue::write, out);
+        } else if (control instanceof Control.CopiedNote copy) {
+            write(out, COPIED_NOTE);
+            copy.note().write(out);
+        } else if (control instanceof Control.NotesCopied done) {
+            write(out, NOTES_COPIED, done.firm());
         } else if (control instanceof Control.EndSweep end) {
             write(out, END_SWEEP, end.sweep());
         } else if (control instanceof Control.Swept swept) {
@@ -175,6 +183,8 @@ final class ControlCodec {
                             in.readVarLong());
                 case TRAILS_RESTORED -> new Control.TrailsRestored();
                 case SESSION_VALUES -> new Control.SetSessionValues(EncodedLists.readCounted(in, SessionValue::read));
+                case COPIED_NOTE -> new Control.CopiedNote(SessionRecord.Stored.read(in));
+                case NOTES_COPIED -> new Control.NotesCopied(in.readVarInt());
                 case END_SWEEP -> new Control.EndSweep(in.readVarLong());
                 case SWEPT ->
                     new Control.Swept(

@@ -173,11 +173,6 @@ public sealed interface MarketControl extends Control {
                     ? this
                     : new Bust(instrument, sequence, index, position, epoch, price, quantity, takerSide, buyer, seller);
         }
-
-        /** Names the trade in the ack that a client of release 0.2.0 gets in place of a bust's report. */
-        public ClientId asRefId() {
-            return ClientId.of("bust:" + new TradeId(instrument, sequence, index));
-        }
     }
 
     /** Halts an instrument for good, and starts a sweep of its orders. Its ID and symbol stay taken in the {@link Directory}. */

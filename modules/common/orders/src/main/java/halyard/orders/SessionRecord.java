@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param position where it was true
  * @param reportNumber of its last report, or 0
  * @param lastReportPosition none of its reports lies past this. For session 0, none of its firm's.
- * @param firmHasFormerNotes whether a release before 0.3.0 kept any of the firm's marks or names among the shard's actions
+ * @param firmHasFormerNotes whether a release before 0.3.0 kept any of the firm's marks or names among the shard's actions, and
+ *     they have yet to be {@linkplain Control.NotesCopied copied}. Its session 0's report number then counts them.
  * @param guardMark from {@link FeatureLevel#NAMED_DISCONNECTS}, the position of its last disconnect since its generation rose, or 0.
  *     Level 7 kept a date here.
  * @param namesHolders whether the shard has {@link FeatureLevel#SESSION_HOLDERS}. Only an answer to a gateway says so.

@@ -11,9 +11,8 @@ import halyard.fix.resume.Marks;
 import halyard.fix.resume.NameClaim;
 import halyard.gateway.core.session.FormerNotes;
 import halyard.orders.Site;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class LogonTest extends SharedVenue {
     @Test
@@ -117,17 +116,20 @@ class LogonTest extends SharedVenue {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"OLD-ORDERS, ~fix.1.%d.1", "OLD-COPY, ~fix.1.c%d.1"})
-    void aNameIsNotGivenANumberThatTheFirstReleaseUsed(String name, String markId) {
+    @Test
+    void aNameIsNotGivenANumberThatTheFirstReleaseUsed() {
         venue().trader(NORTH).close(); // The venue is up.
-        venue().keepNote(FormerNotes.ACCOUNT, 1, markId.formatted(homeOf(name)), "~1.1.0.1");
+        venue().keepNote(FormerNotes.ACCOUNT, 1, "~fix.1." + homeOf("OLD-ORDERS") + ".1", "~1.1.0.1");
+        venue().keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.c" + homeOf("OLD-COPY") + ".1", "~1.1.0.1");
+        venue().copyNotes();
 
-        try (var client = named(name, SOUTH);
-                var old = new RawClient(venue().address(SOUTH), homeOf(name))) {
-            assertThat(client.logOn(ACME_KEY, "141=Y").has("35=A").get(20011))
-                    .isNotEqualTo(Integer.toString(homeOf(name)));
-            old.logOn(ACME_KEY, "141=Y").has("35=A");
+        for (String name : List.of("OLD-ORDERS", "OLD-COPY")) {
+            try (var client = named(name, SOUTH);
+                    var old = new RawClient(venue().address(SOUTH), homeOf(name))) {
+                assertThat(client.logOn(ACME_KEY, "141=Y").has("35=A").get(20011))
+                        .isNotEqualTo(Integer.toString(homeOf(name)));
+                old.logOn(ACME_KEY, "141=Y").has("35=A");
+            }
         }
     }
 

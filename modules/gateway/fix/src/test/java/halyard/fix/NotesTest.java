@@ -51,6 +51,7 @@ class NotesTest {
             int instrument = list(venue, seller);
             venue.keepNote(FormerNotes.ACCOUNT, instrument, "~fix.1.n" + first, "~n." + first);
             venue.keepNote(FormerNotes.ACCOUNT, instrument, "~fix.1.n" + (first + 1), "~n.DESK");
+            venue.copyNotes();
 
             assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 1));
         }
@@ -67,6 +68,7 @@ class NotesTest {
             venue.keepNote(1, 1, "~fix.1.71.1", "~1.0.0.7");
             venue.keepNote(1, 1, "~fix.1.72.1", "~1.0.0.5");
             venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.72.1", "~1.0.0.7");
+            venue.copyNotes();
 
             assertThat(numberOf(venue, "DESK")).isEqualTo(Integer.toString(first + 2));
             for (String session : new String[] {"71", "72"}) {
@@ -74,6 +76,35 @@ class NotesTest {
                     client.number = 9;
                     client.logOn(ACME_KEY, "789=1").has("35=A|20033=|789=7");
                 }
+            }
+        }
+    }
+
+    @Test
+    void aLogonThatMayNeedANoteIsRefusedUntilTheNotesAreCopied(@TempDir Path folder) {
+        try (var venue = new TestVenue(folder)) {
+            RawClient known = venue.trader(SOUTH);
+            known.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
+            known.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
+            known.logOut();
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1." + known.session + ".1", "~1.0.0.1");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.5");
+            venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.2", "~1.0.0.7");
+
+            for (String sender : List.of("71", "DESK")) {
+                try (var early = client(venue, sender, "HALYARD")) {
+                    early.logOn(ACME_KEY, "141=Y").has("35=5").says("upgrade --finish");
+                }
+            }
+            RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, known.session).logOut();
+            venue.copyNotes();
+            venue.copyNotes();
+
+            try (var old = client(venue, "71", "HALYARD");
+                    var again = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, known.session)) {
+                old.number = 9;
+                old.logOn(ACME_KEY, "789=1").has("35=A|20033=|789=7");
+                again.ask(order("b", 1, "S1", "buy", "1", "5")).has("11=b");
             }
         }
     }
@@ -98,6 +129,7 @@ class NotesTest {
             venue.rival(NORTH).close();
             venue.keepNote(FormerNotes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.8");
             venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.3");
+            venue.copyNotes();
 
             try (var client = client(venue, "71", "HALYARD")) {
                 client.number = 9;
@@ -112,6 +144,7 @@ class NotesTest {
                 var trader = venue.trader(NORTH);
                 var copy = client(venue, "99", "HALYARD-COPY")) {
             venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.c99.1", "~1.0.0.1");
+            venue.copyNotes();
             trader.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
 
             copy.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
@@ -125,6 +158,7 @@ class NotesTest {
                 var trader = venue.trader(NORTH);
                 var client = client(venue, "71", "HALYARD")) {
             venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.71.1", "~1.0.0.1");
+            venue.copyNotes();
             long earlier = Long.parseLong(
                     trader.ask(order("a", 1, "S2", "buy", "1", "5")).get(20003));
 
@@ -141,6 +175,7 @@ class NotesTest {
                 var client = client(venue, "71", "HALYARD")) {
             venue.rival(NORTH).close();
             venue.keepNote(FormerNotes.ACCOUNT, 2, "~fix.1.71.1", "~1.0.0.1");
+            venue.copyNotes();
             assertThat(venue.sendOrderOutsideFix(71)).isEqualTo("acked");
 
             client.logOn(ACME_KEY, "141=Y").has("35=A|20033=");
@@ -259,6 +294,7 @@ class NotesTest {
             venue.rival(NORTH).close();
             int first = LogonTest.homeOf("DESK");
             venue.keepNote(FormerNotes.ACCOUNT, 1, "~fix.1.n" + first, "~n.DESK");
+            venue.copyNotes();
             try (var beside = venue.trader(SOUTH)) {
                 beside.ask(order("a", 1, "S1", "buy", "1", "5")).has("150=0");
                 venue.stopEngine(NORTH);

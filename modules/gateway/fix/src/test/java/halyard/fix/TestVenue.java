@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.adapter.Host;
 import halyard.admin.EndOfDayCommand;
+import halyard.admin.NoteCopier;
 import halyard.admin.ResumeCommand;
 import halyard.admin.VenueOperator;
 import halyard.engine.Crew;
@@ -13,9 +14,9 @@ import halyard.fix.resume.Mark;
 import halyard.gateway.GatewaySettings;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Meters;
-import halyard.gateway.core.session.FormerNotes;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
+import halyard.orders.ActionKind;
 import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
@@ -247,9 +248,17 @@ public final class TestVenue implements AutoCloseable {
         }
     }
 
+    void copyNotes() {
+        new NoteCopier(operator()).copy();
+    }
+
     /** Journals a note of the first firm, as releases before 0.3.0 did a mark. Returns the text that its ID was first given. */
     String keepNote(int account, int instrument, String id, String text) {
-        Action note = FormerNotes.probe(account, instrument, id);
+        var note = new Action();
+        note.kind = ActionKind.CANCEL;
+        note.account = account;
+        note.instrument = instrument;
+        note.clientId.setText(id);
         note.refId.setText(text);
         var kept = new CompletableFuture<String>();
         try (var loop = new NettyLoop("notes", 0, failures::add)) {

@@ -13,6 +13,7 @@ import halyard.orders.MarketStatus;
 import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.Rules;
+import halyard.orders.SessionRecord;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -44,11 +45,13 @@ import halyard.shardprotocol.sbe.QueryOtherFilesEncoder;
 import halyard.shardprotocol.sbe.QueryOverrideEncoder;
 import halyard.shardprotocol.sbe.QueryRiskEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
+import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadHistoryEncoder;
 import halyard.shardprotocol.sbe.RefusalDecoder;
 import halyard.shardprotocol.sbe.ReplicaStatusDecoder;
 import halyard.shardprotocol.sbe.ResumeEncoder;
 import halyard.shardprotocol.sbe.RiskStateDecoder;
+import halyard.shardprotocol.sbe.SessionsDecoder;
 import halyard.shardprotocol.sbe.ShardRulesDecoder;
 import halyard.venue.Venue;
 import java.io.EOFException;
@@ -364,6 +367,29 @@ public final class ReplicaLink implements AutoCloseable {
             first.read(new ByteReader().wrap(answer, 0, answer.capacity()));
         }
         return first;
+    }
+
+    /** As of all that was final before the call. */
+    List<SessionRecord> sessions(List<Integer> keys) throws IOException {
+        awaitFresh();
+        var records = new ArrayList<SessionRecord>();
+        while (records.size() < keys.size()) {
+            int end = Math.min(keys.size(), records.size() + SessionRecord.MAX_IN_A_MESSAGE);
+            byte[] asked = EncodedLists.encode(keys.subList(records.size(), end), (key, to) -> to.writeVarLong(key));
+            send(new QuerySessionsEncoder()
+                    .wrapAndApplyHeader(out, 0, header)
+                    .request(0)
+                    .putSessions(asked, 0, asked.length)
+                    .encodedLength());
+            var bytes = new UnsafeBuffer();
+            new SessionsDecoder()
+                    .wrapAndApplyHeader(
+                            receive(SessionsDecoder.TEMPLATE_ID, COMMAND_LIMIT), 0, new MessageHeaderDecoder())
+                    .wrapRecords(bytes);
+            records.addAll(EncodedLists.readAll(
+                    new ByteReader().wrap(bytes, 0, bytes.capacity()), end - records.size(), SessionRecord::read));
+        }
+        return records;
     }
 
     /** See {@link OpenOrder#ANY_SIDE}. */

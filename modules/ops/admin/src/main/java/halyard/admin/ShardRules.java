@@ -4,6 +4,7 @@ import halyard.monitor.ReplicaState;
 import halyard.monitor.ReplicaState.Standing;
 import halyard.monitor.ShardState;
 import halyard.orders.CommandStep;
+import halyard.orders.Control;
 import halyard.orders.Era;
 import halyard.orders.MarketControl;
 import halyard.orders.MarketStatus;
@@ -94,10 +95,15 @@ record ShardRules(Venue venue, int shard, Effects effects) {
     /** The same, and the shard also declines those that it has had with this fingerprint, until {@link #finish}. */
     void journal(List<? extends MarketControl> controls, long fingerprint) {
         long command = new SecureRandom().nextLong();
+        journalRepeatable(IntStream.range(0, controls.size())
+                .mapToObj(index -> new CommandStep(command, index, fingerprint, controls.get(index)))
+                .toList());
+    }
+
+    /** For controls that do nothing when they come a second time. */
+    void journalRepeatable(List<? extends Control> controls) {
         for (int from = 0; from < controls.size(); from += SETTINGS_A_COMMAND) {
-            List<CommandStep> some = IntStream.range(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND))
-                    .mapToObj(index -> new CommandStep(command, index, fingerprint, controls.get(index)))
-                    .toList();
+            List<? extends Control> some = controls.subList(from, Math.min(controls.size(), from + SETTINGS_A_COMMAND));
             ReplicaLink.Answer answer =
                     Wait.poll(PRIMARY_LIMIT, () -> tryToJournal(some), ReplicaLink.Answer::accepted);
             if (!answer.accepted()) {
@@ -151,7 +157,7 @@ record ShardRules(Venue venue, int shard, Effects effects) {
                         .allMatch(replica -> !replica.serves() || replica.position() >= position));
     }
 
-    private ReplicaLink.Answer tryToJournal(List<CommandStep> steps) {
+    private ReplicaLink.Answer tryToJournal(List<? extends Control> steps) {
         ShardState state = state();
         Site primary = state.primary();
         if (primary == null) {

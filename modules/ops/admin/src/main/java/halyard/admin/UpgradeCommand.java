@@ -49,6 +49,7 @@ public final class UpgradeCommand extends RulesCommand {
             new ShardRules(venue, shard, operator.effects())
                     .change(rules -> List.of(new LevelRaise(FeatureLevel.CURRENT)));
         }
+        new NoteCopier(operator).copy();
         operator.changeShards(operator.shards(), shard -> {
             var history = new ShardHistory(operator.shard(shard));
             new LastPrices(history).restore();
@@ -59,6 +60,6 @@ public final class UpgradeCommand extends RulesCommand {
 
     @Override
     String adviceInDoubt() {
-        return "give --finish again until it succeeds, since it also restores prices and positions";
+        return "give --finish again until it succeeds, since it also restores prices, positions and FIX sessions";
     }
 }

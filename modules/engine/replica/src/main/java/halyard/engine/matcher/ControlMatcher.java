@@ -52,6 +52,9 @@ final class ControlMatcher {
             set.values()
                     .forEach(value -> set(new SessionRecord.Stored(value, state.position, epoch, timeMicros), state));
             events.control(new Control.SetSessionValues(List.of()));
+        } else if (control instanceof Control.CopiedNote copy) {
+            state.sessions.set(copy.note());
+            events.control(new Control.SetSessionValues(List.of()));
         } else if (control instanceof MarketControl market) {
             events.control(market);
             run(market, state);
@@ -133,6 +136,8 @@ final class ControlMatcher {
             rules.apply(raise);
             state.raiseFeatureLevel(raise.level());
             rules.restricted().sorted().forEach(instrument -> defineIfDelisted(instrument, state));
+        } else if (control instanceof Control.NotesCopied done) {
+            state.sessions.onNotesCopied(done.firm());
         } else if (control instanceof Control.TrailsRestored) {
             state.hasAllTrails = true;
         } else if (control instanceof Setting.DayEnd end) {

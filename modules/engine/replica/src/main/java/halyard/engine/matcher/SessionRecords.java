@@ -73,7 +73,7 @@ public final class SessionRecords {
         return number;
     }
 
-    /** The firm's drop copies and pages of fills must still look here, should it get the account back. */
+    /** The firm's drop copies and pages of fills still have it. */
     void noteWithheldReport(int session, long position) {
         restamp(firmOf(session));
         rows.set(firmOf(session), Column.REPORT_POSITION, position);
@@ -88,6 +88,11 @@ public final class SessionRecords {
             restore(new SessionRecord.Stored(next, stored.position(), stored.epoch(), stored.timeMicros()));
         }
         return next != null;
+    }
+
+    void onNotesCopied(int firm) {
+        beforeChange(SessionKey.of(firm, 0));
+        rows.set(SessionKey.of(firm, 0), Column.REPORT_NUMBER, 0);
     }
 
     /** Covers the values. It is 0 when there are none, as before format 6. */

@@ -306,6 +306,9 @@ public final class Controls {
     }
 
     private void requireValid(Control control) {
+        if (control instanceof Control.CopiedNote || control instanceof Control.NotesCopied) {
+            return;
+        }
         if (control instanceof Setting setting) {
             requireValidSetting(setting);
         } else if (control instanceof CommandStep step) {

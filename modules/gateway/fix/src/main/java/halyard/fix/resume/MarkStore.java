@@ -1,22 +1,18 @@
 package halyard.fix.resume;
 
 import halyard.fix.session.SessionContext;
-import halyard.gateway.core.session.FormerNotes;
 import halyard.gateway.core.session.RecordSlot;
 import halyard.gateway.core.session.Session;
-import halyard.orders.Definitions;
 import halyard.orders.Era;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One session's mark on one shard. It is in the session's record or, until one is written there, among the {@link FormerMarks}. */
+/** One session's mark on one shard. It is in the session's record. */
 final class MarkStore {
     /** A mark, with its own entry's position, era and time. */
     record Stored(Mark mark, long at, int era, long timeMicros) {
@@ -27,10 +23,8 @@ final class MarkStore {
     }
 
     private final SessionContext context;
-    private final Session session;
     private final int shard;
     private final RecordSlot slot;
-    private List<FormerMarks> former = List.of();
 
     // The last mark that was sent, which need not be parsed when it comes back.
     private @Nullable Mark written;
@@ -44,7 +38,6 @@ final class MarkStore {
 
     MarkStore(SessionContext context, Session session, int shard) {
         this.context = context;
-        this.session = session;
         this.shard = shard;
         int key = SessionKey.of(session.firmId(), context.logon().session());
         var kind = context.logon().dropCopy() ? SessionValue.Slot.DROP_COPY_MARK : SessionValue.Slot.FIX_MARK;
@@ -53,9 +46,12 @@ final class MarkStore {
 
     /** Reads on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
     boolean isReady() {
-        return slot.isReady()
-                && context.core().definitionsOf(shard).isSeeded()
-                && (slot.stored() != null || !record().firmHasFormerNotes() || findFormer());
+        return slot.isReady() && context.core().definitionsOf(shard).isSeeded() && !awaitsNotes();
+    }
+
+    /** Whether an earlier release may have kept it in a note, which has yet to be copied. */
+    boolean awaitsNotes() {
+        return slot.isReady() && slot.stored() == null && record().firmHasFormerNotes();
     }
 
     SessionRecord record() {
@@ -71,11 +67,7 @@ final class MarkStore {
         if (stored != null) {
             return Stored.of(stored.value().text(), stored.position(), stored.epoch(), stored.timeMicros());
         }
-        return former.stream()
-                .map(FormerMarks::latest)
-                .filter(Objects::nonNull)
-                .max(Comparator.comparingLong(Stored::at))
-                .orElse(null);
+        return null;
     }
 
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
@@ -118,19 +110,5 @@ final class MarkStore {
 
     private String textOf(Mark mark) {
         return record().namesHolders() ? mark.text() : mark.textOfLevel6();
-    }
-
-    private boolean findFormer() {
-        if (former.isEmpty()) {
-            Definitions journal = context.core().definitionsOf(shard);
-            former = FormerNotes.accounts(journal, session.firmId()).stream()
-                    .map(account -> new FormerMarks(context, session, account, journal.firstInstrument()))
-                    .toList();
-        }
-        boolean found = true;
-        for (FormerMarks marks : former) {
-            found &= marks.find();
-        }
-        return found;
     }
 }

@@ -100,6 +100,11 @@ public final class Marks {
                 || (late && shards.stream().anyMatch(shard -> shard.atLogon() != null));
     }
 
+    /** See {@link MarkStore#awaitsNotes}. */
+    public boolean awaitNotes() {
+        return shards.stream().anyMatch(ShardCursor::awaitsNotes);
+    }
+
     public boolean haveMetFullDisk() {
         return shards.stream().anyMatch(ShardCursor::hasMetFullDisk);
     }

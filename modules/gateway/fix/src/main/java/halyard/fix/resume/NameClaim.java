@@ -8,7 +8,6 @@ import halyard.fix.session.Logon;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.EndCause;
-import halyard.gateway.core.session.FormerNote;
 import halyard.gateway.core.session.FormerNotes;
 import halyard.gateway.core.session.NumberOwner;
 import halyard.gateway.core.session.Session;
@@ -16,7 +15,6 @@ import halyard.orders.SessionKey;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.IntConsumer;
-import java.util.stream.Stream;
 
 /**
  * Finds the session's number for a SenderCompID that is a name. The name is journalled under the first free number from
@@ -41,8 +39,6 @@ public final class NameClaim extends QuietClient {
     private final long startedNs;
     /** The claims of the number in hand, and of the next few. */
     private final ArrayDeque<NumberOwner> claims = new ArrayDeque<>();
-    /** Of the number in hand, once it seems free. Its sessions for orders and for a drop copy each have their own. */
-    private List<FormerNote> firstMarks = List.of();
 
     private int taken;
     private boolean stirred;
@@ -100,13 +96,11 @@ public final class NameClaim extends QuietClient {
                 connection.logOut(NumberOwner.refusalOf(logon.session()));
             } else if (++taken == NUMBERS) {
                 connection.logOut("the firm has used " + NUMBERS + " names; use one of them, or a number");
-            } else if (!firstMarks.isEmpty()) {
-                // Another took it just now, and may have taken the next ones too.
-                firstMarks = List.of();
-                claims.clear();
             }
         }
-        if (!ended && core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
+        if (!ended && claims.element().awaitsNotes()) {
+            connection.logOut(FormerNotes.UNCOPIED);
+        } else if (!ended && core.awakeNs() - startedNs > FixSession.LOGON_LIMIT_NS) {
             connection.logOut("the shard that keeps sessions' names has not answered; log on again");
         }
     }
@@ -116,24 +110,11 @@ public final class NameClaim extends QuietClient {
         if (claims.isEmpty()) {
             int end = Math.min(NUMBERS, taken + Math.min(MAX_AT_ONCE, 3 * taken + 1));
             for (int step = taken; step < end; step++) {
-                claims.add(new NumberOwner(core, session, numberAt(step), this::stir));
+                claims.add(new NumberOwner(core, session.firmId(), numberAt(step), this::stir));
             }
         }
         claims.forEach(NumberOwner::find);
-        return claims.element().find() && claim(claims.element(), numberAt(taken));
-    }
-
-    /** Sessions of 0.1.0 have marks and no claim. A name that meets one makes that claim for it, and so moves on. */
-    private boolean claim(NumberOwner claim, int number) {
-        if (logon.session() == 0 && firstMarks.isEmpty() && claim.owner() == null && claim.mayHaveFormerNotes()) {
-            firstMarks = Stream.of(false, true)
-                    .map(dropCopy -> new FormerNote(
-                            core, session, FormerNotes.stemOfMarks(session.firmId(), dropCopy, number) + 1, this::stir))
-                    .toList();
-        }
-        firstMarks.forEach(FormerNote::find);
-        boolean used = firstMarks.stream().anyMatch(mark -> mark.text() != null);
-        return firstMarks.stream().allMatch(FormerNote::find) && claim.claim(used ? Integer.toString(number) : owner);
+        return claims.element().claim(owner);
     }
 
     private int numberAt(int step) {

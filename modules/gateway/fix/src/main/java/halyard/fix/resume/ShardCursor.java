@@ -80,6 +80,10 @@ public final class ShardCursor {
         return store.hasMetFullDisk();
     }
 
+    boolean awaitsNotes() {
+        return !searched && store.awaitsNotes();
+    }
+
     boolean isSearched() {
         return searched;
     }

@@ -17,6 +17,7 @@ import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Deadline;
+import halyard.gateway.core.session.FormerNotes;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Generation;
 import io.netty.buffer.Unpooled;
@@ -204,6 +205,10 @@ public final class FixSession implements Sequencing.Listener {
         }
         if (orderEntry.marks.areTakenOver()) {
             connection.logOut("a later connection has the session");
+            return;
+        }
+        if (orderEntry.marks.awaitNotes()) {
+            connection.logOut(FormerNotes.UNCOPIED);
             return;
         }
         if (orderEntry.marks.haveMissedAReplay()) {

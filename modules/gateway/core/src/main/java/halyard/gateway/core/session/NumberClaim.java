@@ -30,7 +30,7 @@ public final class NumberClaim {
         this.session = session;
         this.onGranted = onGranted;
         number = SessionKey.number(session.key);
-        owner = new NumberOwner(core, session, number, core.context.loop()::wake);
+        owner = new NumberOwner(core, session.firmId(), number, core.context.loop()::wake);
         ownText = Integer.toString(number);
     }
 
@@ -51,6 +51,10 @@ public final class NumberClaim {
             } else {
                 refuse(NumberOwner.refusalOf(number));
             }
+            return true;
+        }
+        if (owner.awaitsNotes()) {
+            refuse(FormerNotes.UNCOPIED);
             return true;
         }
         while (!waiting.isEmpty() && core.awakeNs() - waiting.element().sinceNs > WAIT_LIMIT_NS) {

@@ -18,19 +18,18 @@ public final class NumberOwner {
     private final int key;
     private final RecordSlot home;
     private final List<RecordSlot> copies;
-    private final FormerNote former;
     private @Nullable String owner;
     private boolean isToBeCopied;
+    private boolean awaitsNotes;
 
     /** {@code onNews} is called from inside the core. */
-    public NumberOwner(GatewayCore core, Session asker, int number, Runnable onNews) {
+    public NumberOwner(GatewayCore core, int firm, int number, Runnable onNews) {
         this.core = core;
-        key = SessionKey.of(asker.firmId(), number);
+        key = SessionKey.of(firm, number);
         home = slotOn(0, onNews);
         copies = IntStream.range(1, core.shards.length)
                 .mapToObj(shard -> slotOn(shard, onNews))
                 .toList();
-        former = new FormerNote(core, asker, FormerNotes.idOfClaim(asker.firmId(), number), onNews);
     }
 
     public static String refusalOf(int number) {
@@ -39,8 +38,8 @@ public final class NumberOwner {
 
     /** Returns whether {@link #owner} is known. An owner is found without a primary. */
     public boolean find() {
-        if (owner == null && home.isReady() && (home.text() != null || !mayHaveFormerNotes() || former.find())) {
-            owner = home.text() != null ? home.text() : FormerNotes.ownerIn(former.text());
+        if (owner == null && home.isReady() && (home.text() != null || areNotesCopied())) {
+            owner = home.text();
             isToBeCopied = owner != null;
             return true;
         }
@@ -67,9 +66,26 @@ public final class NumberOwner {
         return owner != null;
     }
 
-    /** Whether an earlier release may have given out any of the firm's numbers. Only for a number that seems free. */
-    public boolean mayHaveFormerNotes() {
-        return home.record().firmHasFormerNotes() || !core.definitionsOf(0).wasSeededWithAnInstrument();
+    /** Whether one of the {@link FormerNotes} may have its owner, so that it can't be claimed. */
+    public boolean awaitsNotes() {
+        return awaitsNotes;
+    }
+
+    /** Claims were kept on the first shard that was seeded with an instrument, or on a lower one. */
+    private boolean areNotesCopied() {
+        int last = IntStream.range(0, core.shards.length)
+                .filter(shard -> !core.definitionsOf(shard).isSeeded()
+                        || core.definitionsOf(shard).wasSeededWithAnInstrument())
+                .findFirst()
+                .orElse(0);
+        for (int shard = 0; shard <= last; shard++) {
+            RecordSlot slot = shard == 0 ? home : copies.get(shard - 1);
+            if (!core.definitionsOf(shard).isSeeded() || !slot.isReady()) {
+                return false;
+            }
+            awaitsNotes |= slot.record().firmHasFormerNotes();
+        }
+        return !awaitsNotes;
     }
 
     private RecordSlot slotOn(int shard, Runnable onNews) {

@@ -3,7 +3,6 @@ package halyard.gateway.core.session;
 import halyard.events.EventReader;
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.Shard;
-import halyard.gateway.core.StandIns;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.directory.Permissions;
 import halyard.gateway.core.directory.SessionAccess;
@@ -201,8 +200,6 @@ public final class Session {
             client.onInvalid(request, problem);
         } else if (FormerNotes.areTouchedBy(action)) {
             client.onInvalid(request, FormerNotes.KEPT_IDS);
-        } else if (StandIns.wouldPassForABust(action)) {
-            client.onInvalid(request, StandIns.KEPT_IDS);
         } else if (isWaiting()) {
             var copy = new Action();
             copy.set(action);
