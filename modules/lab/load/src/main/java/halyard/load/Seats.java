@@ -2,7 +2,6 @@ package halyard.load;
 
 import halyard.orders.Site;
 import halyard.venue.Firm;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -69,9 +68,12 @@ final class Seats {
 
     /** Returns -1 if no firm has the account. */
     int seatOf(int account, Site site, int instrument) {
-        int found = Arrays.binarySearch(firstAccounts, account);
-        int firm = found >= 0 ? found : -found - 2;
-        if (firm < 0 || !firms.get(firm).owns(account)) {
+        // Firms take turns at random, so a search that branches would mostly be mispredicted.
+        int firm = 0;
+        for (int left = firstAccounts.length; left > 1; left -= left / 2) {
+            firm += left / 2 & ~((account - firstAccounts[firm + left / 2]) >> (Integer.SIZE - 1));
+        }
+        if (!firms.get(firm).owns(account)) {
             return -1;
         }
         int group = (sites == 1 ? 0 : site.ordinal()) * firms.size() + firm;

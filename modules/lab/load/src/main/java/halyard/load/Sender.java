@@ -32,9 +32,18 @@ final class Sender implements Duty {
     /** With few sessions, a long turn would only push its rows out of the cache before their acks are read. */
     private static final long SENDING_NS_PER_SEAT = 50_000;
 
+    /** Reading text can take so long with few sessions too. */
+    private static final long LONGEST_DIALECT_SENDING_NS = 100_000_000;
+
     private static final long IDLE_NS = 1_000_000;
     /** By this long after its deadline, an order has been sequenced or never will be. */
     private static final long LAST_LEG_NS = 500_000_000;
+
+    /** The other interfaces get no deadline, so an order lives for a second from each sending. It must be in within two. */
+    private static final long LAST_DIALECT_RETRY_NS = 900_000_000;
+
+    /** A reading of the clock costs a thirtieth of a row. */
+    private static final int ROWS_PER_CLOCK_READING = 16;
 
     private static final int MAX_WARNINGS = 10;
     private static final Failure WINDOW_FULL =
@@ -62,6 +71,8 @@ final class Sender implements Duty {
     private long dueNs;
     private long nextBeatNs;
     private long sentUntilNs;
+    private long clockNs;
+    private int rowsUntilClockReading;
     private int outstanding;
     private int warnings;
 
@@ -93,19 +104,21 @@ final class Sender implements Duty {
 
     @Override
     public long work(long nowNs) {
-        long longestNs = Math.min(LONGEST_SENDING_NS, SENDING_NS_PER_SEAT * seats.size());
+        long longestNs = settings.dialect != null
+                ? LONGEST_DIALECT_SENDING_NS
+                : Math.min(LONGEST_SENDING_NS, SENDING_NS_PER_SEAT * seats.size());
         long endNs = nowNs + Math.min(longestNs, nowNs - sentUntilNs);
-        long nextNs;
-        do {
-            nextNs = sendSome(nowNs);
-            sentUntilNs = loop.nanoTime();
-        } while (nextNs <= nowNs && sentUntilNs < endNs);
-        return nextNs;
-    }
-
-    private long sendSome(long nowNs) {
+        // Retries have one step, and then only what new rows leave of the turn. A storm of them must not slow the flow.
         long retryNs = retries.drain(nowNs, ROWS_PER_STEP);
-        return sending && !retries.isFull() ? Math.min(retryNs, sendDueRows(nowNs)) : retryNs;
+        long rowsNs;
+        do {
+            rowsNs = sending && !retries.isFull() ? sendDueRows(nowNs) : Long.MAX_VALUE;
+            if (rowsNs > nowNs && retryNs <= nowNs) {
+                retryNs = retries.drain(nowNs, ROWS_PER_STEP);
+            }
+            sentUntilNs = loop.nanoTime();
+        } while (Math.min(rowsNs, retryNs) <= nowNs && sentUntilNs < endNs);
+        return Math.min(rowsNs, retryNs);
     }
 
     private long sendDueRows(long nowNs) {
@@ -113,6 +126,7 @@ final class Sender implements Duty {
             return nextBeatNs;
         }
         turnNs = nowNs - startNs;
+        rowsUntilClockReading = 0;
         dueNs = nowNs + IDLE_NS;
         int share = ROWS_PER_STEP / rows.length;
         int most = 0;
@@ -147,7 +161,11 @@ final class Sender implements Duty {
             return ControlledMessageHandler.Action.ABORT;
         }
         outstanding++;
-        seat.tell(Sample.OFFERED, tag, action.instrument, 0);
+        if (rowsUntilClockReading-- == 0) {
+            rowsUntilClockReading = ROWS_PER_CLOCK_READING - 1;
+            clockNs = loop.nanoTime();
+        }
+        seat.tell(Sample.OFFERED, tag, action.instrument, 0, clockNs, 0);
         if (typeId == Feeder.RESUBMISSION ? seat.core.resubmit(action, tag) : seat.core.submit(action, tag)) {
             seat.notes.onSubmitted(action, true, 0);
         } else {
@@ -185,6 +203,7 @@ final class Sender implements Duty {
     private final class Seat extends Troubles.Listener implements AttemptObserver {
         final ClientCore core;
         final CallerNotes notes;
+        private final Loop clientLoop;
         private final Doubts doubts;
         private final int number;
         private final byte site;
@@ -193,8 +212,9 @@ final class Sender implements Duty {
         Seat(int number, Loop clientLoop, ClientSettings client, Troubles troubles) {
             super(troubles);
             this.number = number;
+            this.clientLoop = clientLoop;
             notes = CallerNotes.of(clientLoop);
-            orderLifeNs = client.orderLifeNs();
+            orderLifeNs = settings.dialect == null ? client.orderLifeNs() : LAST_DIALECT_RETRY_NS;
             site = (byte) client.home().ordinal();
             core = new ClientCore(clientLoop, client, this, this);
             doubts = new Doubts(loop, core, settings.venue.shardCount());
@@ -209,6 +229,7 @@ final class Sender implements Duty {
                     tag,
                     ack.instrument,
                     ack.repeat && !acksAreRepeats ? 0 : ack.position,
+                    clientLoop.recentNanoTime(),
                     (ack.timeMicros - startWallMicros) * 1000);
         }
 
@@ -297,16 +318,16 @@ final class Sender implements Duty {
         }
 
         void tell(Sample sample, long tag, int instrument, long detail) {
-            tell(sample, tag, instrument, detail, 0);
+            tell(sample, tag, instrument, detail, loop.nanoTime(), 0);
         }
 
-        private void tell(Sample sample, long tag, int instrument, long detail, long sequencedNs) {
+        void tell(Sample sample, long tag, int instrument, long detail, long nowNs, long sequencedNs) {
             int offset;
             while ((offset = samples.tryClaim(sample.typeId(), Sample.LENGTH)) < 0) {
                 LockSupport.parkNanos(IDLE_NS);
             }
             MutableDirectBuffer out = samples.buffer();
-            out.putLong(offset + Sample.NOW_NS, loop.nanoTime() - startNs);
+            out.putLong(offset + Sample.NOW_NS, nowNs - startNs);
             out.putLong(offset + Sample.SCHEDULED_NS, RowTag.scheduledNs(tag));
             out.putLong(offset + Sample.DETAIL, detail);
             out.putLong(offset + Sample.SEQUENCED_NS, sequencedNs);
