@@ -1,9 +1,7 @@
 package halyard.flow;
 
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The columns of a flow file, in the order that they are written. */
 enum Column {
@@ -26,11 +24,17 @@ enum Column {
     /** Found in a name, without its case and separators, that may mean this column. */
     final Pattern likeness;
 
-    final List<String> names;
+    /** Another name that it is read by, if it differs. */
+    final String alias;
 
-    Column(String likeness, String... otherNames) {
+    Column(String likeness) {
         this.likeness = Pattern.compile(likeness);
-        names = Stream.concat(Stream.of(name()), Stream.of(otherNames)).toList();
+        alias = name();
+    }
+
+    Column(String likeness, String alias) {
+        this.likeness = Pattern.compile(likeness);
+        this.alias = alias;
     }
 
     @Override

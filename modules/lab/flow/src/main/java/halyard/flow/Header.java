@@ -30,7 +30,7 @@ final class Header {
         for (int place = 0; place < width; place++) {
             String name = plain(names.get(place));
             Column column = Stream.of(Column.values())
-                    .filter(each -> each.names.stream().map(Header::plain).anyMatch(name::equals))
+                    .filter(each -> name.equals(plain(each.name())) || name.equals(plain(each.alias)))
                     .findAny()
                     .orElse(null);
             if (column != null && has(column)) {
