@@ -31,6 +31,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [directory](directory.md) | Firms, accounts, keys and listings as numbered changes, in place of copied files. |
 | [http](http.md) | Requests and streams in JSON, over the gateway's core. |
 | [fix](fix.md) | A FIX session that resumes in another site. |
+| [absence](absence.md) | When a session with cancel-on-disconnect was last there. |
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |

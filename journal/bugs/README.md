@@ -161,6 +161,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [An attempt on a broken connection was sequenced behind the next connection's](reorder-across-reconnect.md)
 - [A mass cancel that the gateway sent again cancelled later orders](resent-mass-cancel-loses-place.md)
 - [A library's resend could swap a mass cancel and an order](resent-mass-cancel-takes-later-orders.md)
+- [Cancel-on-disconnect took the orders of a session that had not been away for long enough](present-session-cancelled.md) †
 - [A dead connection switched cancel-on-disconnect back on](stale-presence-cancels-orders.md)
 - [A client that came back to a standby connection did not fence the one that it left](standby-raises-no-fence.md)
 - [A pull of quotes missed earlier quotes and took later ones](pull-of-quotes-out-of-order.md)
@@ -186,6 +187,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 
 ## Answers that name no request
 
+- [A FIX request that had been sequenced was rejected](fix-rejects-sequenced-request.md)
 - [An order that had been acked was then called unknown](unknown-after-ack.md)
 - [Open: an outside client counted wrong answers in one overloaded run](wrong-answers-in-one-overload.md)
 - [After a takeover, a cancel that was sent once was called a repeat](first-cancel-called-repeat.md)

@@ -13,6 +13,7 @@ Only the total was kept. It adds up gaps in reports, second outcomes, acks after
 | The client stopped before its last makers' fills had come. | It waited at most 3 s after its load. Not shown. |
 | The books held an earlier run's orders. | The client reuses its session numbers, so it is rightly told of their fills, and counts each as stray. A model tester got 32,279 and 105,741 that way, and none on cleared books. Whether that run's books were empty was not recorded. |
 | A false reject at an epoch's start | Reading the router and the shared stream found none. |
+| [A false reject in the FIX port](fix-rejects-sequenced-request.md) | It was real, but this client spoke the binary protocol. |
 
 **Tried.** Seven runs on a small, starved cluster, at 300,000 and 900,000 a second, most with changes of primary. One counted stray answers, but the first of them named the previous run's orders, after `end-of-day` had failed. The others counted none.
 Six more, of 50 sessions at 150,000 to 900,000 a second on four cores, had 55 to 87% rejected. Each drained, so all of the client's checks applied to its 5.7 million acks in all, and none was wrong.

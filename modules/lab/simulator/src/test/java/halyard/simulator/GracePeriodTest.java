@@ -66,8 +66,8 @@ final class GracePeriodTest extends PlainScenario {
 
     @Test
     void norASilentOne() {
-        PlainClient watcher = logOn(Site.NORTH);
         PlainClient client = logOnWithOrder(Site.SOUTH);
+        PlainClient watcher = logOn(Site.NORTH);
         client.cancelOnDisconnect(3000);
         run(20);
 
@@ -115,8 +115,8 @@ final class GracePeriodTest extends PlainScenario {
         pauseSouth(900);
         run(500);
 
-        // The disconnect, its sweep's end, the new guard and its date.
-        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(armedAt + 4);
+        // The disconnect, its sweep's end and the new guard.
+        assertThat(venue.replica(Site.NORTH, 0).replica().position()).isEqualTo(armedAt + 3);
     }
 
     @Test
