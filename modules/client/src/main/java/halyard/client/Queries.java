@@ -294,17 +294,21 @@ final class Queries {
         loop.wake();
     }
 
+    /** A default and an account's own limit are two controls, whose order doesn't matter. */
     private static boolean couldUndo(RiskChange earlier, RiskChange later) {
-        return controlOf(earlier) == controlOf(later)
-                && overlap(earlier.account(), later.account())
-                && overlap(earlier.instrument(), later.instrument());
+        if (earlier.equals(later) || controlOf(earlier) != controlOf(later)) {
+            return false;
+        }
+        return controlOf(earlier) == RiskChange.Kind.LIMIT
+                ? earlier.account() == later.account() && earlier.instrument() == later.instrument()
+                : overlap(earlier.account(), later.account()) && overlap(earlier.instrument(), later.instrument());
     }
 
     private static RiskChange.Kind controlOf(RiskChange change) {
         return switch (change.kind()) {
             case LIMIT, REMOVE_LIMIT -> RiskChange.Kind.LIMIT;
             case BLOCK, UNBLOCK -> RiskChange.Kind.BLOCK;
-            case PROTECT, UNFREEZE -> RiskChange.Kind.PROTECT;
+            case PROTECT, UNFREEZE -> change.kind();
         };
     }
 
@@ -416,7 +420,7 @@ final class Queries {
         @Override
         void send(Connection to) {
             for (Query<?> earlier : open.subList(0, open.indexOf(this))) {
-                if (earlier instanceof RiskChangeQuery other && !other.clientId.equals(clientId)) {
+                if (earlier instanceof RiskChangeQuery other) {
                     other.overtaken |= couldUndo(other.change, change);
                 }
             }

@@ -283,6 +283,18 @@ class ResendOrderTest {
     }
 
     @Test
+    void aDefaultLimitIsSentBehindAnAccountsOwnAndABlockBehindItsEqual() {
+        scene.start();
+        scene.client.changeRisk(ClientId.of("default"), RiskChange.limit(0, 0, 5, 5), noting());
+        scene.client.changeRisk(ClientId.of("own"), RiskChange.limit(1, 0, 9, 9), noting());
+        scene.client.changeRisk(ClientId.of("block"), RiskChange.block(1), noting());
+        scene.client.changeRisk(ClientId.of("again"), RiskChange.block(1), noting());
+        moveSouth();
+
+        assertThat(south.controlTags).hasSize(4);
+    }
+
+    @Test
     void ordersThatARejectedMassCancelWouldCoverDoNotPassIt() {
         scene.start();
         massCancel();
