@@ -51,7 +51,6 @@
   <sbe:message name="Ping" id="2" description="Sent at least twice a second, and by a gateway three times in each takeover timeout. A replica closes a link that is silent for 1.2 seconds, or for five before its first Ping.">
     <field name="sentNs" id="1" type="int64" sinceVersion="2" description="The sender's own clock, so that a held-up attempt shows on a link that was idle."/>
     <field name="aheadNs" id="2" type="int64" sinceVersion="3" description="The replica's clock is ahead of the sender's by this much at least: its last status's clockNs, less the time when that was read. The null value if that isn't known."/>
-    <field name="clockId" id="3" type="int64" description="Names the sender's clock."/>
   </sbe:message>
   <sbe:message name="Submits" id="3" description="Attempts, in order. Each ends in the event stream, in a Reject, in a Repeat, or with its epoch. Those with an epoch need credit.">
     <field name="epoch" id="1" type="int32" description="Only the primary of this epoch may sequence them. With 0, any replica just looks the IDs up."/>
@@ -216,10 +215,6 @@
     <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
     <data name="values" id="3" type="Bytes" description="SessionValue.write, up to 2,048 times"/>
   </sbe:message>
-  <sbe:message name="QueryPastStamps" id="56" description="Answered by PastStamps.">
-    <field name="request" id="1" type="int64"/>
-    <data name="moments" id="2" type="Bytes" description="Up to 2,048, each a gateway's clockId and a time on that clock, as int64s"/>
-  </sbe:message>
 
   <!-- From a replica. -->
   <sbe:message name="Refusal" id="20">
@@ -243,8 +238,7 @@
     <field name="unorderedIds" id="150" type="int64" description="History.unorderedIds."/>
     <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
     <field name="missedCloses" id="152" type="int64" description="Books.missedCloses."/>
-    <field name="provenEpoch" id="185" type="int32" description="With the next, a stamp. No batch up to it will be sequenced from now on."/>
-    <field name="provenMicros" id="186" type="int64"/>
+    <field name="booksMicros" id="186" type="int64" description="The time that its matched entries have brought the books to."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">
@@ -335,10 +329,6 @@
   <sbe:message name="Sessions" id="55">
     <field name="request" id="1" type="int64"/>
     <data name="records" id="2" type="Bytes" description="SessionRecord.write, for each key or value of the request"/>
-  </sbe:message>
-  <sbe:message name="PastStamps" id="57">
-    <field name="request" id="1" type="int64"/>
-    <data name="stamps" id="2" type="Bytes" description="For each moment, an epoch and a time. No batch up to those was sequenced after it."/>
   </sbe:message>
   <sbe:message name="LaterGeneration" id="176" description="The session's connections with a lower generation are over. It comes before the Reject of such an attempt, and whenever one of them has been named.">
     <field name="session" id="1" type="int32"/>

@@ -25,11 +25,6 @@ public interface ForwardingLoop extends Loop {
     }
 
     @Override
-    default long clockId() {
-        return loop().clockId();
-    }
-
-    @Override
     default long wallMicros() {
         return loop().wallMicros();
     }

@@ -12,13 +12,8 @@ import java.util.random.RandomGenerator;
  * loop for good, because half-applied work must not go on.
  */
 public interface Loop {
-    /** Monotonic, never negative, and only comparable between loops that have the same {@link #clockId}. */
+    /** Monotonic, never negative, and only comparable between loops of one machine, until it reboots. */
     long nanoTime();
-
-    /** Names the monotonic clock, which a machine's processes share until it reboots. It is positive. */
-    default long clockId() {
-        return BootId.CLOCK_ID;
-    }
 
     /** As of the latest read from a socket, or later. For what is done for each action, where the clock is too dear. */
     default long recentNanoTime() {

@@ -13,7 +13,6 @@ import halyard.shardprotocol.sbe.LaterGenerationDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.RanksDecoder;
@@ -84,7 +83,6 @@ public final class ReplicaFrames {
             case RiskVerdictDecoder.TEMPLATE_ID -> holds(frame, header, RiskVerdictDecoder.BLOCK_LENGTH, NO_DATA);
             case RiskStateDecoder.TEMPLATE_ID -> holds(frame, header, RiskStateDecoder.BLOCK_LENGTH, BYTES);
             case TripsDecoder.TEMPLATE_ID -> holds(frame, header, TripsDecoder.BLOCK_LENGTH, BYTES);
-            case PastStampsDecoder.TEMPLATE_ID -> holds(frame, header, PastStampsDecoder.BLOCK_LENGTH, BYTES);
 
             case QueryFailedDecoder.TEMPLATE_ID -> holds(frame, header, QueryFailedDecoder.BLOCK_LENGTH, NO_DATA);
             case CommandResultDecoder.TEMPLATE_ID -> holds(frame, header, CommandResultDecoder.BLOCK_LENGTH, TEXT);

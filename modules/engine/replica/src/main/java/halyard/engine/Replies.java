@@ -21,7 +21,6 @@ import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.Resolution;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CommandResultEncoder;
@@ -40,7 +39,6 @@ import halyard.shardprotocol.sbe.MarketsEncoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
 import halyard.shardprotocol.sbe.OverrideStateEncoder;
-import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.RanksEncoder;
@@ -217,7 +215,7 @@ public final class Replies {
             long heardNs,
             long nowNs,
             long wallMicros,
-            Stamp proven,
+            long booksMicros,
             String note) {
         status.wrapAndApplyHeader(claim(ReplicaStatusEncoder.BLOCK_LENGTH + note.length() * 3), 0, header)
                 .phase(phase)
@@ -233,8 +231,7 @@ public final class Replies {
                 .clockNs(nowNs)
                 .directoryVersion(state.directoryVersion)
                 .timeMicros(wallMicros)
-                .provenEpoch(proven.epoch())
-                .provenMicros(proven.micros())
+                .booksMicros(booksMicros)
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)
@@ -377,14 +374,6 @@ public final class Replies {
                 .wrapAndApplyHeader(claim(records.length), 0, header)
                 .request(request)
                 .putRecords(records, 0, records.length)
-                .limit());
-    }
-
-    public void pastStamps(long request, byte[] stamps) {
-        link.commit(new PastStampsEncoder()
-                .wrapAndApplyHeader(claim(stamps.length), 0, header)
-                .request(request)
-                .putStamps(stamps, 0, stamps.length)
                 .limit());
     }
 

@@ -18,7 +18,6 @@ import halyard.engine.sequencer.InboundLinks;
 import halyard.engine.sequencer.KnownIds;
 import halyard.engine.sequencer.MatcherFeed;
 import halyard.engine.sequencer.MatcherView;
-import halyard.engine.sequencer.PastStamps;
 import halyard.engine.sequencer.Room;
 import halyard.engine.sequencer.SequencedIds;
 import halyard.engine.sequencer.Sequencer;
@@ -71,7 +70,6 @@ public final class ShardReplica implements Duty {
     private final Admission admission;
     private final Controls controls;
     private final SessionWrites sessionWrites;
-    private final PastStamps pastStamps;
     private final InboundLinks inboundLinks;
     private final SyncWatch syncs;
     private final Pulse pulse;
@@ -119,7 +117,6 @@ public final class ShardReplica implements Duty {
         loop.log("starts at position " + state.position + ", with " + (journal.end() - state.journalOffset)
                 + " bytes of journal after it");
 
-        pastStamps = new PastStamps(loop);
         var crossing = new Crossing(2 * settings.chunkBytes());
         matcher = new MatcherView(crossing, settings.maxWaiting());
         var sequencerView = new SequencerView(crossing, matcher, replication, journal);
@@ -160,7 +157,7 @@ public final class ShardReplica implements Duty {
         Census census = matcherParts.matcher().census();
         var ids = new KnownIds(
                 new SequencedIds(settings.latestIds(), loop.random().nextLong()), matcherParts.history());
-        feed = new MatcherFeed(journal, crossing, pastStamps, new BatchTimes(loop, journal, replication));
+        feed = new MatcherFeed(journal, crossing, new BatchTimes(loop, journal, replication));
         room = new Room(loop, journal, replication, census, settings.reservedDiskBytes());
         sequencer = new Sequencer(loop, journal, replication, matcher, ids, room, settings.maxInFlightBytes());
         space = new DiskSpace(loop, disk, replication, census, settings.reservedDiskBytes(), ordersOnDisk);
@@ -184,7 +181,7 @@ public final class ShardReplica implements Duty {
                         files,
                         sessionWrites,
                         sequencer,
-                        pastStamps),
+                        census),
                 census,
                 this::note);
         lastTurnNs = loop.nanoTime();

@@ -25,10 +25,8 @@ import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
-import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -46,14 +44,12 @@ import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageEncoder;
 import halyard.shardprotocol.sbe.OrderStateDecoder;
-import halyard.shardprotocol.sbe.PastStampsDecoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingEncoder;
 import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFailedDecoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
@@ -132,7 +128,7 @@ public final class ShardLink implements LinkHandler {
     /** The IDs of the actions that have been matched since {@link #follow}, in order. */
     public final List<String> matched = new ArrayList<>();
 
-    final Map<String, Stamp> stamps = new HashMap<>();
+    final Map<String, Long> stamps = new HashMap<>();
 
     /** The listings that came as events, each with whether the rules had told of it by then. */
     final Map<Setting.Listing, Boolean> toldBeforeItsEvent = new HashMap<>();
@@ -155,7 +151,6 @@ public final class ShardLink implements LinkHandler {
     private final List<String> orders = new ArrayList<>();
     private List<Setting> rules = List.of();
     private List<SessionRecord> records = List.of();
-    private Stamp pastStamp = Stamp.NONE;
     private boolean takesPages = true;
     private boolean answered;
     private boolean heardRules;
@@ -256,7 +251,6 @@ public final class ShardLink implements LinkHandler {
                 .wrapAndApplyHeader(frame, 0, out)
                 .sentNs(loop.nanoTime() - delayNs)
                 .aheadNs(aheadNs)
-                .clockId(loop.clockId())
                 .limit());
     }
 
@@ -370,25 +364,6 @@ public final class ShardLink implements LinkHandler {
                 .limit());
         shard.await(() -> answered);
         return records.get(0);
-    }
-
-    /** Tells the replica of this link's clock, and returns its reading. */
-    Moment tellClock() {
-        shard.await(() -> aheadNs != PingEncoder.aheadNsNullValue());
-        ping();
-        return new Moment(loop.clockId(), loop.nanoTime());
-    }
-
-    Stamp stampAt(Moment moment) {
-        answered = false;
-        byte[] bytes = EncodedLists.encode(List.of(moment), Moment::write);
-        send(frame -> new QueryPastStampsEncoder()
-                .wrapAndApplyHeader(frame, 0, out)
-                .request(0)
-                .putMoments(bytes, 0, bytes.length)
-                .limit());
-        shard.await(() -> answered);
-        return pastStamp;
     }
 
     List<Setting> rules() {
@@ -552,11 +527,6 @@ public final class ShardLink implements LinkHandler {
                         SessionRecord::read);
                 answered = true;
             }
-            case PastStampsDecoder.TEMPLATE_ID -> {
-                new PastStampsDecoder().wrapAndApplyHeader(frame, 0, in).wrapStamps(bytes);
-                pastStamp = Stamp.read(new ByteReader().wrap(bytes, 0, bytes.capacity()));
-                answered = true;
-            }
             case OrderStateDecoder.TEMPLATE_ID -> {
                 var state = new OrderStateDecoder().wrapAndApplyHeader(frame, 0, in);
                 orderState = OrderStatus.values()[state.state()] + " " + state.filledQuantity();
@@ -611,7 +581,7 @@ public final class ShardLink implements LinkHandler {
                 listener.accept(events);
                 if (events.kind == EventKind.ACTION) {
                     matched.add(events.action.clientId.toString());
-                    stamps.put(events.action.clientId.toString(), new Stamp(events.epoch, events.timeMicros));
+                    stamps.put(events.action.clientId.toString(), events.timeMicros);
                 } else if (events.kind == EventKind.CONTROL && events.control instanceof Setting.Listing listing) {
                     toldBeforeItsEvent.putIfAbsent(listing, told.contains(listing));
                 }

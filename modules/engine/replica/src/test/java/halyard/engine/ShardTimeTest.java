@@ -210,7 +210,7 @@ class ShardTimeTest {
         shard.await(() -> link.rejected.contains(attempt) || link.stamps.containsKey("timed"));
 
         assertThat(shard.stalledNs).isPositive();
-        assertThat(link.stamps.values()).allMatch(stamp -> stamp.micros() <= deadlineMicros);
+        assertThat(link.stamps.values()).allMatch(micros -> micros <= deadlineMicros);
     }
 
     /** No running replica then remembers an agreed time. */

@@ -23,11 +23,8 @@ import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
-import halyard.shardprotocol.Moment;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
-import halyard.shardprotocol.Stamp;
-import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -47,7 +44,6 @@ import halyard.shardprotocol.sbe.MessageHeaderEncoder;
 import halyard.shardprotocol.sbe.NextPageDecoder;
 import halyard.shardprotocol.sbe.OnChannelDecoder;
 import halyard.shardprotocol.sbe.OrderStateEncoder;
-import halyard.shardprotocol.sbe.PastStampsEncoder;
 import halyard.shardprotocol.sbe.Phase;
 import halyard.shardprotocol.sbe.PingDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
@@ -55,7 +51,6 @@ import halyard.shardprotocol.sbe.QueryFailedEncoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
 import halyard.shardprotocol.sbe.QueryOrderDecoder;
 import halyard.shardprotocol.sbe.QueryOrdersDecoder;
-import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.QuerySessionsDecoder;
 import halyard.shardprotocol.sbe.RanksEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsDecoder;
@@ -141,9 +136,6 @@ final class ScriptedReplica implements Duty {
     final Map<Integer, PresenceEntry> presence = new HashMap<>();
 
     int sessionQueries;
-    final StampTimeline timeline = new StampTimeline();
-    /** By ID, how far its clock is ahead of each gateway's. */
-    final Map<Long, Long> aheadNsByClock = new HashMap<>();
     /** It matches, and sends no events. */
     boolean holdingEvents;
     /** It gives no credit back by itself. */
@@ -207,7 +199,6 @@ final class ScriptedReplica implements Duty {
         if (!stalled) {
             matchedLength = shard.length;
             matchedPosition = shard.position;
-            timeline.note(shard.lastStamp.epoch(), shard.lastStamp.micros(), nowNs);
         }
         if (nowNs >= statusDueNs) {
             statusDueNs = nowNs + 40_000_000;
@@ -300,8 +291,7 @@ final class ScriptedReplica implements Duty {
                         sendPage(request);
                     }
                 }
-                case PingDecoder.TEMPLATE_ID ->
-                    onPing(new PingDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder()));
+                case PingDecoder.TEMPLATE_ID -> pings++;
                 case PresenceDecoder.TEMPLATE_ID -> {
                     // By the header's length, as every release does.
                     EncodedLists.readAll(
@@ -329,8 +319,6 @@ final class ScriptedReplica implements Duty {
                                 values -> shard.claim(SessionValue.read(values)));
                     }
                 }
-                case QueryPastStampsDecoder.TEMPLATE_ID ->
-                    recall(new QueryPastStampsDecoder().wrapAndApplyHeader(frame, 0, in));
                 default -> {}
             }
         }
@@ -376,8 +364,7 @@ final class ScriptedReplica implements Duty {
                     .directoryVersion(
                             shard.books.rules().definitions().directory().version())
                     .timeMicros(loop.wallMicros())
-                    .provenEpoch(timeline.reachedBy(loop.nanoTime()).epoch())
-                    .provenMicros(timeline.reachedBy(loop.nanoTime()).micros())
+                    .booksMicros(shard.lastStampMicros)
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());
@@ -405,11 +392,6 @@ final class ScriptedReplica implements Duty {
                     .orders(released[0])
                     .urgent(released[1])
                     .limit());
-        }
-
-        private void onPing(PingDecoder ping) {
-            aheadNsByClock.put(ping.clockId(), ping.aheadNs());
-            pings++;
         }
 
         private void take(SubmitsDecoder submits) {
@@ -528,26 +510,6 @@ final class ScriptedReplica implements Duty {
                     .wrapAndApplyHeader(frame, 0, out)
                     .request(request)
                     .putRecords(records, 0, records.length)
-                    .limit());
-        }
-
-        private void recall(QueryPastStampsDecoder query) {
-            byte[] stamps = encode(to -> {
-                for (ByteReader moments = bytesAt(query.buffer(), query.limit()); moments.hasMore(); ) {
-                    Moment moment = Moment.read(moments);
-                    Long ahead = aheadNsByClock.get(moment.clockId());
-                    (ahead == null
-                                    ? Stamp.NONE
-                                    : timeline.reachedBy(moment.clockNs()
-                                            + ahead
-                                            - (loop.nanoTime() - ahead - moment.clockNs()) / Moment.DRIFT_PARTS))
-                            .write(to);
-                }
-            });
-            send(frame -> new PastStampsEncoder()
-                    .wrapAndApplyHeader(frame, 0, out)
-                    .request(query.request())
-                    .putStamps(stamps, 0, stamps.length)
                     .limit());
         }
 

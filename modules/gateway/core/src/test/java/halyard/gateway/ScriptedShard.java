@@ -16,7 +16,6 @@ import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.shardprotocol.Ranking;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,10 +41,8 @@ final class ScriptedShard {
     int length;
     long position;
     int epoch;
-    Stamp lastStamp = Stamp.NONE;
-    long timeMicros;
+    long lastStampMicros;
 
-    private long stampsAheadMicros;
     private final LongSupplier nowMicros;
     private final EventWriter writer = new EventWriter(this::append);
     private final Map<Key, Group> groups = new HashMap<>();
@@ -58,11 +55,9 @@ final class ScriptedShard {
         this.nowMicros = nowMicros;
     }
 
-    /** As a real primary's, its stamps follow a clock that is set back only in the next epoch. */
     private long nextMicros() {
-        stampsAheadMicros = lastStamp.epoch() == epoch ? Math.max(stampsAheadMicros, timeMicros) : timeMicros;
-        lastStamp = new Stamp(epoch, stampsAheadMicros + nowMicros.getAsLong());
-        return lastStamp.micros();
+        lastStampMicros = nowMicros.getAsLong();
+        return lastStampMicros;
     }
 
     ScriptedReplica in(Site site) {
@@ -111,7 +106,7 @@ final class ScriptedShard {
         }
         groups.put(
                 new Key(action.account, action.instrument, action.clientId.copy()),
-                new Group(position, epoch, lastStamp.micros(), parts));
+                new Group(position, epoch, lastStampMicros, parts));
         for (ScriptedReplica replica : replicas) {
             replica.wake();
         }
@@ -182,7 +177,7 @@ final class ScriptedShard {
     }
 
     SessionRecord claim(SessionValue owner) {
-        owners.putIfAbsent(owner.session(), new SessionRecord.Stored(owner, position, epoch, timeMicros));
+        owners.putIfAbsent(owner.session(), new SessionRecord.Stored(owner, position, epoch, 0));
         return recordOf(owner.session());
     }
 

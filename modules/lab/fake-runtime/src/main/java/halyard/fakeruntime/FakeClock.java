@@ -21,11 +21,6 @@ final class FakeClock {
         rate = 1 + dice.nextDouble(-MAX_DRIFT, MAX_DRIFT);
     }
 
-    /** No two have the same rate. */
-    long id() {
-        return Double.doubleToLongBits(rate);
-    }
-
     long nanoTime() {
         return originNs + (long) (timeline.nowNs() * rate);
     }

@@ -219,11 +219,6 @@ public final class FakeLoop implements Loop {
     }
 
     @Override
-    public long clockId() {
-        return clock.id();
-    }
-
-    @Override
     public long wallMicros() {
         return clock.wallMicros();
     }

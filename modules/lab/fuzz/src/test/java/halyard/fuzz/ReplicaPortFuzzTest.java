@@ -27,7 +27,6 @@ import halyard.shardprotocol.sbe.PresenceEncoder;
 import halyard.shardprotocol.sbe.QueryFreshEncoder;
 import halyard.shardprotocol.sbe.QueryOrderEncoder;
 import halyard.shardprotocol.sbe.QueryOrdersEncoder;
-import halyard.shardprotocol.sbe.QueryPastStampsEncoder;
 import halyard.shardprotocol.sbe.QueryRulesEncoder;
 import halyard.shardprotocol.sbe.QuerySessionsEncoder;
 import halyard.shardprotocol.sbe.ReadExcerptsEncoder;
@@ -115,11 +114,6 @@ class ReplicaPortFuzzTest {
                         .position(1)
                         .historyOffset(-1)
                         .putTopics(new byte[] {1, 0, 1, 0}, 0, Integer.BYTES)
-                        .limit()),
-                Frames.encode(frame -> new QueryPastStampsEncoder()
-                        .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
-                        .request(1)
-                        .putMoments(new byte[2 * Long.BYTES], 0, 2 * Long.BYTES)
                         .limit()),
                 Frames.encode(frame -> new HandoverEncoder()
                         .wrapAndApplyHeader(frame, 0, header)

@@ -29,7 +29,6 @@ import halyard.shardprotocol.sbe.HasVenueFileDecoder;
 import halyard.shardprotocol.sbe.HeedsDecoder;
 import halyard.shardprotocol.sbe.PresenceDecoder;
 import halyard.shardprotocol.sbe.QueryFreshDecoder;
-import halyard.shardprotocol.sbe.QueryPastStampsDecoder;
 import halyard.shardprotocol.sbe.QueryVerdictDecoder;
 import halyard.shardprotocol.sbe.SubmitMassCancelDecoder;
 import halyard.shardprotocol.sbe.SubmitsDecoder;
@@ -151,10 +150,6 @@ final class InboundChannel {
         switch (templateId) {
             case QueryFreshDecoder.TEMPLATE_ID ->
                 fresh.ask(request.as(new QueryFreshDecoder()).request(), nowNs);
-            case QueryPastStampsDecoder.TEMPLATE_ID ->
-                replies.pastStamps(
-                        request.as(new QueryPastStampsDecoder()).request(),
-                        desk.pastStamps().answer(request.rest()));
             case AskRanksDecoder.TEMPLATE_ID ->
                 onRanksAsked(request.as(new AskRanksDecoder()).request(), request.rest());
             case ChangeSessionsDecoder.TEMPLATE_ID -> {

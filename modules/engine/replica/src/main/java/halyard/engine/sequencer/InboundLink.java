@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.engine.Census;
 import halyard.engine.Replies;
 import halyard.engine.Request;
 import halyard.orders.Control;
@@ -13,7 +14,6 @@ import halyard.runtime.Loop;
 import halyard.runtime.Role;
 import halyard.shardprotocol.ChannelLink;
 import halyard.shardprotocol.ReplicaFrames;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.ChangeRulesDecoder;
 import halyard.shardprotocol.sbe.ChangeRulesIfDecoder;
@@ -57,7 +57,7 @@ public final class InboundLink implements LinkHandler {
             VenueFiles files,
             SessionWrites sessionWrites,
             Sequencer sequencer,
-            PastStamps pastStamps) {}
+            Census census) {}
 
     private static final long MAX_SILENCE_NS = 5_000_000_000L;
     /** A caller that pings does so at least twice a second. Closing tells a gateway that the way here is cut. */
@@ -134,9 +134,9 @@ public final class InboundLink implements LinkHandler {
         }
         Phase shown = diskIsStuck && phase == Phase.BACKUP ? Phase.STUCK : phase;
         long micros = desk.replication.clock().microsAt(nowNs);
-        Stamp proven = desk.pastStamps.reachedBy(nowNs);
+        long booksMicros = desk.census.booksMicros();
         Consumer<Replies> status = to -> to.status(
-                shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, proven, note);
+                shown, desk.replication, desk.matcher.progress, openOrders, heardNs, nowNs, micros, booksMicros, note);
 
         status.accept(replies);
         channels.values().forEach(channel -> channel.greet(status));
@@ -309,7 +309,6 @@ public final class InboundLink implements LinkHandler {
                 transit.measure(request.as(ping).sentNs(), heardNs);
                 if (ping.aheadNs() != PingDecoder.aheadNsNullValue()) {
                     transit.bound(ping.aheadNs(), heardNs);
-                    desk.pastStamps.onPing(ping.clockId(), ping.sentNs(), ping.aheadNs());
                 }
             }
             case GatewayLinkDecoder.TEMPLATE_ID -> {

@@ -18,16 +18,14 @@ public final class MatcherFeed {
     private final Journal journal;
     private final JournalReader reader;
     private final Mailbox.Sender batches;
-    private final PastStamps pastStamps;
     private final BatchTimes times;
     private final int mostAhead;
     private long sent;
     private MutableDirectBuffer message = new UnsafeBuffer();
     private int messageLength;
 
-    public MatcherFeed(Journal journal, Crossing crossing, PastStamps pastStamps, BatchTimes times) {
+    public MatcherFeed(Journal journal, Crossing crossing, BatchTimes times) {
         this.times = times;
-        this.pastStamps = pastStamps;
         this.journal = journal;
         reader = journal.newReader();
         batches = crossing.batches.sender;
@@ -50,7 +48,6 @@ public final class MatcherFeed {
             }
             int length = Batch.length(reader.buffer(), batch);
             add(batch, length);
-            pastStamps.onFinal(Batch.epoch(reader.buffer(), batch), Batch.timeMicros(reader.buffer(), batch));
             sent += length;
             times.onFinal(sent, length, Batch.timeMicros(reader.buffer(), batch));
         }

@@ -30,7 +30,6 @@ import halyard.orders.Era;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.runtime.AckStage;
-import halyard.shardprotocol.StampTimeline;
 import halyard.shardprotocol.sbe.MessageHeaderDecoder;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -66,7 +65,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     private final BiConsumer<Shard, EventReader> onControl;
 
     private final EventBlock blocks = new EventBlock();
-    private final StampTimeline timeline = new StampTimeline();
     private long lastStampMicros;
     private int era;
     private int latestEra;
@@ -154,10 +152,10 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         if (!streams.isStarted() && replica.isServing()) {
             streams.start(replica.position, replica.historyOffset);
             sequences.start(replica.position);
-            lastStampMicros = replica.proven.micros();
         }
-        timeline.note(
-                replica.proven.epoch(), replica.proven.micros(), context.loop().nanoTime());
+        if (replica.isServing() && replica.position >= streams.position()) {
+            lastStampMicros = replica.booksMicros;
+        }
         if (replica.hasHandedOver) {
             router.onHandover(replica.epoch);
         }
@@ -197,7 +195,6 @@ public final class Shard implements ReplicaListener, Scan.Observer {
             streams.onLiveBlock(buffer, block);
             if (block + EventBlock.length(buffer, block) == end) {
                 lastStampMicros = EventBlock.timeMicros(buffer, block);
-                timeline.note(epoch, lastStampMicros, context.loop().nanoTime());
                 long ageMicros = context.loop().wallMicros() - EventBlock.timeMicros(buffer, block);
                 context.loop()
                         .time(AckStage.STAMP_TO_GATEWAY, from == replicas.primary(), ageMicros * 1000, end - start);

@@ -55,11 +55,10 @@ sealed class LinkRequests permits ReplicaRequests {
                 .limit());
     }
 
-    void ping(long sentNs, long aheadNs, long clockId) {
+    void ping(long sentNs, long aheadNs) {
         commit(ping.wrapAndApplyHeader(claim(ROOM), 0, header)
                 .sentNs(sentNs)
                 .aheadNs(aheadNs)
-                .clockId(clockId)
                 .limit());
     }
 

@@ -8,7 +8,6 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
 import halyard.orders.Site;
-import halyard.shardprotocol.Stamp;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.EventsDecoder;
@@ -43,8 +42,7 @@ public final class ReplicaLink {
     public int epoch;
     public long position;
     public long historyOffset;
-    /** How far the shard had surely come by its last status, whatever its phase. */
-    public Stamp proven = Stamp.NONE;
+    public long booksMicros;
 
     long statusNs;
     public int directoryVersion;
@@ -238,7 +236,7 @@ public final class ReplicaLink {
         epoch = status.epoch();
         position = status.position();
         historyOffset = status.historyOffset();
-        proven = new Stamp(status.provenEpoch(), status.provenMicros());
+        booksMicros = status.booksMicros();
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * SharedLink.pingIntervalNs(clock);
         answeredNs = isUnheard ? answeredNs : statusNs;

@@ -213,7 +213,7 @@ final class SharedLink implements LinkHandler {
 
     private void ping() {
         pingedNs = clock.turnNs();
-        requests.ping(loop.nanoTime(), aheadNs, loop.clockId());
+        requests.ping(loop.nanoTime(), aheadNs);
     }
 
     /** Gives the link up, and every channel in it. Another is tried soon. */
