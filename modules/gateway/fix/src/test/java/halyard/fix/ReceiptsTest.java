@@ -229,6 +229,54 @@ class ReceiptsTest extends SharedVenue {
     }
 
     @Test
+    void onlyRejectedReportsComeAgainAndOnlyUntilTheyAreTaken() {
+        String symbol = venue().newSymbol();
+        RawClient client = venue().trader(NORTH);
+        for (int i = 0; i < 9; i++) {
+            Received report = client.ask(order("o" + i, 1, symbol, "buy", "1", "5"));
+            if (i % 4 == 1) {
+                reject(client, report);
+            }
+        }
+        client = logOutAndOn(client);
+        client.next().has("11=o1|97=Y");
+        reject(client, client.next().has("11=o5|97=Y"));
+        client.ask(order("second-day", 1, symbol, "buy", "1", "5")).has("11=second-day");
+
+        client = logOutAndOn(client);
+        client.next().has("11=o5|97=Y");
+        Received refusal = client.ask("35=F|11=c|41=none|1=1|55=" + symbol).has("35=9");
+        client.send("35=j|372=9|380=3|45=" + refusal.get(34));
+
+        try (RawClient last = logOutAndOn(client)) {
+            last.ask(order("last", 1, symbol, "buy", "1", "5")).has("11=last");
+        }
+    }
+
+    @Test
+    void aRejectWithoutANumberHasAllTheConnectionsReportsReplayed() {
+        String symbol = venue().newSymbol();
+        RawClient client = venue().trader(NORTH);
+        client.ask(order("a", 1, symbol, "buy", "1", "5"));
+        client.ask(order("b", 1, symbol, "buy", "1", "5"));
+        client.send("35=j|372=8|380=0");
+
+        try (RawClient again = logOutAndOn(client)) {
+            again.next().has("11=a|97=Y");
+            again.next().has("11=b|97=Y");
+        }
+    }
+
+    private static void reject(RawClient client, Received report) {
+        client.send("35=j|372=8|380=5|45=" + report.get(34));
+    }
+
+    private RawClient logOutAndOn(RawClient client) {
+        client.logOut();
+        return RawClient.loggedOn(venue().address(NORTH), ACME_KEY, client.session);
+    }
+
+    @Test
     void aShardThatWasAwayAtAResetHidesNoRequestAndRevivesNoAnsweredOne(@TempDir Path folder) {
         String later = "20270105-07:00:00.000";
         try (var venue = new TestVenue(folder)) {

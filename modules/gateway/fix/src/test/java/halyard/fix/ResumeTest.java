@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import halyard.fix.resume.Answered;
 import halyard.fix.resume.Mark;
+import halyard.fix.resume.RejectedReports;
 import halyard.fix.resume.Writer;
 import halyard.orders.SessionValue;
 import halyard.orders.Site;
@@ -330,6 +331,14 @@ class ResumeTest extends SharedVenue {
 
     @Test
     void theLargestMarkFitsARecordAndReadsBack() {
+        RejectedReports rejected = RejectedReports.NONE;
+        for (long position = 3; position < Long.MAX_VALUE / 4; position += position / 2) {
+            rejected = rejected.with(position, position);
+        }
+        assertThat(rejected.spans())
+                .first()
+                .extracting(RejectedReports.Span::first)
+                .isEqualTo(3L);
         var mark = new Mark(
                 Long.MAX_VALUE / 4,
                 1L << 40,
@@ -337,13 +346,14 @@ class ResumeTest extends SharedVenue {
                 true,
                 1L << 52,
                 new Writer(1L << 52, new Writer.Start(Long.MAX_VALUE / 4, 2_000_000_000, true), 2_000_000_000),
-                new Answered(1L << 40, 1L << 48));
+                new Answered(1L << 40, 1L << 48),
+                rejected);
 
         var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
         assertThat(Mark.parse("~1.2s.a.5"))
                 .as("as 0.1.0 stored it")
-                .isEqualTo(new Mark(100, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE));
+                .isEqualTo(new Mark(100, 5, 0, false, 0, Writer.UNKNOWN, Answered.NONE, RejectedReports.NONE));
     }
 
     @Test

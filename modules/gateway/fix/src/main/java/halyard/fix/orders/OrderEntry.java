@@ -333,7 +333,9 @@ public final class OrderEntry extends QuietClient {
             requests.take(event.action);
         }
         writer.delivery = delivery;
+        long number = context.sender().nextNumber();
         reports.send(event, own, order);
+        marks.onReportSent(number, event.action.instrument, event.position);
     }
 
     /**

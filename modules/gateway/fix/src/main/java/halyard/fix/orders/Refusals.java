@@ -35,7 +35,7 @@ public final class Refusals {
 
     // Values of BusinessRejectReason.
     private static final int BUSINESS_OTHER = 0;
-    private static final int UNSUPPORTED_TYPE = 3;
+    public static final int UNSUPPORTED_TYPE = 3;
     private static final int NOT_AVAILABLE = 4;
 
     /** A request that can be read, but is wrong. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
  * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
- * @param writer like {@code answered}, it is stored from feature level 7 on
+ * @param rejected the exceptions to {@code position}
  */
 public record Mark(
         long position,
@@ -20,7 +20,8 @@ public record Mark(
         boolean changeUntold,
         long replays,
         Writer writer,
-        Answered answered) {
+        Answered answered,
+        RejectedReports rejected) {
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -35,15 +36,17 @@ public record Mark(
     }
 
     public static Mark first(long position) {
-        return new Mark(position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE);
+        return new Mark(position, 1, 0, false, 0, Writer.UNKNOWN, Answered.NONE, RejectedReports.NONE);
     }
 
     /** Null for a text that this release can't read. */
     public static @Nullable Mark parse(String text) {
-        if (!text.matches("(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,12}")) {
+        if (!text.matches(
+                "(" + PLAIN + "|" + CHANGE_UNTOLD + ")(\\.[0-9a-z]{1,12}){3,12}(/[0-9a-z]{1,12}\\+[0-9a-z]{1,12})*")) {
             return null;
         }
-        long[] numbers = Arrays.stream(text.split("\\.", -1))
+        int end = (text + '/').indexOf('/');
+        long[] numbers = Arrays.stream(text.substring(0, end).split("\\.", -1))
                 .skip(1)
                 .mapToLong(digits -> Long.parseLong(digits, RADIX))
                 .toArray();
@@ -58,11 +61,17 @@ public record Mark(
                         ? new Writer(
                                 numbers[5], new Writer.Start(numbers[6], numbers[10], numbers[11] != 0), numbers[9])
                         : Writer.UNKNOWN,
-                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE);
+                numbers.length > 8 ? new Answered(numbers[7], numbers[8]) : Answered.NONE,
+                RejectedReports.parse(text.substring(end)));
+    }
+
+    /** The last position before the next report that the client lacks, for a reader that has passed {@code read}. */
+    long nextStart(long read) {
+        return Math.min(position, rejected.firstFrom(read + 1) - 1);
     }
 
     Mark withCeiling(long number) {
-        return new Mark(position, firstUnanswered, number, changeUntold, replays, writer, answered);
+        return new Mark(position, firstUnanswered, number, changeUntold, replays, writer, answered, rejected);
     }
 
     /** It then confirms no more than {@code earlier} did. */
@@ -74,7 +83,8 @@ public record Mark(
                 changeUntold || earlier.changeUntold || hasHistoryChanged,
                 replays,
                 writer,
-                earlier.answered);
+                earlier.answered,
+                rejected.with(earlier.rejected));
     }
 
     Mark withoutReceipt() {
@@ -87,31 +97,26 @@ public record Mark(
                 changeUntold || start.changeUntold(),
                 replays,
                 new Writer(writer.logonMicros(), start, 0),
-                new Answered(Math.min(answered.beforeNumber(), start.firstUnanswered()), answered.beforeMillis()));
+                new Answered(Math.min(answered.beforeNumber(), start.firstUnanswered()), answered.beforeMillis()),
+                rejected);
     }
 
     public String text() {
         return String.join(
-                ".",
-                textOfLevel6(),
-                Long.toString(writer.logonMicros(), RADIX),
-                Long.toString(writer.start().position(), RADIX),
-                Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
-                Long.toString(answered.beforeMillis(), RADIX),
-                Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX),
-                Long.toString(Math.min(writer.start().firstUnanswered(), MAX_NUMBER), RADIX),
-                writer.start().changeUntold() ? "1" : "0");
-    }
-
-    /** Release 0.3.0 reads no more than this. */
-    String textOfLevel6() {
-        return String.join(
-                ".",
-                changeUntold ? CHANGE_UNTOLD : PLAIN,
-                Long.toString(position, RADIX),
-                "0", // Earlier releases read the reports from so many positions further back.
-                Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
-                Long.toString(ceiling / CEILING_STEP, RADIX),
-                Long.toString(replays, RADIX));
+                        ".",
+                        changeUntold ? CHANGE_UNTOLD : PLAIN,
+                        Long.toString(position, RADIX),
+                        "0", // Earlier releases read the reports from so many positions further back.
+                        Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
+                        Long.toString(ceiling / CEILING_STEP, RADIX),
+                        Long.toString(replays, RADIX),
+                        Long.toString(writer.logonMicros(), RADIX),
+                        Long.toString(writer.start().position(), RADIX),
+                        Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
+                        Long.toString(answered.beforeMillis(), RADIX),
+                        Long.toString(Math.min(writer.receiptNumber(), MAX_NUMBER), RADIX),
+                        Long.toString(Math.min(writer.start().firstUnanswered(), MAX_NUMBER), RADIX),
+                        writer.start().changeUntold() ? "1" : "0")
+                + rejected.text();
     }
 }

@@ -82,7 +82,7 @@ final class MarkStore {
     /** If another connection has written meanwhile, this comes to nothing, and that one's mark is the latest. */
     void write(Mark mark) {
         written = mark;
-        writtenText = textOf(mark);
+        writtenText = mark.text();
         if (sentVersion != slot.version() + 1) {
             sentVersion = slot.version() + 1;
             sentTexts.clear();
@@ -101,14 +101,10 @@ final class MarkStore {
 
     /** Whether that is the latest mark, and no write that is in doubt can replace it. */
     boolean holds(Mark mark) {
-        return slot.version() >= sentVersion && textOf(mark).equals(slot.text());
+        return slot.version() >= sentVersion && mark.text().equals(slot.text());
     }
 
     void readAgain() {
         slot.read();
-    }
-
-    private String textOf(Mark mark) {
-        return record().namesHolders() ? mark.text() : mark.textOfLevel6();
     }
 }

@@ -48,6 +48,7 @@ public final class Marks {
     /** The Logon's answer has skipped numbers, and the client has yet to ask for them. It may be dropping all that follows. */
     private boolean isBehindGap;
 
+    private final SentReports sentReports = new SentReports();
     private boolean hasRejectedAReport;
     private long periodNs = PERIOD_NS;
 
@@ -153,6 +154,7 @@ public final class Marks {
         firstNumber = shards.stream()
                 .mapToLong(ShardCursor::firstNumber)
                 .reduce(context.logon().firstNumberOfAnswers(0), Math::max);
+        sentReports.forgetBefore(firstNumber);
         ceiling = firstNumber + MIN_HEADROOM;
         isBehindGap = context.logon().hidesNextExpected()
                 && firstNumber > context.logon().number();
@@ -196,14 +198,36 @@ public final class Marks {
         if (awaitsReceipt && !isBehindGap && receiptId().contentEquals(id)) {
             awaitsReceipt = false;
             receipts++;
+            sentReports.forgetBefore(
+                    confirmedNumber); // An application may reject a report after its engine has confirmed it.
             confirmedNumber = askedNumber;
-            shards.forEach(shard -> shard.onReceipt(sentMillis, !hasRejectedAReport));
+            shards.forEach(shard -> shard.onReceipt(sentMillis));
         }
     }
 
-    /** The client's engine has kept a report from its application, so the next logon must replay it. */
+    /** Call it once a report has been written, with the MsgSeqNum that was next before that. */
+    public void onReportSent(long number, int instrument, long position) {
+        sentReports.add(number, context.sender().nextNumber(), position * shards.size() + context.shardOf(instrument));
+    }
+
+    /** The client's application hasn't taken a report, so the next logon must replay it. A negative number may mean any. */
     public void onReportRejected(long number) {
-        hasRejectedAReport = true;
+        if (sentReports.hasForgotten(number)) {
+            shards.forEach(ShardCursor::onAnyRejected);
+        } else if (sentReports.reportOf(number) != SentReports.NO_REPORT) {
+            long report = sentReports.reportOf(number);
+            shards.get((int) (report % shards.size())).onRejected(report / shards.size());
+        } else {
+            return;
+        }
+        if (!hasRejectedAReport) {
+            hasRejectedAReport = true;
+            context.server()
+                    .loop
+                    .log("FIX session " + context.logon().senderCompId() + " of "
+                            + context.login().firm().name()
+                            + " has rejected a report, which comes again at its next logon");
+        }
         if (number < confirmedNumber) {
             withdrawReceipts();
         }

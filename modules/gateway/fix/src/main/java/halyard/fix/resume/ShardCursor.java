@@ -37,8 +37,12 @@ public final class ShardCursor {
     private boolean storesAnswered;
 
     private boolean started;
-    private long confirmedAtLogon;
+    /** The reports that it lacks are the ones to send. */
+    private Mark resumedFrom = Mark.first(0);
 
+    private RejectedReports rejected = RejectedReports.NONE;
+
+    private long restartedAfter;
     private long caughtUpAt;
     private long startedNs;
     private long maybeSentUpTo;
@@ -136,7 +140,7 @@ public final class ShardCursor {
     }
 
     boolean hasWork() {
-        return !started || unwritten || isLookDue();
+        return !started || unwritten || isLookDue() || canSkip();
     }
 
     private boolean isLookDue() {
@@ -160,6 +164,8 @@ public final class ShardCursor {
             }
         } else if (!started && loggedOn) {
             start(found, store.writtenAt());
+        } else if (canSkip()) {
+            restartAfter(resumedFrom.nextStart(session.reportPosition(shard)));
         } else if (unwritten && earned != null) {
             writeEarned(earned, found);
         } else if (!store.isOwn()) {
@@ -203,12 +209,16 @@ public final class ShardCursor {
     /** Returns whether the client is to get the stream's report at this position. */
     public boolean takes(long position) {
         lastReport = position;
-        return position > confirmedAtLogon;
+        boolean lacks = resumedFrom.nextStart(position - 1) < position;
+        if (!lacks) {
+            context.stir().run();
+        }
+        return lacks;
     }
 
     /** Whether the client has been sent the stream's report at this position, if there is one. */
     public boolean hasPassed(long position) {
-        return position <= Math.max(Math.max(confirmedAtLogon, lastReport), session.reportPosition(shard));
+        return position <= Math.max(Math.max(resumedFrom.position(), lastReport), session.reportPosition(shard));
     }
 
     /** Whether that report, or an earlier one, is still held back. */
@@ -239,6 +249,16 @@ public final class ShardCursor {
         owed.remove(position);
     }
 
+    void onRejected(long position) {
+        rejected = rejected.with(position, position);
+    }
+
+    /** For a report that can't be told from the connection's others. */
+    void onAnyRejected() {
+        long first = resumedFrom.nextStart(0) + 1;
+        rejected = lastReport < first ? rejected : rejected.with(first, lastReport);
+    }
+
     void onAnswer() {
         answered = true;
     }
@@ -259,23 +279,24 @@ public final class ShardCursor {
                         atLogon.writer().logonMicros(),
                         ownStart,
                         context.sender().nextNumber()),
-                new Answered(firstUnanswered, 0));
+                new Answered(firstUnanswered, 0),
+                rejected);
         askedUpTo = position;
         answered = false;
         return true;
     }
 
-    void onReceipt(long sentMillis, boolean coversReports) {
+    void onReceipt(long sentMillis) {
         if (asked != null && earned != null && !isReplaced) {
-            Mark reports = coversReports ? asked : earned;
             earned = new Mark(
-                    reports.position(),
+                    asked.position(),
                     asked.firstUnanswered(),
                     earned.ceiling(),
                     false,
                     asked.replays(),
                     asked.writer(),
-                    new Answered(asked.answered().beforeNumber(), sentMillis));
+                    new Answered(asked.answered().beforeNumber(), sentMillis),
+                    rejected);
             owesWithdrawal = false;
             unwritten = true;
         }
@@ -355,7 +376,7 @@ public final class ShardCursor {
             changed |= mark.writer().start().changeUntold();
         }
         ownStart = new Writer.Start(
-                start.position(),
+                start.nextStart(0),
                 Math.max(from.firstUnanswered(), from.answered().beforeNumber()),
                 changed);
         // Such a client says only with its ResendRequest how far it has read.
@@ -374,22 +395,35 @@ public final class ShardCursor {
                 changed,
                 replaysAll ? from.replays() : mark.replays(),
                 writer,
-                from.answered());
+                from.answered(),
+                start.rejected());
         storesAnswered = store.record().namesHolders();
         store.write(atLogon);
     }
 
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */
     private void start(Mark mark, long writtenAt) {
-        long from = mark.position();
+        long from = mark.nextStart(0);
+        answered |= from < mark.position();
         startedNs = context.core().awakeNs();
         started = true;
         lookedNs = context.core().awakeNs();
         earned = mark;
-        confirmedAtLogon = mark.position();
+        resumedFrom = mark;
         askedUpTo = mark.position();
         caughtUpAt = writtenAt;
         maybeSentUpTo = Math.max(writtenAt, session.reportPosition(shard));
+        restartAfter(from);
+    }
+
+    /** Whether the stream is among confirmed reports, on its way from one that the client has rejected. */
+    private boolean canSkip() {
+        long read = session.reportPosition(shard);
+        return started && read >= restartedAfter && resumedFrom.nextStart(read) > read;
+    }
+
+    private void restartAfter(long from) {
+        restartedAfter = from;
         session.restartReports(new Cursor(shard, from, 0, context.core().era(shard), from));
     }
 }

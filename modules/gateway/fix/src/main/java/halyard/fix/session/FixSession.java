@@ -5,6 +5,7 @@ import com.paritytrading.philadelphia.FIXValue;
 import halyard.fix.FixServer;
 import halyard.fix.orders.AllowedTags;
 import halyard.fix.orders.OrderEntry;
+import halyard.fix.orders.Refusals;
 import halyard.fix.session.HeldMessages.Held;
 import halyard.fix.wire.Draft;
 import halyard.fix.wire.Fields;
@@ -325,10 +326,13 @@ public final class FixSession implements Sequencing.Listener {
     private void onReject(FIXMessage reject) {
         FIXValue type = reject.valueOf(Tag.REF_MSG_TYPE);
         FIXValue number = reject.valueOf(Tag.REF_SEQ_NUM);
+        FIXValue reason = reject.valueOf(Tag.BUSINESS_REJECT_REASON);
+        // An application that has no use for refusals would reject each again, for ever. They change no order.
+        boolean isUnsupported = reason != null && Fields.numberOrNegative(reason) == Refusals.UNSUPPORTED_TYPE;
         if (type == null
                 || type.contentEquals(String.valueOf(MsgType.EXECUTION_REPORT))
-                || type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT))) {
-            orderEntry.marks.onReportRejected(number == null ? Long.MAX_VALUE : Fields.numberOrNegative(number));
+                || (type.contentEquals(String.valueOf(MsgType.CANCEL_REJECT)) && !isUnsupported)) {
+            orderEntry.marks.onReportRejected(number == null ? -1 : Fields.numberOrNegative(number));
             stir();
         }
     }

@@ -48,6 +48,10 @@ class OriginTest {
 
     private static MarkStore.Stored markOf(long logonMicros, long writtenSeconds) {
         var writer = new Writer(logonMicros, Writer.UNKNOWN.start(), 0);
-        return new MarkStore.Stored(new Mark(5, 1, 0, false, 0, writer, Answered.NONE), 6, 0, writtenSeconds * SECOND);
+        return new MarkStore.Stored(
+                new Mark(5, 1, 0, false, 0, writer, Answered.NONE, RejectedReports.NONE),
+                6,
+                0,
+                writtenSeconds * SECOND);
     }
 }
