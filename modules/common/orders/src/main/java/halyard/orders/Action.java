@@ -107,16 +107,6 @@ public final class Action {
         }
     }
 
-    /** Drops what a node or a shard of this {@link FeatureLevel} can't read. */
-    public void fitToLevel(int level) {
-        if (hasTerms && level < FeatureLevel.IDENTIFIED_CALLS) {
-            terms.auctionKind = null;
-        }
-        if (hasTerms && level < FeatureLevel.STORED_TRIPS) {
-            terms.unheardFrom = 0;
-        }
-    }
-
     /** Only for a quote. See {@link OrderTerms#unheardFrom}. */
     public void setUnheardFrom(long position) {
         terms.unheardFrom = position;

@@ -16,19 +16,19 @@ class OutdatedClientTest {
     private final MessageHeaderDecoder header = new MessageHeaderDecoder();
 
     @ParameterizedTest
-    @ValueSource(bytes = {0, 1})
-    void aVersionBefore2IsToldWhyItIsClosed(byte version) {
+    @ValueSource(bytes = {0, 1, 2, 3})
+    void aVersionBefore4IsToldWhyItIsClosed(byte version) {
         logOn(version);
 
         assertThat(client.heard).hasSize(1);
         var close = new CloseDecoder().wrapAndApplyHeader(client.heard.remove(), 0, header);
         assertThat(close.cause()).isEqualTo(CloseCode.MALFORMED);
-        assertThat(close.reason()).isEqualTo("the protocol's version must be 2 or later, not " + version);
+        assertThat(close.reason()).startsWith("version " + version + " of the protocol is too old: upgrade");
     }
 
     @Test
-    void version2IsAccepted() {
-        logOn((byte) 2);
+    void version4IsAccepted() {
+        logOn((byte) 4);
 
         assertThat(client.heard)
                 .anyMatch(frame -> header.wrap(frame, 0).templateId() == LogonAcceptedDecoder.TEMPLATE_ID);

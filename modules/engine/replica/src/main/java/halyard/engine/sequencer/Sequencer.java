@@ -210,7 +210,6 @@ public final class Sequencer {
             decideGuard(action.session, attempt.graceMs);
         }
         makeRoomInBatch(Action.MAX_ENCODED_LENGTH);
-        action.fitToLevel(replication.levels().inForce());
         action.tellsOwner = action.kind == ActionKind.REPLACE;
         action.isShared = holders.isShared(attempt);
         action.write(out);

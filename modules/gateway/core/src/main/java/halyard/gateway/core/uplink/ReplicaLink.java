@@ -231,7 +231,6 @@ public final class ReplicaLink {
         if (status.epoch() < 0 || status.position() < 0 || status.historyOffset() < 0) {
             throw new MalformedDataException("a status has a negative number");
         }
-        requests.levelOfReplica = header.version();
         phase = status.phase();
         epoch = status.epoch();
         position = status.position();

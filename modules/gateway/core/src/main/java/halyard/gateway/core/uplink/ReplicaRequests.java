@@ -58,8 +58,6 @@ public final class ReplicaRequests extends LinkRequests {
     private boolean hasToldHeeded;
 
     /** The highest {@link FeatureLevel} that its release knows, by its last status. */
-    int levelOfReplica = FeatureLevel.OLDEST_PEER;
-
     ReplicaRequests(Loop loop, EventFilter eventFilter) {
         this.loop = loop;
         this.eventFilter = eventFilter;
@@ -108,10 +106,6 @@ public final class ReplicaRequests extends LinkRequests {
         }
     }
 
-    public boolean replicaKnows(int featureLevel) {
-        return levelOfReplica >= featureLevel;
-    }
-
     /** How many of the wanted attempts of a kind may be sent now. */
     public int credit(boolean urgent, int wanted) {
         return accountOf(urgent).obtain(wanted);
@@ -141,7 +135,6 @@ public final class ReplicaRequests extends LinkRequests {
         if (batch.isEmpty()) {
             loop.wake(); // This turn's flush may be over.
         }
-        attempt.action.fitToLevel(levelOfReplica);
         batch.add(attempt, nowNs);
         CreditAccount paidBy = attempt.epoch == Submission.LOOKUP ? null : accountOf(attempt.action.kind.isUrgent());
         if (paidBy != null) {
