@@ -10,6 +10,7 @@ import halyard.client.Reply;
 import halyard.client.Retries;
 import halyard.fakeruntime.FakeDisk;
 import halyard.fakeruntime.FakeLoop;
+import halyard.orders.Action;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.RiskChange;
@@ -18,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A program in South loses its gateway with calls in doubt. After each story, {@link CallAudit} judges what it was told. */
 @SuppressWarnings("NullAway.Init") // Set before each story.
@@ -32,11 +35,14 @@ class CallOrderTest extends Scenario {
         runUntil("the logon", SECOND, program.core()::isReady);
     }
 
-    @Test
-    void aLostCallThatALaterOnePassesIsRejectedAndStaysOutWhenItsGatewayWakes() {
+    /** The later one leaves ahead of the barrier, or behind it and before its answer. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void aLostCallThatALaterOnePassesIsRejected(int afterMs) {
         gateway.pause();
         long lost = program.submit(order(), false);
         awaitTheMove();
+        world.runFor(afterMs * MS);
         long later = program.submit(order(), false);
         world.runFor(200 * MS);
         gateway.resume();
@@ -55,6 +61,34 @@ class CallOrderTest extends Scenario {
         world.runFor(SECOND);
 
         assertIsNoRepeat(sequenced);
+    }
+
+    @Test
+    void withoutResendsOnlyACallThatCanNeverBeSequencedIsRejected() {
+        venue.newClient(Site.SOUTH, Retries.NONE); // Every third session is a sharer's.
+        program = venue.newClient(Site.SOUTH, Retries.NONE);
+        runUntil("the logon", SECOND, program.core()::isReady);
+        long sequenced = program.submit(order(), false);
+        freezeTheGatewayOnceItHasPassedThatOn();
+        long lost = program.submit(order(), false);
+        world.runFor(400 * MS);
+        gateway.resume();
+        world.runFor(SECOND);
+
+        assertIsNoRepeat(sequenced);
+        assertThat(program.failureOf(lost)).extracting(Failure::kind).isEqualTo(Failure.Kind.REJECTED);
+    }
+
+    @Test
+    void aCallWithAnIdThatItsProgramHasJustUsedIsARepeatThoughBothAcksWereLost() {
+        Action order = order();
+        long first = program.submit(order, false);
+        long second = program.submit(order, true);
+        freezeTheGatewayOnceItHasPassedThatOn();
+        world.runFor(SECOND);
+
+        assertIsNoRepeat(first);
+        assertThat(program.answerTo(second)).isNotNull().matches(SimulatedClient.Answer::repeat);
     }
 
     @Test
