@@ -39,6 +39,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [catch-up](catch-up.md) | How thousands of sessions that come back share their passes over the history. |
 | [text-ports](text-ports.md) | FIX, WebSocket and HTTP under a crowd, and warm before they listen. |
 | [deadlines](deadlines.md) | One deadline for each request, in place of a clock in each layer. |
+| [reports-from-the-journal](reports-from-the-journal.md) | A report is the same for every reader: unknown orders, old events, withdrawn accounts and rejected reports. |
 | [described-orders](described-orders.md) | Events that say all that a FIX report needs, and orders from before they did. |
 | [order-names](order-names.md) | Lists of dated names, by which the primary chose an amendment's order until 0.4.0. |
 | [chain-roots](chain-roots.md) | Which order an ID names: the journal, one root, and no clock. |

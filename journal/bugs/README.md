@@ -213,7 +213,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A replayed OrderCancelReject called a cancelled order New](fix-replay-calls-cancelled-order-new.md) †
 - [A replayed OrderCancelReject made a finished order look live](fix-replayed-cancel-reject-revives-order.md)
 - [After another session's replace, FIX reports gave the old Price and OrderQty](fix-reports-stale-price.md)
-- [A limit: a cancel under the wrong symbol can give OrdStatus 8 for a live order](known-06-live-order-rejected.md)
+- [A cancel under the wrong symbol gives OrdStatus 8 for a live order](known-06-live-order-rejected.md)
 - [Reports of an order that the session doesn't follow lack its history](known-07-reports-lack-history.md)
 - [After a reconnect, a live order was Rejected under a fresh ExecID](rejected-again-after-reconnect.md)
 - [An order's session never heard the fills of another session's replace](replace-fill-wrong-session.md)
@@ -548,7 +548,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [The ticker kept an official price that a bust had withdrawn](ticker-keeps-busted-official-price.md)
 - [After a sweep of 100 fills was busted, the ticker had no last price](busted-sweep-empties-ticker.md)
 - [An `upgrade --finish` that was stopped could leave a busted price for good](stopped-finish-keeps-busted-price.md)
-- [Open: on a withdrawn account, drop copies and pages of fills can part a fill from its bust](withdrawn-account-hides-bust.md) †
+- [On a withdrawn account, drop copies and pages of fills could part a fill from its bust](withdrawn-account-hides-bust.md) †
 
 ## Quotes and terms
 
@@ -707,7 +707,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A FIX Logout dropped a failed ID that was still to be stored](logout-drops-failed-id.md)
 - [After a cut of over 5 s, an HTTP cancel missed its order, or cancelled another](long-cut-splits-http-chain.md) †
 - [After a clock was set back, one minute had two candles](minute-has-two-candles.md)
-- [Open: a FIX replay of a cancel from before 0.3.0 can lack OrderQty and Price](old-cancels-lack-fields.md)
+- [A FIX replay of a cancel from before 0.3.0 could lack OrderQty and Price](old-cancels-lack-fields.md)
 - [One firm's questions about the market got another's rejected](one-firm-takes-market-questions.md)
 - [A FIX replace that was rejected in an outage was never stored](outage-rejects-never-stored.md)
 - [The scrub skipped the headers of events files and stubs](scrub-skips-headers.md)

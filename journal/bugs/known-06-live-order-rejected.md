@@ -1,4 +1,6 @@
-# A limit: a cancel under the wrong symbol can give OrdStatus 8 for a live order
+# A cancel under the wrong symbol gives OrdStatus 8 for a live order
+
+**Ended in 0.5.0 by a contract:** [a report is now a function of the journal](../reports-from-the-journal.md#unknown-orders), and an ID belongs to its account and symbol. The rest of this page is as of 0.4.0.
 
 ## Found by
 

@@ -1,4 +1,6 @@
-# Open: a FIX replay of a cancel from before 0.3.0 can lack OrderQty and Price
+# A FIX replay of a cancel from before 0.3.0 could lack OrderQty and Price
+
+**Fixed in 0.5.0:** [a report is now a function of the journal](../reports-from-the-journal.md#what-an-event-lacks). The rest of this page is as of 0.4.0.
 
 **Found by** the model developer who made [events describe their orders](../described-orders.md).
 

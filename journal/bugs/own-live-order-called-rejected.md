@@ -1,5 +1,7 @@
 # After a logon, a FIX session's own live order got OrdStatus 8
 
+**Ended in 0.5.0 by a contract:** [a report is now a function of the journal](../reports-from-the-journal.md#unknown-orders), and an ID belongs to its account and symbol. The rest of this page is as of 0.4.0.
+
 **Found by** the model tester of remaining leads.
 
 **How it showed.** A session replaced an order twice, logged on again, and cancelled by the middle ID under the wrong symbol. It got OrdStatus 8, where before the logon it got 0.

@@ -1,5 +1,7 @@
 # A drop copy with the dictionary of 0.2.0 lost fills
 
+**Changed in 0.5.0:** the older forms are gone, and [only the rejected reports come again](../reports-from-the-journal.md#rejected-reports). The rest of this page is as of 0.4.0.
+
 **Found by** the model tester of FIX.
 
 **How it showed.** Its engine rejected the fills of icebergs, dated orders and orders with a self-trade mode, and no logon replayed them.

@@ -1,5 +1,7 @@
 # A firm still read the fills, and cancelled the orders, of accounts that it had lost
 
+**Changed in 0.5.0:** withholding the reports lost fills, so [a firm hears of its own orders again](../reports-from-the-journal.md#withdrawn-accounts). The rest of this page is as of 0.4.0.
+
 ## Found by
 
 The model tester of HTTP and WebSocket.

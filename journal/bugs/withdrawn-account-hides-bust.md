@@ -1,4 +1,6 @@
-# Open: on a withdrawn account, drop copies and pages of fills can part a fill from its bust
+# On a withdrawn account, drop copies and pages of fills could part a fill from its bust
+
+**Fixed in 0.5.0:** [a report is now a function of the journal](../reports-from-the-journal.md#withdrawn-accounts). The rest of this page is as of 0.4.0.
 
 **Found by** the model tester of clients, on real processes. It is a remainder of [an earlier fix](removed-accounts-still-reachable.md).
 
