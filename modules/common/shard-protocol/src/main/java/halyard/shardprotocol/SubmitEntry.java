@@ -14,6 +14,7 @@ public final class SubmitEntry {
     private static final int HAS_GRACE = 2;
     private static final int HAS_NAMING = 4;
     private static final int HAS_GENERATION = 8;
+    private static final int MAY_BE_ROOT = 16;
     private static final int KEEPS_GUARD = 32;
     private static final int FOLLOWS_MASS_CANCEL = 64;
     private static final int LIFE_SHIFT = 10;
@@ -37,6 +38,9 @@ public final class SubmitEntry {
     /** Only of a text client's amendment. The primary replaces the action's reference by what it means. */
     public @Nullable Naming naming;
 
+    /** Only of a new order: its connection may give its ID as the root of a later {@link Naming}. */
+    public boolean mayBeRoot;
+
     private final Naming namingRead = new Naming();
 
     public void write(ByteWriter out) {
@@ -46,6 +50,7 @@ public final class SubmitEntry {
                 | (graceMs == 0 ? 0 : HAS_GRACE)
                 | (naming == null ? 0 : HAS_NAMING)
                 | (generation == 0 ? 0 : HAS_GENERATION)
+                | (mayBeRoot ? MAY_BE_ROOT : 0)
                 | (keepsGuard ? KEEPS_GUARD : 0)
                 | (followsMassCancel ? FOLLOWS_MASS_CANCEL : 0);
         out.writeWord(life << Byte.SIZE | flags, 1 + LIFE_BYTES);
@@ -66,6 +71,7 @@ public final class SubmitEntry {
         long word = in.readWord(1 + LIFE_BYTES);
         resubmission = (word & RESUBMISSION) != 0;
         lifeNs = word >>> Byte.SIZE << LIFE_SHIFT;
+        mayBeRoot = (word & MAY_BE_ROOT) != 0;
         keepsGuard = (word & KEEPS_GUARD) != 0;
         followsMassCancel = (word & FOLLOWS_MASS_CANCEL) != 0;
         generation = (word & HAS_GENERATION) == 0 ? 0 : in.readWord(Long.BYTES);

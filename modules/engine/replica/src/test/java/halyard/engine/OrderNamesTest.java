@@ -7,6 +7,7 @@ import halyard.fakeruntime.FakeWorld;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
 import halyard.orders.Side;
 import halyard.orders.TimeInForce;
 import halyard.shardprotocol.Naming;
@@ -162,6 +163,15 @@ class OrderNamesTest {
     }
 
     @Test
+    void norOneThatASharerOfTheSessionTook() {
+        link.generation = Generation.NONE;
+        send(order("failed"));
+        link.generation = 1;
+
+        assertRefused(rooted("shed", "failed"), "a", "z", "failed");
+    }
+
+    @Test
     void norOneThatACancelTookWhichMayBeAnyConnections() {
         send(amendment(ActionKind.CANCEL, "failed", "z"));
 
@@ -241,22 +251,37 @@ class OrderNamesTest {
             replace.attemptTag = naming.ownTag;
             link.submit(replace, naming);
         }
-        link.submit(TestShard.order(2, "of-another-session", Side.BUY, 1, 100));
+        sendAsAnotherSession(order("of-another-session"));
 
         assertThat(openAfterCancel(rooted(4 + padding, 0 + padding))).containsExactly("a", "z", "of-another-session");
         assertThat(link.matched).endsWith(4 + padding, "of-another-session", "cancel");
     }
 
     @Test
+    void norDoesACancelBehindAShedReplaceSoItHoldsNoOrderUp() {
+        shard.loops.get(shard.primary().ordinal()).stallSpawned(50 * MS);
+        send(order("y"));
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "shed"), rooted("shed", "y"));
+        send(order("next"));
+        sendAsAnotherSession(order("of-another-session"));
+
+        assertThat(openOrders()).containsExactly("a", "z", "next", "of-another-session");
+        assertThat(link.matched).endsWith("y", "cancel", "next", "of-another-session");
+    }
+
+    @Test
     void whatIsSequencedWhileTheMatcherIsAskedCounts() {
+        Action knownToTheMatcher = order("y");
+        knownToTheMatcher.attemptTag = nextTag();
+        link.submit(knownToTheMatcher);
         reach(Age.MATCHED);
         shard.loops.get(shard.primary().ordinal()).stallSpawned(MS);
-        link.submit(amendment(ActionKind.CANCEL, "cancel", "b"), rooted("b", "a"));
+        link.submit(amendment(ActionKind.CANCEL, "cancel", "b"), rooted("b", "y"));
         Action reuse = replace("b", "z");
         reuse.session++;
         link.submit(reuse);
 
-        assertThat(openOrders()).containsExactly("a", "z");
+        assertThat(openOrders()).containsExactly("a", "z", "y");
         assertThat(link.ambiguous).isOne();
     }
 
@@ -303,7 +328,7 @@ class OrderNamesTest {
 
     private void send(Action action) {
         action.attemptTag = nextTag();
-        link.submit(action, action.hasRef() ? Naming.of(action.refId) : null);
+        link.submit(action, Naming.of(action.refId));
     }
 
     private void sendAsAnotherSession(Action action) {

@@ -267,7 +267,8 @@ public final class ShardLink implements LinkHandler {
         entry.resubmission = resubmits;
         entry.lifeNs = lifeNs;
         entry.followsMassCancel = followsMassCancel;
-        entry.naming = naming;
+        entry.naming = action.hasRef() ? naming : null;
+        entry.mayBeRoot = naming != null;
         entry.generation = generation;
         entry.write(writer);
         action.write(writer);

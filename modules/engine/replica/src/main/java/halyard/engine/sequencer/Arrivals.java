@@ -77,6 +77,7 @@ public final class Arrivals {
 
             attempt.generation = generationOf(action, entry.generation);
             attempt.keepsGuard = entry.keepsGuard;
+            attempt.mayBeRoot = entry.mayBeRoot && !action.hasRef();
             attempt.setNaming(action.hasRef() ? entry.naming : null);
             attempt.convoy = entry.followsMassCancel ? attempt.from.convoys.get(action.session) : null;
             if (epoch != 0) {
@@ -98,6 +99,7 @@ public final class Arrivals {
 
         attempt.generation = generationOf(attempt.action, generation);
         attempt.keepsGuard = false;
+        attempt.mayBeRoot = false;
         attempt.setNaming(null);
         if (!followsAnother) {
             attempt.from.convoys.put(session, new Convoy());

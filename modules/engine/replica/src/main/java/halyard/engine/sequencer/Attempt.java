@@ -33,6 +33,9 @@ public final class Attempt {
     @Nullable
     Convoy convoy;
 
+    /** See {@link halyard.shardprotocol.SubmitEntry#mayBeRoot}. */
+    boolean mayBeRoot;
+
     /** Only of a text client's amendment. */
     @Nullable
     OrderSearch search;
@@ -76,6 +79,7 @@ public final class Attempt {
         expiresNs = other.expiresNs;
         keepsGuard = other.keepsGuard;
         convoy = other.convoy;
+        mayBeRoot = other.mayBeRoot;
         setNaming(other.search == null ? null : other.search.naming);
         ownHash = other.ownHash;
         refHash = other.refHash;

@@ -168,10 +168,12 @@ public final class KnownIds {
 
     /** Notes an attempt that is being sequenced at a position. */
     void add(Attempt attempt, long position) {
-        if (attempt.search == null || attempt.action.kind == ActionKind.CANCEL) {
+        if (attempt.mayBeRoot) {
+            latest.addWithSender(attempt.ownHash, attempt.action, position);
+        } else if (attempt.search == null || attempt.action.kind == ActionKind.CANCEL) {
             add(attempt.action, attempt.ownHash, attempt.refHash);
         } else if (attempt.search.resolution == Resolution.ORDER) {
-            latest.addAmendment(attempt.ownHash, attempt.action, position);
+            latest.addWithSender(attempt.ownHash, attempt.action, position);
         } else {
             latest.addStray(attempt.ownHash, attempt.action);
         }

@@ -21,17 +21,18 @@ public final class SequencedIds {
     static final int PLACES_AN_ACTION = 4;
 
     // A place is the ID's scope and three words of it. A longer ID runs on into the next place, whose scope is 0.
-    // A text client's replace or reduce is followed by its position, its sender, and its order's first ID.
+    // A text client's action may be followed by its position and sender, and then an amendment's by its order's first
+    // ID.
     private static final int PLACE_BYTES = 32;
     private static final int SHORT_WORDS = 3;
     private static final long RESERVATION = Long.MIN_VALUE;
     private static final long NEW_ORDER = 1L << 31;
-    private static final long AMENDMENT = 1L << 30;
+    private static final long FOLLOWED = 1L << 30;
     private static final long STRAY_AMENDMENT = 1L << 29;
-    /** No instrument has this bit, so the place that follows an amendment never passes for an ID's. */
+    /** No instrument has this bit, so the place that follows an ID never passes for an ID's. */
     private static final long FOLLOWER = 1L << 28;
 
-    private static final long USES = RESERVATION | NEW_ORDER | AMENDMENT | STRAY_AMENDMENT;
+    private static final long USES = RESERVATION | NEW_ORDER | FOLLOWED | STRAY_AMENDMENT;
 
     // A line has a tag byte and a number for each slot, which it fills in turn. When all are live it spills into the
     // next line, and notes the number that did.
@@ -97,8 +98,13 @@ public final class SequencedIds {
     /** Of the action with this ID that {@link #find} last called sequenced. It is pending if too little is kept here. */
     void describeFound(ClientId id, boolean withSender, Meaning out) {
         long use = UnsafeApi.getLong(placeAt((int) found)) & USES;
-        if (use == AMENDMENT) {
-            describeAmendment((int) found + (id.wordCount() > SHORT_WORDS ? 2 : 1), out);
+        if ((use & FOLLOWED) != 0) {
+            int follower = (int) found + (id.wordCount() > SHORT_WORDS ? 2 : 1);
+            out.setOrder(id);
+            readSender(follower, out);
+            if ((use & NEW_ORDER) == 0) {
+                readFirstId(follower, out.firstId);
+            }
         } else if (use == NEW_ORDER && !withSender) {
             out.setOrder(id);
         } else {
@@ -158,13 +164,13 @@ public final class SequencedIds {
         add(hash, scopeOf(scope) | use, id);
     }
 
-    /** Notes a replace or reduce that names its order by the first ID, and is journaled behind that order's new. */
-    void addAmendment(long hash, Action amendment, long position) {
-        add(hash, scopeOf(amendment) | AMENDMENT, amendment.clientId);
-        ClientId order = amendment.refId;
-        long sender = (long) Meaning.orderedSessionOf(amendment) << 32 | amendment.attemptTag;
+    /** Notes a new order, or a replace or reduce that names its order by the first ID and is journaled behind that order's new. */
+    void addWithSender(long hash, Action action, long position) {
+        add(hash, scopeOf(action) | FOLLOWED | (action.hasRef() ? 0 : NEW_ORDER), action.clientId);
+        ClientId order = action.refId;
+        long sender = (long) Meaning.orderedSessionOf(action) << 32 | action.attemptTag;
         write(position / FOLLOWER << 32 | FOLLOWER | position % FOLLOWER, sender, order.word(0), order.word(1));
-        if (order.wordCount() >= SHORT_WORDS) {
+        if (action.hasRef() && order.wordCount() >= SHORT_WORDS) {
             write(0, order.word(2), order.word(3), order.word(4));
         }
     }
@@ -178,19 +184,21 @@ public final class SequencedIds {
     void keepFound(long hash, ClientId id) {
         if (next - found > capacity / 2) {
             long place = placeAt((int) found);
-            long scopeAndUse = UnsafeApi.getLong(place) & ~AMENDMENT;
+            long scopeAndUse = UnsafeApi.getLong(place) & ~FOLLOWED;
             UnsafeApi.putLong(place, 0);
             add(hash, scopeAndUse, id);
         }
     }
 
-    private void describeAmendment(int follower, Meaning out) {
-        out.kind = Meaning.Kind.ORDER;
-        out.firstId.clear();
-        for (int word = 0; word < out.firstId.wordCount(); word++) { // The first word has the length.
+    private void readFirstId(int follower, ClientId id) {
+        id.clear();
+        for (int word = 0; word < id.wordCount(); word++) { // The first word has the length.
             long place = placeAt(follower + (word + 1) / SHORT_WORDS);
-            out.firstId.setWord(word, UnsafeApi.getLong(place + (1L + (word + 1) % SHORT_WORDS) * Long.BYTES));
+            id.setWord(word, UnsafeApi.getLong(place + (1L + (word + 1) % SHORT_WORDS) * Long.BYTES));
         }
+    }
+
+    private void readSender(int follower, Meaning out) {
         long position = UnsafeApi.getLong(placeAt(follower));
         long sender = UnsafeApi.getLong(placeAt(follower) + Long.BYTES);
         out.setSender((int) (sender >> 32), (int) sender, (position >>> 32) * FOLLOWER + (position & (FOLLOWER - 1)));

@@ -61,6 +61,7 @@ public final class ChainRoots {
     private final Map<Name, Root> links = new LinkedHashMap<>();
 
     private final Map<Name, Uses> usesOfRoots = new HashMap<>();
+    private final Naming ofNewOrder = new Naming();
     private long count;
     /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
     private boolean hasVagueNames;
@@ -82,7 +83,7 @@ public final class ChainRoots {
      * connection's count. A client that gives its own tags has to give first IDs too.
      *
      * @param firstId of the order that a report has shown its reference to mean, if any
-     * @return null for a new order
+     * @return what to submit it with. For a new order that only says whether it may be a root.
      */
     public @Nullable Naming note(Action action, @Nullable ClientId firstId) {
         return note(action, firstId, false);
@@ -151,7 +152,7 @@ public final class ChainRoots {
         if (isCounted) {
             action.attemptTag = tagOf(count++);
         }
-        return naming;
+        return naming == null && isCounted ? ofNewOrder : naming;
     }
 
     private Naming naming(ClientId reference, @Nullable ClientId firstId, @Nullable Root root) {

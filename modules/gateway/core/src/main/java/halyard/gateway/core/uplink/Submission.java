@@ -24,5 +24,6 @@ public class Submission {
     public long generation;
     public boolean keepsGuard;
     public boolean followsMassCancel;
+    /** A new order has an empty one if it may be a root. */
     public @Nullable Naming naming;
 }

@@ -46,7 +46,8 @@ final class SubmitBatch {
         entry.generation = attempt.generation;
         entry.keepsGuard = attempt.keepsGuard;
         entry.followsMassCancel = attempt.followsMassCancel;
-        entry.naming = attempt.naming;
+        entry.naming = attempt.action.hasRef() ? attempt.naming : null;
+        entry.mayBeRoot = attempt.naming != null && entry.naming == null;
         entry.lifeNs = attempt.expiresNs - sentNs;
         entry.write(out);
         attempt.action.write(out);
