@@ -20,6 +20,22 @@ final class FixSlowReaderTest extends FixScenario {
     /** The replay brings the cancels' acks behind a refusal, which waits for its order's state. */
     @Test
     void nothingThatWasSequencedIsRejected() {
+        List<String> messages = cancelBehindAReplay(1);
+
+        assertThat(messages).noneMatch(message -> message.contains("|35=j|"));
+        assertThat(messages).filteredOn(message -> message.contains("|150=4|")).hasSize(ORDERS);
+    }
+
+    /** The report answers only one of them, and nothing says which of them was sequenced. */
+    @Test
+    void ofTwoWithOneIdTheOtherIsAtWorstInDoubt() {
+        assertThat(cancelBehindAReplay(2))
+                .filteredOn(message -> message.contains("|35=j|"))
+                .isNotEmpty()
+                .allMatch(message -> message.contains("=IN_DOUBT|"));
+    }
+
+    private List<String> cancelBehindAReplay(int copies) {
         logOnByFix(Site.SOUTH, 2).sendFix(2, "D", "11=gone" + TERMS + "|59=3");
         TextCaller earlier = logOnByFix(Site.NORTH, 1);
         for (int i = 0; i < ORDERS; i++) {
@@ -30,18 +46,15 @@ final class FixSlowReaderTest extends FixScenario {
         TextCaller client = logOnAndStopReading();
 
         client.sendFix(1, "F", "11=late|41=gone|1=1|55=I1|54=1");
-        for (int i = 0; i < ORDERS; i++) {
-            client.sendFix(1, "F", "11=c" + i + "|41=o" + i + "|1=1|55=I1|54=1");
+        for (int i = 0; i < copies * ORDERS; i++) {
+            client.sendFix(1, "F", "11=c%d|41=o%<d|1=1|55=I1|54=1".formatted(i / copies));
             run(1);
         }
         run(100);
         network.heal();
         run(2000);
 
-        List<String> messages =
-                MESSAGE.matcher(client.heard).results().map(MatchResult::group).toList();
-        assertThat(messages).noneMatch(message -> message.contains("|35=j|"));
-        assertThat(messages).filteredOn(message -> message.contains("|150=4|")).hasSize(ORDERS);
+        return MESSAGE.matcher(client.heard).results().map(MatchResult::group).toList();
     }
 
     private TextCaller logOnAndStopReading() {

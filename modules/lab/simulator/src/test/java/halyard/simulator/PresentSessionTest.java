@@ -74,11 +74,11 @@ final class PresentSessionTest extends PlainScenario {
         PlainClient watcher = watcher();
 
         venue.replicas.forEach(replica -> replica.loop().pause());
+        // The news is to come behind the primary's first look at the guards.
+        network.block(Site.SOUTH.ordinal(), NORTH);
         run(10);
         client.close();
         run(400);
-        // Its news comes behind the primary's first look at the guards.
-        network.block(Site.SOUTH.ordinal(), NORTH);
         venue.replicas.forEach(replica -> replica.loop().resume());
         run(5);
         network.heal();
