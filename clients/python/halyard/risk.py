@@ -10,7 +10,8 @@ from .ids import TAGS, new_id
 from .messages import AccountRisk, Json, decode
 
 # Changes that undo each other have one control.
-_CONTROLS = {"remove_limit": "limit", "unblock": "block", "unfreeze": "protect"}
+_CONTROLS = {"remove_limit": "limit", "unblock": "block"}
+_Control = tuple[str, str, str]
 
 
 class Ask(Protocol):
@@ -22,8 +23,8 @@ class Risk:
 
     def __init__(self, ask: Ask) -> None:
         self._ask = ask
-        # By control, the latest change, until its call ends.
-        self._latest: dict[tuple[str, str, str], Json] = {}
+        # For each open call, what later calls have asked of its control.
+        self._followers: dict[object, tuple[_Control, list[Json]]] = {}
 
     async def of(self, account: int, instrument: str) -> AccountRisk:
         return decode(AccountRisk, (await self._ask({"type": "risk", "account": account, "instrument": instrument}))[0])
@@ -75,15 +76,18 @@ class Risk:
         request["client_id"] = new_id() if client_id is None else client_id
         request["attempt_tag"] = 1 + secrets.randbelow(TAGS)  # By this the venue knows the call's own resend.
         control = _CONTROLS.get(change, change), str(account), (instrument or "").upper()
+        asked, followers, call = terms | {"change": change}, list[Json](), object()
+        for other_control, others_followers in self._followers.values():
+            if other_control == control:
+                others_followers.append(asked)
 
-        def require_latest() -> None:
-            if self._latest.get(control) is not request:
+        def require_nothing_to_undo() -> None:
+            if any(later != asked for later in followers):
                 reason = "it may have been made, and sending it again could undo a later change"
                 raise Unanswered(reason, str(request["client_id"]))
 
-        self._latest[control] = request
+        self._followers[call] = control, followers
         try:
-            return not (await self._ask(request, require_latest))[0]["repeat"]
+            return not (await self._ask(request, require_nothing_to_undo))[0]["repeat"]
         finally:
-            if self._latest.get(control) is request:
-                del self._latest[control]
+            del self._followers[call]

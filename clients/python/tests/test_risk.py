@@ -22,7 +22,7 @@ class RiskTest(unittest.IsolatedAsyncioTestCase):
         async with Client([gateway.url], "key", 1, silence_s=9) as client:
             self.assertEqual([await client.risk.block(1, client_id="b") for _ in range(2)], [True, False])
 
-    async def test_a_change_is_not_sent_again_behind_a_later_one_of_its_control(self) -> None:
+    async def test_a_change_is_not_sent_again_behind_a_later_one_that_it_would_undo(self) -> None:
         gateway = await self.enterAsyncContext(ScriptedGateway("north"))
 
         def reject_the_first_two(request: Json) -> None:
@@ -31,7 +31,7 @@ class RiskTest(unittest.IsolatedAsyncioTestCase):
 
         gateway.on_request = reject_the_first_two
         async with Client([gateway.url], "key", 1, silence_s=9) as client:
-            calls = client.risk.unblock(1), client.risk.unblock(2), client.risk.block(1)
+            calls = client.risk.unblock(1), client.risk.block(2), client.risk.block(1), client.risk.block(2)
             ends = await asyncio.gather(*calls, return_exceptions=True)
 
-        self.assertEqual([type(end) for end in ends], [Unanswered, bool, bool])
+        self.assertEqual([type(end) for end in ends], [Unanswered, bool, bool, bool])
