@@ -17,6 +17,7 @@ Fields = dict[int, str]
 
 _HEAD = re.compile(rb"8=FIX\.4\.4\x019=(\d+)\x01")
 _LONGEST_HEAD, _TRAILER = 20, 7
+_GUARD_NEWS = ("Unguarded", "Guarded")
 _TIMES_IN_FORCE: dict[int, Fields] = {Tif.GTC: {59: "1"}, Tif.IOC: {59: "3"}, Tif.FOK: {59: "4"}, Tif.POST: {18: "6"}}
 
 
@@ -48,6 +49,7 @@ def request_for(action: Submit, naming: Naming) -> tuple[str, Fields]:
     terms = {38: quantity_text(action.quantity)}
     terms |= {40: "2", 44: price_text(action.price)} if action.price else {40: "1"}
     if action.kind == Kind.NEW:
+        naming.on_new(action)
         return "D", fields | {54: str(action.side + 1)} | terms | _TIMES_IN_FORCE[action.tif]
     fields[41], first_id = naming.of(action)
     fields |= {20010: first_id} if first_id else {}
@@ -102,7 +104,7 @@ class Fix(Dialect):
         self._naming = Naming()
         self._keeps_numbers, self._target, self._replays_all = keeps_numbers, target, replays_all
         self._session = 0
-        self._history_changed = False
+        self._history_changed = self._is_guarded = False
         self._next_out, self._next_in, self._logon_number = 1, 1, 1
         self._sent: dict[int, tuple[int, str, Fields]] = {}  # the request's number, MsgType and fields
 
@@ -115,6 +117,7 @@ class Fix(Dialect):
             self._next_out, self._next_in, self._sent = 1, 1, {}
         fields |= {789: str(self._next_in)} if self._keeps_numbers else {141: "Y"}
         self._naming.on_new_connection()
+        self._is_guarded = bool(grace_ms)
         self._session, self._logon_number = logon.session, self._next_out
         self._say("A", fields | ({20030: "Y"} if self._replays_all else {}))
 
@@ -137,8 +140,8 @@ class Fix(Dialect):
                 self._history_changed = told.get(20031) == "Y"
                 yield LoggedOn()
             elif told[35] == "B":
-                if not self._history_changed:
-                    raise ValueError(f"a News came after a Logon without HistoryChanged: {told}")
+                if not (self._is_guarded if told.get(148) in _GUARD_NEWS else self._history_changed):
+                    raise ValueError(f"a News came with no guard, or after a Logon without HistoryChanged: {told}")
             elif told[35] == "1":
                 self._say("0", {112: told[112]})
             elif told[35] == "5":

@@ -99,3 +99,11 @@ class FixTest(StoryTest):
         self.assertEqual(list(Fix(keeps_numbers=False).take(after_a_cut)), [LoggedOn()])
         with self.assertRaisesRegex(ValueError, "HistoryChanged"):
             list(Fix(keeps_numbers=False).take(bytearray(frame({35: "A", 34: "1"}) + news)))
+
+    def test_news_of_a_guard_needs_a_logon_that_asked_for_one(self) -> None:
+        answers = frame({35: "A", 34: "1"}) + frame({35: "B", 34: "2", 148: "Unguarded", 20034: "1"})
+        guarded, unguarded = Fix(keeps_numbers=False), Fix(keeps_numbers=False)
+        guarded.log_on(Logon(2, ()), "key", 2000)
+        self.assertEqual(list(guarded.take(bytearray(answers))), [LoggedOn()])
+        with self.assertRaisesRegex(ValueError, "no guard"):
+            list(unguarded.take(bytearray(answers)))
