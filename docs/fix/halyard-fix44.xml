@@ -68,10 +68,10 @@
         <field name="Text" required="Y"/>
       </group>
       <field name="Shard" required="Y"/>
-      <field name="Era" required="Y"/>
-      <field name="PreviousEra" required="Y"/>
-      <field name="Position" required="Y"/>
-      <field name="TimeMicros" required="Y"/>
+      <field name="Era" required="N"/>
+      <field name="PreviousEra" required="N"/>
+      <field name="Position" required="N"/>
+      <field name="TimeMicros" required="N"/>
     </message>
     <message name="NewOrderSingle" msgtype="D" msgcat="app">
       <field name="ClOrdID" required="Y"/>

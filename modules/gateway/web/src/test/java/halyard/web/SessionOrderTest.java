@@ -90,9 +90,9 @@ class SessionOrderTest extends VenueTest {
             }
 
             assertHas(
-                    old.await(message -> message.has("request")
-                            || message.path("client_id").asText().equals("first")),
-                    "{'type':'reject','cause':'overload'}");
+                    old.await(message -> message.has("cause") && !message.has("request")),
+                    "{'type':'close','cause':'superseded'}");
+            assertHas(next.ask(with(buy(103, "first"), "'type':'new'")), "{'client_id':'first','repeat':false}");
         }
     }
 

@@ -165,31 +165,38 @@ class SocketTest extends VenueTest {
         assertClosed(large, "malformed");
         try (Stream first = north.session(3);
                 Stream second = north.session(3)) {
-            assertClosed(first, "superseded");
+            first.ask(
+                    "{'type':'new','account':1,'instrument':'I20','client_id':'first','side':'buy','quantity':1,'price':1,'time_in_force':'ioc'}");
+            second.send("{'type':'barrier','request':'1','shard':0}");
+            assertHas(second.await(message -> message.has("request")), "{'type':'barrier_passed','shard':0,'era':0}");
+            assertHas(first.await(message -> message.has("cause")), "{'type':'close','cause':'superseded'}");
             assertHas(second.ask("{'type':'depth','instrument':'I20'}"), "{'bids':[]}");
         }
     }
 
     @Test
-    void aConnectionThatLosesItsSessionToALowerRankMayDialAgain() {
+    void aLowerGenerationIsEndedWhicheverCameFirst() {
         try (Stream higher = logOnWithGeneration(2L << 32);
                 Stream lower = logOnWithGeneration(1L << 32)) {
-            assertClosed(higher, "unavailable");
-            try (Stream again = logOnWithGeneration((2L << 32) + 1)) {
-                assertClosed(lower, "superseded");
-                assertHas(again.ask("{'type':'depth','instrument':'I20'}"), "{'bids':[]}");
-            }
+            assertHas(higher.ask("{'type':'barrier','request':'1','shard':1}"), "{'type':'barrier_passed'}");
+            assertHas(lower.next(), "{'type':'later_generation','shard':1}");
+            assertClosed(lower, "superseded");
         }
     }
 
     @Test
-    void aLogonOnAnOlderConnectionLeavesTheNewerAlone() {
-        var predecessor = new Stream(north.address());
-        try (Stream successor = north.session(31)) {
-            predecessor.send("{'type':'logon','key':'" + north.key() + "','session':31}");
-
-            assertClosed(predecessor, "unavailable");
-            assertHas(successor.ask("{'type':'depth','instrument':'I20'}"), "{'bids':[]}");
+    void sharersAtOneGatewayBothTradeAndHearEachOther() {
+        try (Stream one = north.stream("'session':31,'shares_session':true");
+                Stream other = north.stream("'session':31,'shares_session':true")) {
+            for (Stream each : List.of(one, other)) {
+                assertHas(each.next(), "{'type':'logon_accepted'}");
+            }
+            one.send(
+                    "{'type':'new','account':1,'instrument':'I20','client_id':'shared','side':'buy','quantity':1,'price':1,'time_in_force':'ioc'}");
+            for (Stream each : List.of(one, other)) {
+                assertHas(each.next(), "{'type':'ack','client_id':'shared','shared':true}");
+            }
+            assertHas(other.ask("{'type':'barrier','request':'1','shard':0}"), "{'type':'invalid'}");
         }
     }
 

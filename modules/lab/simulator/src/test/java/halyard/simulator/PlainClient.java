@@ -1,10 +1,15 @@
 package halyard.simulator;
 
 import halyard.clientprotocol.sbe.AckDecoder;
+import halyard.clientprotocol.sbe.BarrierEncoder;
+import halyard.clientprotocol.sbe.BarrierPassedDecoder;
 import halyard.clientprotocol.sbe.Bool;
 import halyard.clientprotocol.sbe.CancelOnDisconnectEncoder;
+import halyard.clientprotocol.sbe.CloseCode;
+import halyard.clientprotocol.sbe.CloseDecoder;
 import halyard.clientprotocol.sbe.GenerationEncoder;
 import halyard.clientprotocol.sbe.HeartbeatDecoder;
+import halyard.clientprotocol.sbe.InvalidDecoder;
 import halyard.clientprotocol.sbe.KindCode;
 import halyard.clientprotocol.sbe.LaterGenerationDecoder;
 import halyard.clientprotocol.sbe.LogonEncoder;
@@ -30,6 +35,7 @@ import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import org.agrona.DirectBuffer;
 import org.agrona.MutableDirectBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** One connection of the binary protocol that never resends or moves. It has a zone of its own, so it can be cut off alone. */
 final class PlainClient implements LinkHandler {
@@ -38,6 +44,19 @@ final class PlainClient implements LinkHandler {
 
     final int zone;
     boolean reachable;
+    /** By its last heartbeat's first shard. */
+    boolean guarded;
+    /** For what it sends next. */
+    int attemptTag;
+
+    // Of its last ack, and its last barrier.
+    long ackPosition;
+    boolean isAckShared;
+    long barrierPosition;
+    long programPosition;
+
+    @Nullable
+    CloseCode closeCause;
 
     private final SimulatedVenue venue;
     private final FakeLoop loop;
@@ -60,6 +79,17 @@ final class PlainClient implements LinkHandler {
             int session,
             OptionalLong cursor,
             Consumer<PlainClient> behindLogon) {
+        this(venue, gateway, zone, session, cursor, false, behindLogon);
+    }
+
+    PlainClient(
+            SimulatedVenue venue,
+            Site gateway,
+            int zone,
+            int session,
+            OptionalLong cursor,
+            boolean shares,
+            Consumer<PlainClient> behindLogon) {
         this.venue = venue;
         this.zone = zone;
         venue.world.network().setDelay(zone, gateway.ordinal(), 25_000, 0);
@@ -71,7 +101,9 @@ final class PlainClient implements LinkHandler {
             var logon = new LogonEncoder()
                     .wrapAndApplyHeader(frame, 0, out)
                     .startedMicros(0)
+                    .lastGeneration(0)
                     .wantsGeneration(Bool.NO)
+                    .sharesSession(shares ? Bool.YES : Bool.NO)
                     .ageMicros(0)
                     .defersStart(Bool.NO)
                     .startsLate(Bool.YES)
@@ -115,6 +147,7 @@ final class PlainClient implements LinkHandler {
                 .target(0)
                 .instrument(0)
                 .scope(ScopeCode.FIRM)
+                .attemptTag(attemptTag)
                 .clientId(id)
                 .limit());
     }
@@ -126,15 +159,19 @@ final class PlainClient implements LinkHandler {
                 .limit());
     }
 
-    PlainClient inGeneration(long generation) {
-        return inGeneration(generation, 0);
+    void barrier(String id, int shard) {
+        send(frame -> new BarrierEncoder()
+                .wrapAndApplyHeader(frame, 0, out)
+                .request(numberFor(id))
+                .shard(shard)
+                .limit());
     }
 
-    PlainClient inGeneration(long generation, long ageMicros) {
+    PlainClient inGeneration(long generation) {
         send(frame -> new GenerationEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .generation(generation)
-                .ageMicros(ageMicros)
+                .ageMicros(0)
                 .limit());
         return this;
     }
@@ -170,12 +207,14 @@ final class PlainClient implements LinkHandler {
     public void onFrame(Link from, DirectBuffer frame, int length) {
         switch (in.wrap(frame, 0).templateId()) {
             case HeartbeatDecoder.TEMPLATE_ID ->
-                new HeartbeatDecoder()
-                        .wrapAndApplyHeader(frame, 0, in)
-                        .shards()
-                        .forEach(shard -> reachable = shard.reachable() == Bool.YES);
+                new HeartbeatDecoder().wrapAndApplyHeader(frame, 0, in).shards().forEach(shard -> {
+                    reachable = shard.reachable() == Bool.YES;
+                    guarded = shard.shard() == 0 ? shard.guarded() == Bool.YES : guarded;
+                });
             case AckDecoder.TEMPLATE_ID -> {
                 var ack = new AckDecoder().wrapAndApplyHeader(frame, 0, in);
+                ackPosition = ack.position();
+                isAckShared = ack.shared() == Bool.YES;
                 String id = ack.clientId();
                 heard.add(id.isEmpty() ? ack.refId() + " " + ack.cancelCause() : id + " " + ack.outcome());
             }
@@ -188,6 +227,16 @@ final class PlainClient implements LinkHandler {
                         + new LaterGenerationDecoder()
                                 .wrapAndApplyHeader(frame, 0, in)
                                 .generation());
+            case BarrierPassedDecoder.TEMPLATE_ID -> {
+                var passed = new BarrierPassedDecoder().wrapAndApplyHeader(frame, 0, in);
+                barrierPosition = passed.position();
+                programPosition = passed.programPosition();
+                note(passed.request(), "passed");
+            }
+            case InvalidDecoder.TEMPLATE_ID ->
+                note(new InvalidDecoder().wrapAndApplyHeader(frame, 0, in).request(), "INVALID");
+            case CloseDecoder.TEMPLATE_ID ->
+                closeCause = new CloseDecoder().wrapAndApplyHeader(frame, 0, in).cause();
             case UnknownDecoder.TEMPLATE_ID ->
                 note(new UnknownDecoder().wrapAndApplyHeader(frame, 0, in).request(), "UNKNOWN");
             case MassCancelledDecoder.TEMPLATE_ID -> {
@@ -220,7 +269,7 @@ final class PlainClient implements LinkHandler {
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.GTC)
                 .resubmission(Bool.NO)
-                .attemptTag(0)
+                .attemptTag(attemptTag)
                 .deadlineNs(deadlineNs)
                 .clientId(id)
                 .refId(order)

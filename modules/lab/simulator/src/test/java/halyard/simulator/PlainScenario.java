@@ -59,6 +59,10 @@ abstract class PlainScenario {
         return new PlainClient(venue, gateway, nextZone++, session, OptionalLong.empty());
     }
 
+    final PlainClient share(Site gateway) {
+        return new PlainClient(venue, gateway, nextZone++, 1, OptionalLong.empty(), true, client -> {});
+    }
+
     /** With a cursor where its site stands, so that it is answered before any news from another site can come. */
     final PlainClient logOnAtOnce(Site gateway) {
         return new PlainClient(

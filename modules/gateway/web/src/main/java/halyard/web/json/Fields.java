@@ -48,7 +48,8 @@ public final class Fields {
             Field.SNAPSHOT,
             Field.STARTS_LATE,
             Field.STATUS,
-            Field.WANTS_GENERATION);
+            Field.WANTS_GENERATION,
+            Field.SHARES_SESSION);
 
     private final @Nullable String[] values = new String[BY_NAME.size()];
     private final Set<Field> unread = EnumSet.noneOf(Field.class);

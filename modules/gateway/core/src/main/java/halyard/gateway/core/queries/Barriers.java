@@ -44,6 +44,7 @@ public final class Barriers {
     /** For a client that has no barriers, and so gets no answer. It tries until the shard has the generation or a higher one. */
     public void claim(Session session) {
         if (session.isOpen()) {
+            session.tenure.onUse();
             write(session, record -> {
                 if (record == null || holderIn(record) < session.tenure.generation()) {
                     shard.records.retryLater(session, () -> claim(session));

@@ -90,7 +90,7 @@ public final class Ranks {
 
         @Override
         public @Nullable ReplicaLink addressee(Replicas all) {
-            return all.primary();
+            return all.wayToPrimary();
         }
 
         @Override

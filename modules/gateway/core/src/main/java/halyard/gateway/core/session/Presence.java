@@ -62,7 +62,7 @@ public final class Presence {
     /** Call it when its generation, its grace period or its right to its number has changed. */
     void onChanged(Session session) {
         long generation = session.tenure.generation();
-        if (!session.isOpen() || (generation == Generation.NONE && session.graceMs == 0)) {
+        if (!session.isOpen() || (!session.tenure.isNumbered() && session.graceMs == 0)) {
             return;
         }
         if (session.presence == null) {

@@ -173,6 +173,7 @@ public final class Session {
             Deadline kept = deadline.copy();
             claim.hold(request, () -> barrier(request, shard, kept));
         } else {
+            tenure.onUse();
             queries.barrier(request, shard, deadline);
         }
     }
@@ -208,6 +209,7 @@ public final class Session {
         } else if (!core.repeats.mayAskFor(firm.id(), action)) {
             unknown(request);
         } else if (permissions.admitAction(request, action)) {
+            tenure.onUse();
             action.session = key;
             action.reservation = false;
             core.shardOf(action.instrument).router.submit(this, request, action, resubmission, deadline, naming);
@@ -234,6 +236,7 @@ public final class Session {
         }
         List<Shard> shards = core.shardsOf(cancel.instrument());
         if (shards.stream().allMatch(shard -> shard.massCancels.admits(this))) {
+            tenure.onUse();
             long mark = cancel.mark() != 0
                     ? cancel.mark()
                     : core.context.loop().random().nextLong(1, MassCancel.MARK_LIMIT);
@@ -253,6 +256,7 @@ public final class Session {
         String problem = isNamed() ? Setting.Guard.problem(graceMs) : "session 0 has no orders to cancel on disconnect";
         if (problem == null && open) {
             this.graceMs = (int) graceMs;
+            tenure.onUse();
             core.presence.onChanged(this);
         }
         return problem;

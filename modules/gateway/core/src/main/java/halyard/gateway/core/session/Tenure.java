@@ -35,6 +35,8 @@ public final class Tenure {
         /** The client has yet to show that it has had the offer. */
         OFFERED,
         AWAITING_OWN,
+        /** It has the generation that the gateway gave it, and has yet to use it. So it is in nobody's way, and nobody ends it. */
+        LISTENING,
         NUMBERED,
         /** A shard has a higher generation, so it is about to end. */
         PASSED
@@ -49,6 +51,7 @@ public final class Tenure {
     private long offer = Generation.NONE;
     private long generation = Generation.NONE;
     private boolean isAnswered;
+    private boolean hasSpokenSinceAnswer;
     private boolean isStated;
 
     Tenure(GatewayCore core, Session session) {
@@ -112,8 +115,8 @@ public final class Tenure {
         return state == State.AWAITING_OWN;
     }
 
-    public boolean isPassed() {
-        return state == State.PASSED;
+    boolean isNumbered() {
+        return state == State.NUMBERED;
     }
 
     /** If not, its orders leave the session's cancel-on-disconnect as it is. */
@@ -127,7 +130,7 @@ public final class Tenure {
             return null;
         }
         return switch (state) {
-            case UNCONNECTED, SHARING, NUMBERED -> null;
+            case UNCONNECTED, SHARING, LISTENING, NUMBERED -> null;
             case PASSED -> RejectCause.OVERLOAD;
             case RANKING ->
                 claim == Claim.LEAVES_TO_GATEWAY && !isAnswered
@@ -150,14 +153,30 @@ public final class Tenure {
         }
     }
 
-    /** Whether its request for cancel-on-disconnect may go to the shards. */
+    /** Call it before anything that is to carry its generation. */
+    public void onUse() {
+        if (state == State.LISTENING) {
+            number(generation);
+        }
+    }
+
+    /** Whether its request for cancel-on-disconnect may go to the shards. While it has no rank, that is a sharer's. */
     boolean mayAskForGuard() {
-        return state == State.SHARING || state == State.NUMBERED;
+        return state == State.SHARING || state == State.NUMBERED || (state == State.RANKING && hasSpokenSinceAnswer);
     }
 
     void onInput() {
-        if (state == State.OFFERED && isAnswered && claim == Claim.LEAVES_TO_GATEWAY) {
-            number(offer);
+        if (hasSpokenSinceAnswer || !isAnswered) {
+            return;
+        }
+        hasSpokenSinceAnswer = true;
+        if (state == State.OFFERED && claim == Claim.LEAVES_TO_GATEWAY) {
+            state = State.LISTENING;
+            generation = offer;
+        }
+        if (session.graceMs != 0) {
+            onUse();
+            core.presence.onChanged(session);
         }
     }
 

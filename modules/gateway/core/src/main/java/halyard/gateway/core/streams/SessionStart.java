@@ -112,6 +112,7 @@ public final class SessionStart implements HeldStarts.Hold {
     @Override
     public void onPatienceEnded() {
         isPatient = false;
+        needsOffer &= core.shards[0].replicas.mayHavePrimarySoon();
         advance();
     }
 

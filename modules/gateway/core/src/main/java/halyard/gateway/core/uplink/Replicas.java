@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
     private static final long LONGEST_STATUS_TRIP_MICROS = 2_000_000;
 
+    private static final long TAKEOVER_NS = 1_000_000_000;
+
     private final AwakeClock clock;
     private final EventFilter eventFilter;
     private final ReplicaListener listener;
@@ -34,6 +36,7 @@ public final class Replicas {
     private int streamEpoch;
     private int latestEpoch;
     private long hadPrimaryNs;
+    private long latestPrimaryNs = Long.MIN_VALUE;
     /** Where the primary was when it last came into reach. */
     private long rejoinedAt;
 
@@ -105,6 +108,7 @@ public final class Replicas {
             link.work();
         }
         choose();
+        latestPrimaryNs = primary == null ? latestPrimaryNs : clock.nowNs();
         if (source != null) {
             eventFilter.sendChanges(source.requests);
         }
@@ -212,6 +216,23 @@ public final class Replicas {
         return leastMicros == Long.MAX_VALUE
                 ? ownMicros
                 : Math.min(Math.max(ownMicros, leastMicros), leastMicros + LONGEST_STATUS_TRIP_MICROS);
+    }
+
+    /** Whether it has a way to one, or has only just lost it, as in a takeover. */
+    public boolean mayHavePrimarySoon() {
+        return wayToPrimary() != null
+                || (latestPrimaryNs != Long.MIN_VALUE && clock.since(latestPrimaryNs) < TAKEOVER_NS);
+    }
+
+    /** The primary, or else a backup that hears it and can relay a request. */
+    public @Nullable ReplicaLink wayToPrimary() {
+        if (primary != null) {
+            return primary;
+        }
+        return Arrays.stream(links)
+                .filter(link -> link.isServing() && link.phase == Phase.BACKUP)
+                .findFirst()
+                .orElse(null);
     }
 
     /** Why there is no primary to send to. */
