@@ -14,66 +14,46 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class MoveTest extends SharedVenue {
-    private static final String PASSED = "a later connection of the session has acted";
-    private static final long AHEAD = 1L << 60;
-
-    @Test
-    void aLogonOutranksALibraryThatHasReconnectedSinceItLastActed() {
-        int session = venue().newSession();
-        assertThat(venue().sendOrderOutsideFix(session, AHEAD)).isEqualTo("acked");
-
-        assertThat(orderBehindALaterLogon(session, AHEAD + 5)).isEqualTo(PASSED);
-    }
+    private static final String PASSED = "a later connection has the session";
 
     @Test
     void aLogonOutranksAnEarlierLibraryThatHasNotActed() {
-        long startedMicros = (System.currentTimeMillis() - 1000) * 1000;
+        int session = venue().newSession();
 
-        assertThat(orderBehindALaterLogon(venue().newSession(), startedMicros)).isEqualTo(PASSED);
+        String fate = venue().sendOrderOutsideFix(session, true, () -> {
+            try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
+                next.ask(order("later-" + session, 1, "S2", "buy", "1", "5")).has("150=0");
+                enter(next, "again-" + session);
+            }
+        });
+
+        assertThat(fate).isEqualTo(PASSED);
     }
 
     @Test
-    void evenIfThatOnesClockIsAhead() {
-        assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD)).isEqualTo(PASSED);
+    void aLibraryOutranksAnEarlierLogon() {
+        try (var old = venue().trader(SOUTH)) {
+            enter(old, "first-" + old.session);
+
+            assertThat(venue().sendOrderOutsideFix(old.session, true, () -> {})).isEqualTo("acked");
+
+            logoutOf(old).says(PASSED);
+        }
     }
 
     @Test
-    void aLogonOutranksAnInventedGenerationThatHasReachedNoShard() {
-        long startedMicros = (System.currentTimeMillis() - 1000) * 1000;
-
-        assertThat(orderBehindALaterLogon(venue().newSession(), startedMicros, false))
-                .isEqualTo(PASSED);
-    }
-
-    @Test
-    void evenIfThatGenerationIsAheadOfTheClock() {
-        assertThat(orderBehindALaterLogon(venue().newSession(), AHEAD, false)).isEqualTo(PASSED);
-    }
-
-    @Test
-    void logonsKeepTheirOrderOnAShardThatWasAwayForThem(@TempDir Path folder) throws InterruptedException {
+    void aLogonWhileShard0IsAwayPlacesNoOrderAndIsToldWhenThatIsBack(@TempDir Path folder) throws InterruptedException {
         try (var venue = new TestVenue(folder)) {
-            assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo("acked");
-            for (Site site : List.of(NORTH, SOUTH)) {
-                try (var other = venue.trader(site)) {
-                    other.ask(order("a-" + site, 1, "S2", "buy", "1", "5")).has("150=0");
-                }
+            try (var earlier = venue.trader(NORTH)) {
+                earlier.ask(order("a", 1, "S2", "buy", "1", "5")).has("150=0");
             }
             venue.restartEnginesWith(List.of(1));
-            try (var old = RawClient.loggedOn(venue.address(NORTH), ACME_KEY, 71);
-                    var next = RawClient.loggedOn(venue.address(SOUTH), ACME_KEY, 71)) {
-                // So the earlier logon is the last to reach the shard.
-                CompletableFuture<Boolean> thaw = venue.freezeGateway(NORTH);
-                try {
-                    List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
-                    answerOnceShardIsBack(next, "first").has("150=0|11=first");
-                } finally {
-                    thaw.complete(true);
-                }
+            try (var client = RawClient.loggedOn(venue.address(NORTH), ACME_KEY, 71)) {
+                client.ask(order("b", 1, "S2", "buy", "1", "5")).has("35=j|379=b");
 
-                assertThat(venue.sendOrderOutsideFix(71, 1000)).isEqualTo(PASSED);
-                answerOnceShardIsBack(old, "late").has("35=5").says("a later connection");
-                enter(next, "second");
+                List.of(Site.values()).forEach(site -> venue.startEngine(site, List.of(0)));
+
+                logoutOf(client).says("shard 0 is back");
             }
         }
     }
@@ -110,26 +90,11 @@ class MoveTest extends SharedVenue {
         answer.has("150=0|11=" + id);
     }
 
-    /** Sends an order to the first shard until that is back. It skips the reports of the session's other orders. */
-    private static Received answerOnceShardIsBack(RawClient client, String id) {
-        String order = order(id, 1, "S1", "buy", "1", "5");
-        Received answer = client.ask(order);
-        while (!answer.get(35).equals("5")
-                && !(answer.get(35).equals("8") && answer.get(11).equals(id))) {
-            answer = answer.get(35).equals("j") ? client.ask(order) : client.next();
+    private static Received logoutOf(RawClient client) {
+        Received message = client.next();
+        while (!message.get(35).equals("5")) {
+            message = client.next();
         }
-        return answer;
-    }
-
-    private String orderBehindALaterLogon(int session, long generation) {
-        return orderBehindALaterLogon(session, generation, true);
-    }
-
-    private String orderBehindALaterLogon(int session, long generation, boolean awaitsShard) {
-        return venue().sendOrderOutsideFix(session, generation, awaitsShard, () -> {
-            try (var next = RawClient.loggedOn(venue().address(SOUTH), ACME_KEY, session)) {
-                enter(next, "later-" + session);
-            }
-        });
+        return message;
     }
 }

@@ -8,7 +8,6 @@ import halyard.gateway.core.session.Session;
 import halyard.gateway.core.session.Tenure;
 import halyard.orders.Action;
 import halyard.orders.Generation;
-import halyard.orders.SessionValue;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -20,13 +19,15 @@ final class OrderSender extends QuietClient {
     private final CompletableFuture<String> fate;
     private final BooleanSupplier mayAct;
     private final Session session;
-    private final GatewayCore core;
-    /** Its gateway has only just started, so that takes a while. */
-    final CompletableFuture<Boolean> logonReachedTheShard = new CompletableFuture<>();
+    private long offer = Generation.NONE;
 
-    OrderSender(GatewayCore core, int number, long generation, BooleanSupplier mayAct, CompletableFuture<String> fate) {
+    /** Its gateway has only just started, so that takes a while. */
+    final CompletableFuture<Boolean> hasItsOffer = new CompletableFuture<>();
+
+    OrderSender(
+            GatewayCore core, int number, boolean isRanked, BooleanSupplier mayAct, CompletableFuture<String> fate) {
         this.fate = fate;
-        this.core = core;
+
         this.mayAct = mayAct;
         order.account = 1;
         order.instrument = 1;
@@ -34,23 +35,27 @@ final class OrderSender extends QuietClient {
         order.price = 1;
         order.quantity = 1;
         session = core.open(Objects.requireNonNull(core.authenticate(TestVenue.ACME_KEY)), number, List.of(), this);
-        if (generation != Generation.NONE) {
-            session.tenure.begin(Tenure.Claim.BRINGS_OWN);
-            session.tenure.take(generation);
+        if (isRanked) {
+            session.tenure.begin(Tenure.Claim.WANTS_OFFER);
+            session.tenure.onAnswer();
+        } else {
+            hasItsOffer.complete(false);
         }
+    }
+
+    @Override
+    public void onOffer(long generation) {
+        offer = generation;
+        hasItsOffer.complete(true);
     }
 
     @Override
     public void onTick() {
         if (mayAct.getAsBoolean()) {
+            if (offer != session.tenure.generation()) {
+                session.tenure.take(offer);
+            }
             session.submit(1, order, false, session.deadlineFromNow().expireAt(Long.MAX_VALUE / 2));
-        } else {
-            core.shards[0].records.read(session.key, record -> {
-                if (record != null
-                        && record.versionOf(SessionValue.Slot.RANK) >= Generation.rankOf(session.tenure.generation())) {
-                    logonReachedTheShard.complete(true);
-                }
-            });
         }
     }
 
@@ -64,6 +69,6 @@ final class OrderSender extends QuietClient {
     @Override
     public void onEnded(EndCause cause, String reason) {
         fate.complete(reason);
-        logonReachedTheShard.complete(false);
+        hasItsOffer.complete(false);
     }
 }

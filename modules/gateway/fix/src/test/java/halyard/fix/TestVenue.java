@@ -17,7 +17,6 @@ import halyard.gateway.core.Meters;
 import halyard.gateway.pool.PoolThread;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
-import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -295,26 +294,21 @@ public final class TestVenue implements AutoCloseable {
 
     /** In a session of the first firm, opened as the other interfaces do. Returns "acked", or why the session ended. */
     String sendOrderOutsideFix(int session) {
-        return sendOrderOutsideFix(session, Generation.NONE);
+        return sendOrderOutsideFix(session, false, () -> {});
     }
 
-    String sendOrderOutsideFix(int session, long generation) {
-        return sendOrderOutsideFix(session, generation, true, () -> {});
-    }
-
-    /** {@code meanwhile} runs between its logon and its order. With {@code awaitsShard}, the shard hears of the logon first. */
-    String sendOrderOutsideFix(int session, long generation, boolean awaitsShard, Runnable meanwhile) {
+    /** Unless it {@code isRanked}, it is a sharer. {@code meanwhile} runs between its offer and its order. */
+    String sendOrderOutsideFix(int session, boolean isRanked, Runnable meanwhile) {
         var opened = new CompletableFuture<OrderSender>();
         var mayAct = new CompletableFuture<Boolean>();
         var fate = new CompletableFuture<String>();
         try (var loop = new NettyLoop("other", 0, failures::add)) {
             loop.start(started -> {
                 var core = newCore(started);
-                opened.complete(new OrderSender(core, session, generation, mayAct::isDone, fate));
+                opened.complete(new OrderSender(core, session, isRanked, mayAct::isDone, fate));
                 return core;
             });
-            opened.thenCompose(sender ->
-                            awaitsShard ? sender.logonReachedTheShard : CompletableFuture.completedFuture(false))
+            opened.thenCompose(sender -> sender.hasItsOffer)
                     .orTimeout(20, TimeUnit.SECONDS)
                     .join();
             meanwhile.run();

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * A session visits North and West with random grace periods, through cuts and takeovers, and keeps a connection without the option in
+ * A program visits North and West with random grace periods, through cuts and takeovers, and orders without the option in
  * South. A model says which orders cancel-on-disconnect takes, and when.
  */
 final class GuardStoriesTest extends PlainScenario {
@@ -27,6 +27,7 @@ final class GuardStoriesTest extends PlainScenario {
     private final List<String> open = new ArrayList<>();
     private final List<String> cancelled = new ArrayList<>();
 
+    private long generation;
     private boolean isCut;
     private int graceMs;
     /** What the session has asked for behind the cut, if that is its last word. */
@@ -45,8 +46,8 @@ final class GuardStoriesTest extends PlainScenario {
     @MethodSource("seeds")
     void itTakesThePromisedOrdersNoSoonerAndNoLater(int seed) {
         var random = new SplittableRandom(seed);
-        PlainClient watcher = logOn(Site.SOUTH);
-        order(watcher, 0);
+        PlainClient watcher = share(Site.SOUTH);
+        orderInSouth();
         for (int step = 0; step < STEPS || isCut; step++) {
             int draw = step < STEPS ? random.nextInt(10) : 0;
             if (isCut && draw < 2) {
@@ -54,7 +55,7 @@ final class GuardStoriesTest extends PlainScenario {
             } else if (!isCut && draw < 5) {
                 cut();
             } else if (draw == 9) {
-                order(watcher, 0);
+                orderInSouth();
             } else {
                 Site site = random.nextBoolean() ? Site.NORTH : Site.WEST;
                 visit(site, PERIODS_MS[random.nextInt(PERIODS_MS.length)], random.nextInt(3) == 0);
@@ -79,8 +80,10 @@ final class GuardStoriesTest extends PlainScenario {
     private void visit(Site site, int periodMs, boolean orders) {
         story.add(site + " with " + periodMs);
         boolean isHeard = !isCut || site != Site.WEST;
-        var client = new PlainClient(
-                venue, site, Site.COUNT + 1, 1, OptionalLong.empty(), each -> each.reachable = !isHeard);
+        var client = new PlainClient(venue, site, Site.COUNT + 1, 1, OptionalLong.empty(), each -> {
+            each.reachable = !isHeard;
+            each.inGeneration(++generation);
+        });
         if (periodMs != 0) {
             client.cancelOnDisconnect(periodMs);
         }
@@ -95,6 +98,12 @@ final class GuardStoriesTest extends PlainScenario {
             owedMs = periodMs;
             owedLeftMs = nowMs();
         }
+    }
+
+    private void orderInSouth() {
+        PlainClient client = logOn(Site.SOUTH).inGeneration(++generation);
+        order(client, 0);
+        client.close();
     }
 
     private void order(PlainClient client, int periodMs) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,10 +61,11 @@ final class OwedGuardTest extends PlainScenario {
     void aLaterShorterGraceReplacesOneFromEarlierInTheCut() {
         logOnWithOrder(Site.NORTH).close();
         run(500);
+        PlainClient earlier = logOn(Site.NORTH);
         PlainClient later = logOn(Site.WEST);
         network.cut(WEST, NORTH);
         network.cut(WEST, Site.SOUTH.ordinal());
-        leaveWithGrace(logOn(Site.NORTH), 60_000);
+        leaveWithGrace(earlier, 60_000);
         leaveWithGrace(later, 500);
         PlainClient watcher = logOn(Site.SOUTH);
 
@@ -97,7 +99,6 @@ final class OwedGuardTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("clock-set-while-unheard")
     void itCountsThoughFastClocksAreSetRightInTheCut() {
         venue.replicas.forEach(replica -> replica.loop().jumpWallClock(10_000_000));
         run(1000);
@@ -109,6 +110,54 @@ final class OwedGuardTest extends PlainScenario {
         heal(false);
 
         assertThat(watcher.heard).containsExactly("order DISCONNECT");
+    }
+
+    @Test
+    void heartbeatsSayWhetherTheShardHasIt() {
+        PlainClient client = logOn(Site.WEST);
+        network.isolate(WEST);
+        client.cancelOnDisconnect(60_000);
+        run(150);
+        assertThat(client.guarded).as("while it is owed").isFalse();
+
+        heal(false);
+        assertThat(client.guarded).isTrue();
+
+        network.isolate(WEST);
+        run(1000);
+        assertThat(client.guarded).as("while the shard is out of reach").isFalse();
+    }
+
+    /** The gateway never hears that the request was taken, and sends it again. */
+    @Test
+    void norIsOneWhoseConfirmationWasLost() {
+        PlainClient client = logOnWithOrder(Site.WEST);
+        network.block(NORTH, WEST);
+        network.block(Site.SOUTH.ordinal(), WEST);
+        leaveWithGrace(client, 500);
+
+        assertHealingJournalsNothing();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false", "true"})
+    void oneThatHadNoRankCountsUnlessAnotherConnectionHasActedSince(boolean anotherActs) {
+        logOnWithOrder(Site.NORTH).close();
+        run(500);
+        network.isolate(WEST);
+        var unranked =
+                new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), each -> each.reachable = true);
+        run(1100);
+        leaveWithGrace(unranked, 500);
+        PlainClient watcher = logOn(Site.SOUTH);
+        if (anotherActs) {
+            watcher.buy("new");
+            watcher.awaitAnswer("new");
+        }
+
+        heal(false);
+
+        assertThat(watcher.heard).containsExactly(anotherActs ? "new RESTED" : "order DISCONNECT");
     }
 
     private void leaveWithGrace(PlainClient client, int graceMs) {

@@ -49,6 +49,8 @@ final class PlainClient implements LinkHandler {
     /** For what it sends next. */
     int attemptTag;
 
+    int instrument = 1;
+
     // Of its last ack, and its last barrier.
     long ackPosition;
     boolean isAckShared;
@@ -264,7 +266,7 @@ final class PlainClient implements LinkHandler {
                 .price(100)
                 .quantity(kind == KindCode.REDUCE ? 1 : 10)
                 .account(1)
-                .instrument(1)
+                .instrument(instrument)
                 .kind(kind)
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.GTC)

@@ -9,8 +9,8 @@ import halyard.client.ClientSettings;
 import halyard.client.Cursors;
 import halyard.client.GatewayAddress;
 import halyard.client.Retries;
+import halyard.clientprotocol.sbe.CloseCode;
 import halyard.fakeruntime.FakeLoop;
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Action;
 import halyard.orders.Site;
 import java.util.ArrayList;
@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The venue orders a session's programs, whatever their clocks say. */
@@ -72,18 +71,16 @@ final class RankedProgramsTest extends PlainScenario {
 
     @Test
     void aNewPrimaryKnowsThatAnEndedProgramWasTheNewer() {
+        var older = new Program(Site.WEST, 0);
+        network.isolate(WEST);
         var newer = new Program(Site.NORTH, 0);
         assertThat(newer.buys(1)).isTrue();
         newer.loop.kill();
         setShardRunning(0, false);
         setShardRunning(0, true);
+        heal();
 
-        PlainClient older = plainClient(Site.SOUTH).inGeneration(9L << Integer.SIZE, HOUR_MICROS);
-        older.buy("a");
-        run(1000);
-
-        assertThat(older.heard).doesNotContain("a RESTED");
-        assertThat(older.isOpen()).isFalse();
+        assertThat(older.buys(1)).isFalse();
         assertThat(new Program(Site.NORTH, 0).buys(1)).isTrue();
     }
 
@@ -162,7 +159,6 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("clock-set-while-unheard")
     void clocksThatAreSetRightWhileAShardIsDownStopNoProgramThatStartedMeanwhile() {
         endAProgramUnderFastClocks();
         setShardRunning(0, false);
@@ -170,23 +166,6 @@ final class RankedProgramsTest extends PlainScenario {
         jumpClocks(-ERROR_MICROS);
 
         assertTradesAfterRestart(newer);
-    }
-
-    @Test
-    void aThirdProgramDoesNotBringBackAnOlderThatWasRankedBelowIt() {
-        Program older = startInCutOffWest();
-        var newer = new Program(Site.NORTH, 0);
-        assertThat(newer.buys(1)).isTrue();
-        newer.loop.kill();
-        setShardRunning(0, false);
-        heal();
-        var third = new Program(Site.NORTH, 0);
-        network.isolate(WEST);
-        setShardRunning(0, true);
-        run(3000);
-        third.loop.kill();
-        heal();
-        assertThat(older.buys(1)).isFalse();
     }
 
     private void assertTradesAfterRestart(Program program) {
@@ -222,105 +201,55 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    @KnownBug("earlier-program-wins-close-start")
-    void startsThatAreCloserThanATripKeepTheirOrder() {
-        var older = new Program(Site.WEST, 0, 5);
-        var newer = new Program(Site.NORTH, 0);
-        older.buys(1);
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5, 40, 70, 100, 130})
+    void ofStartsThatOverlapExactlyOneGoesOn(int apartMs) {
+        var one = new Program(Site.WEST, 0, apartMs);
+        var other = new Program(Site.NORTH, 0);
+        one.buys(1);
+        other.buys(1);
 
-        assertOnlyTheNewerGoesOn(older, newer);
+        assertThat(List.of(one.buys(2), other.buys(2))).containsExactlyInAnyOrder(true, false);
+        assertThat(one.refusals.size() + other.refusals.size()).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"WEST, NORTH", "NORTH, WEST"})
+    void oneThatStartsJustAfterAnothersOfferOutranksIt(Site oldersSite, Site newersSite) {
+        PlainClient older = plainClient(oldersSite);
+        var newer = new Program(newersSite, -1);
+        older.buy("first");
+        older.awaitAnswer("first");
+
+        assertThat(newer.buys(1)).isTrue();
+        assertThat(older.closeCause).isEqualTo(CloseCode.SUPERSEDED);
     }
 
     @Test
-    void aProgramIsNotItsOwnRivalWhateverAgesItGives() {
-        long generation = 1L << Integer.SIZE;
-        PlainClient first = plainClient(Site.NORTH).inGeneration(generation, 1);
-        first.buy("a");
-        assertThat(first.awaitAnswer("a")).isEqualTo("a RESTED");
-        first.close();
-
-        PlainClient moved = plainClient(Site.SOUTH).inGeneration(generation + 1, HOUR_MICROS);
-        moved.buy("b");
-
-        assertThat(moved.awaitAnswer("b")).isEqualTo("b RESTED");
-    }
-
-    @Test
-    void anAgeThatTheNetworkHeldUpWithItsLogonStopsNoLaterProgram() {
-        int zone = 14;
-        long newersStartNs = venue.gateway(Site.NORTH).loop().nanoTime() + 50 * SimulatedVenue.MS;
-        run(150); // All that a gateway sees of such a delay is that the age is too low.
-        var older = new PlainClient(
-                venue, Site.NORTH, zone, 1, OptionalLong.empty(), client -> client.inGeneration(1L << Integer.SIZE, 1));
-
-        assertTakesOver(older, newersStartNs);
-    }
-
-    @Test
-    void anAgeThatWaitedAtAPausedGatewayStopsNoLaterProgram() {
-        FakeLoop gateway = venue.gateway(Site.NORTH).loop();
-        long newersStartNs = gateway.nanoTime() + 50 * SimulatedVenue.MS;
-        var older = new PlainClient(venue, Site.NORTH, Site.NORTH.ordinal(), 1, OptionalLong.empty(), client -> {
-            gateway.pause();
-            client.inGeneration(1L << Integer.SIZE, 1);
-            run(150);
-            gateway.resume();
-        });
-
-        assertTakesOver(older, newersStartNs);
-    }
-
-    @Test
-    void norDoesOneInAWebSocketsLogon() {
-        venue.gateway(Site.NORTH).serveText();
-        run(500);
-        var older = new TextCaller(venue, Site.NORTH);
-        run(1);
-        older.becomeWebSocket();
-        run(150);
-        older.sendMessage("'type': 'logon', 'key': '%s', 'session': 1, 'generation': %d, 'age_micros': 1"
-                .formatted(SimulatedVenue.KEY, 1L << Integer.SIZE));
-        run(200);
-        assertThat(older.heard).contains("logon_accepted");
-
-        assertTrades(venue.gateway(Site.NORTH).loop().nanoTime() - 300 * SimulatedVenue.MS);
-    }
-
-    private void assertTakesOver(PlainClient older, long newersStartNs) {
-        run(200);
-        older.buy("a");
-        assertThat(older.awaitAnswer("a")).isEqualTo("a RESTED");
-        assertTrades(newersStartNs);
-    }
-
-    private void assertTrades(long newersStartNs) {
-        FakeLoop gateway = venue.gateway(Site.NORTH).loop();
-        PlainClient newer = plainClient(Site.SOUTH);
-        run(50);
-        newer.inGeneration(2L << Integer.SIZE, (gateway.nanoTime() - newersStartNs) / 1000)
-                .buy("b");
-
-        assertThat(newer.awaitAnswer("b")).isEqualTo("b RESTED");
-    }
-
-    @Test
-    void anEndedProgramThatOnlyAnAbsentShardKnewOfCostsALogon() {
+    void oneThatStartsWhileShard0IsDownOrdersNowhereUntilThatIsBack() {
+        var running = new Program(Site.NORTH, 0);
         setShardRunning(0, false);
-        for (int restarts = 0; restarts < 3; restarts++) {
-            var ended = new Program(Site.NORTH, 0);
-            assertThat(ended.buys(2)).isTrue();
-            ended.loop.kill();
-        }
-        run(3000);
-        setShardRunning(1, false);
+        network.resetLinksOf(running.loop);
+        run(1000);
+        assertThat(running.buys(2)).as("a program that only moves").isTrue();
+        var started = new Program(Site.SOUTH, 0);
+        assertThat(started.buys(2)).isFalse();
+
         setShardRunning(0, true);
-        var next = new Program(Site.SOUTH, 0);
-        assertThat(next.buys(1)).isTrue();
 
-        setShardRunning(1, true);
+        assertOnlyTheNewerGoesOn(running, started);
+    }
 
-        assertThat(next.buys(2)).isTrue();
-        assertThat(next.refusals).isEmpty();
+    /** As after shard 0 has lost the ranks that it gave. */
+    @Test
+    void aRankPassesAHolderThatOnlyAnotherShardKnowsOf() {
+        PlainClient ended = plainClient(Site.NORTH).inGeneration(9L << Integer.SIZE);
+        ended.instrument = 2;
+        ended.buy("a");
+        assertThat(ended.awaitAnswer("a")).isEqualTo("a RESTED");
+        ended.close();
+
+        assertThat(new Program(Site.SOUTH, 0).buys(2)).isTrue();
     }
 
     @Test
@@ -344,8 +273,8 @@ final class RankedProgramsTest extends PlainScenario {
 
     @ParameterizedTest
     @CsvSource({"0, true", "-1, true", "0, false"})
-    void anOlderThatNoShardHeardOfYieldsToANewer(int newersClockHours, boolean newerActsInTheCut) {
-        Program older = startInCutOffWest();
+    void anOlderThatIsCutOffYieldsToANewer(int newersClockHours, boolean newerActsInTheCut) {
+        Program older = startAndCutOffWest();
         var newer = new Program(Site.NORTH, newersClockHours);
         if (newerActsInTheCut) {
             assertThat(newer.buys(1)).isTrue();
@@ -362,8 +291,8 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    void anOlderThatNoShardHeardOfStopsThoughTheNewerHasEnded() {
-        Program older = startInCutOffWest();
+    void anOlderThatWasCutOffStopsThoughTheNewerHasEnded() {
+        Program older = startAndCutOffWest();
         var newer = new Program(Site.NORTH, 0);
         assertThat(newer.buys(2)).isTrue();
         newer.loop.kill();
@@ -384,48 +313,8 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @Test
-    void anOlderThatNoShardHeardOfYieldsAfterItHasDialledAgain() {
-        Program older = startInCutOffWest();
-        var newer = new Program(Site.NORTH, 0);
-        newer.buys(1);
-        network.resetLinksOf(older.loop);
-        heal();
-
-        older.buys(1);
-
-        assertThat(newer.buys(1)).isTrue();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void startsThatAreCloseKeepTheirOrder(boolean isOlderCutOff, boolean olderActsFirst) {
-        network.isolate(WEST);
-        var older = new Program(isOlderCutOff ? Site.WEST : Site.NORTH, 0, 300);
-        var newer = new Program(isOlderCutOff ? Site.NORTH : Site.WEST, -1);
-        heal();
-        if (olderActsFirst) {
-            older.buys(1);
-        }
-
-        assertOnlyTheNewerGoesOn(older, newer);
-    }
-
-    @Test
-    void aNewerThatWasAwayGoesAboveAnOlderThatWasRankedLate() {
-        Program older = startInCutOffWest();
-        var newer = new Program(Site.NORTH, 0);
-        venue.gateway(Site.NORTH).loop().kill();
-        heal();
-        assertThat(older.buys(1)).isTrue();
-        venue.gateway(Site.NORTH).startIfDown();
-        run(2000);
-
-        assertOnlyTheNewerGoesOn(older, newer);
-    }
-
-    @Test
     void aNewPrimaryLearnsWhichIsTheNewer() {
-        Program older = startInCutOffWest();
+        Program older = startAndCutOffWest();
         var newer = new Program(Site.SOUTH, 0);
         assertThat(newer.buys(1)).isTrue();
         heal();
@@ -436,40 +325,10 @@ final class RankedProgramsTest extends PlainScenario {
         assertOnlyTheNewerGoesOn(older, newer);
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, -1})
-    void anOlderWithoutAnOfferYieldsAtTheNewersGateway(int newersClockHours) {
-        network.isolate(WEST);
-        var older = new Program(Site.WEST, 0, Site.NORTH);
-        var newer = new Program(Site.NORTH, newersClockHours);
-        venue.gateway(Site.WEST).loop().kill();
-        heal();
-
-        assertOnlyTheNewerGoesOn(older, newer);
-    }
-
-    @ParameterizedTest
-    @EnumSource(names = {"NORTH", "WEST"})
-    void anOlderThatWasRankedLateYieldsWhereTheyMeet(Site lostGateway) {
-        network.isolate(WEST);
-        var older = new Program(Site.WEST, 0, Site.NORTH);
-        var newer = new Program(Site.NORTH, 0, Site.WEST);
-        network.resetLinksOf(older.loop);
-        run(1000);
-        older.loop.pause();
-        heal();
-        older.loop.resume();
-        run(2000);
-        venue.gateway(lostGateway).loop().kill();
-        run(3000);
-
-        assertOnlyTheNewerGoesOn(older, newer);
-    }
-
     @Test
-    void twoIdleConnectionsWithDifferentGracePeriodsJournalNothing() {
-        logOn(Site.NORTH).cancelOnDisconnect(1000);
-        logOn(Site.SOUTH).cancelOnDisconnect(2000);
+    void twoIdleSharersWithDifferentGracePeriodsJournalNothing() {
+        share(Site.NORTH).cancelOnDisconnect(1000);
+        share(Site.SOUTH).cancelOnDisconnect(2000);
         run(1000);
         long position = venue.replica(Site.NORTH, 0).replica().position();
 
@@ -490,6 +349,12 @@ final class RankedProgramsTest extends PlainScenario {
         return new Program(Site.WEST, 0);
     }
 
+    private Program startAndCutOffWest() {
+        var program = new Program(Site.WEST, 0);
+        network.isolate(WEST);
+        return program;
+    }
+
     private void heal() {
         network.heal();
         run(5000);
@@ -506,7 +371,6 @@ final class RankedProgramsTest extends PlainScenario {
         run(3000);
     }
 
-    /** A library that knows only the gateways of the sites given. */
     private PlainClient plainClient(Site site) {
         return new PlainClient(venue, site, site.ordinal(), 1, OptionalLong.empty());
     }

@@ -2,7 +2,6 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
 import halyard.orders.Site;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,7 +73,7 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    void anOrderThatTheNetworkHeldPastAMassCancelWhoseFenceWasLost() {
+    void anOrderThatTheNetworkHeldPastAMassCancelWhoseNewsWasLost() {
         PlainClient old = logOnWithOrder(Site.WEST);
         network.block(NORTH, WEST);
         network.block(old.zone, WEST);
@@ -115,7 +114,7 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    void theNewConnectionIsNotShedForTheOldOnesFence() {
+    void theNewConnectionIsNotShedForTheOldOne() {
         PlainClient old = logOnWithOrder(Site.SOUTH);
         old.close();
 
@@ -126,20 +125,19 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    void norIfThatFenceIsSlowToCome() {
+    void norOverASlowLink() {
         network.setDelay(NORTH, WEST, 120 * SimulatedVenue.MS, 0);
         run(2000);
 
-        theNewConnectionIsNotShedForTheOldOnesFence();
+        theNewConnectionIsNotShedForTheOldOne();
     }
 
     @Test
-    @KnownBug("late-fence-sheds-reduce")
     void norIfItIsSlowerStill() {
         network.setDelay(NORTH, WEST, 160 * SimulatedVenue.MS, 0);
         run(150_000); // Until the link has forgotten its quicker trips.
 
-        theNewConnectionIsNotShedForTheOldOnesFence();
+        theNewConnectionIsNotShedForTheOldOne();
     }
 
     /** The old connection's last action is final only after the move, since North never syncs it. */
@@ -160,7 +158,6 @@ final class ReconnectOrderTest extends PlainScenario {
         old.close();
         run(50);
         PlainClient next = logOnAtOnce(Site.SOUTH);
-        assertThat(next.heard).isEmpty();
         next.awaitAnswer("first");
         run(150);
 
@@ -180,10 +177,10 @@ final class ReconnectOrderTest extends PlainScenario {
         assertThat(next.awaitAnswer("all")).isEqualTo("all swept 1");
     }
 
-    /** Its later actions come before the fence is heard of, between that and the refusal, and after both. */
+    /** Its later actions come before and after its first has reached the primary. */
     @ParameterizedTest
     @ValueSource(longs = {0, 20, 45, 60, 90})
-    void aReduceThatIsSentAgainKeepsItsPlace(long pauseMs) {
+    void theNewConnectionsFirstActionsKeepTheirOrder(long pauseMs) {
         logOnWithOrder(Site.SOUTH).close();
 
         PlainClient next = logOnAtOnce(Site.WEST);
@@ -199,7 +196,7 @@ final class ReconnectOrderTest extends PlainScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aYoungConnectionThatWasLeftIsStillFenced(boolean closeIsLost) {
+    void aYoungConnectionThatWasLeftIsStillPassed(boolean closeIsLost) {
         PlainClient next = logOnWithOrder(Site.SOUTH);
         next.close();
         run(200);
@@ -219,7 +216,7 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    void anOlderConnectionThatStaysOpenIsStillFenced() {
+    void anOlderConnectionThatStaysOpenIsStillPassed() {
         PlainClient old = logOnWithOrder(Site.WEST);
         PlainClient next = logOn(Site.SOUTH);
         run(200);
@@ -231,9 +228,9 @@ final class ReconnectOrderTest extends PlainScenario {
     }
 
     @Test
-    void twoLiveConnectionsBothTrade() {
-        PlainClient one = logOn(Site.NORTH);
-        PlainClient other = logOn(Site.SOUTH);
+    void twoSharersBothTrade() {
+        PlainClient one = share(Site.NORTH);
+        PlainClient other = share(Site.SOUTH);
 
         for (int i = 0; i < 40; i++) {
             PlainClient sender = i % 2 == 0 ? one : other;

@@ -67,15 +67,15 @@ final class StalePresenceTest extends PlainScenario {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aRequestThatAPauseHeldUpIsTheLatestOnlyIfItsConnectionStays(boolean stays) {
+    void aRequestThatAPauseHeldUpCountsOnlyIfItsGenerationIsTheHigher(boolean isHigher) {
         PlainClient watcher = logOn(Site.WEST);
-        PlainClient held = logOn(Site.NORTH).inGeneration(2);
+        PlainClient held = logOn(Site.NORTH).inGeneration(isHigher ? 3 : 1);
         run(50);
         held.stopPinging();
         venue.gateway(Site.NORTH).loop().pause();
         held.cancelOnDisconnect(500);
         run(200);
-        PlainClient other = logOn(Site.SOUTH).inGeneration(1);
+        PlainClient other = logOn(Site.SOUTH).inGeneration(2);
         other.cancelOnDisconnect(60_000);
         other.buy("order");
         other.awaitAnswer("order");
@@ -83,11 +83,11 @@ final class StalePresenceTest extends PlainScenario {
 
         run(200);
         venue.gateway(Site.NORTH).loop().resume();
-        run(stays ? 500 : 20);
+        run(20);
         held.close();
         run(3000);
 
-        assertThat(watcher.heard.contains("order DISCONNECT")).isEqualTo(stays);
+        assertThat(watcher.heard.contains("order DISCONNECT")).isEqualTo(isHigher);
     }
 
     private PlainClient guarded(Site site) {

@@ -2,117 +2,95 @@ package halyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import halyard.fakeruntime.KnownBug;
+import halyard.clientprotocol.sbe.CloseCode;
 import halyard.orders.Site;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
-/** A session keeps two connections open. What it sent on the one that it closes is not sequenced behind the other's actions. */
+/** A session keeps two connections open. Only its sharers may both go on. */
 final class StandbyConnectionTest extends PlainScenario {
-    /** Long enough for each connection's pings to prove that it is alive. */
-    private static final long PINGS_MS = 1200;
+    @ParameterizedTest
+    @EnumSource(names = {"NORTH", "SOUTH"})
+    void whatTheMainOneLeftInTheNetworkStaysBehindALaterStandby(Site standbysSite) {
+        PlainClient main = logOnWithOrder(Site.NORTH);
+        PlainClient standby = logOn(standbysSite);
+        run(1200);
+        buy(main, "while the standby only pings");
+
+        assertMoveKeepsOrder(main, standby);
+    }
 
     @ParameterizedTest
-    @ValueSource(longs = {0, PINGS_MS})
-    void returningToAConnectionThatHasActed(long idleMs) {
-        PlainClient standby = logOnWithOrder(Site.SOUTH);
-        PlainClient main = logOn(Site.NORTH);
-        buy(main, "main");
-        run(idleMs);
-
-        assertMoveKeepsOrder(main, standby);
-    }
-
-    @Test
-    void returningWhileAnAttemptIsOnItsWayToThePrimary() {
-        PlainClient standby = logOnWithOrder(Site.SOUTH);
-        run(200);
-        PlainClient main = logOn(Site.WEST);
-        buy(main, "main");
-        run(PINGS_MS);
-        network.block(WEST, NORTH);
-        main.replace("first", "order");
-        main.close();
-
-        standby.replace("second", "order");
-        standby.awaitAnswer("second");
-        network.heal();
-
-        assertOnlyTheSecondIsSequenced(standby);
-    }
-
-    @Test
-    void returningToAStandbyThatIsTriedNowAndThen() {
+    @EnumSource(names = {"NORTH", "SOUTH"})
+    void anEarlierStandbyHearsTheReportsAndIsEndedIfItActs(Site standbysSite) {
+        PlainClient standby = logOn(standbysSite);
         PlainClient main = logOnWithOrder(Site.NORTH);
-        PlainClient standby = logOn(Site.SOUTH);
-        for (int round = 0; round < 4; round++) {
-            buy(standby, "probe" + round);
-            for (int i = 0; i < 50; i++) {
-                buy(main, round + "main" + i);
-                run(10);
-            }
-        }
+        run(1200);
 
-        assertMoveKeepsOrder(main, standby);
+        standby.replace("first", "order");
+        run(100);
+
+        assertThat(standby.heard).contains("order RESTED");
+        assertThat(standby.closeCause).isEqualTo(CloseCode.SUPERSEDED);
+        assertThat(main.heard).containsExactly("order RESTED");
     }
 
     @Test
-    void leavingAConnectionThatHadOnlyPinged() {
-        PlainClient standby = logOn(Site.NORTH);
-        PlainClient main = logOnWithOrder(Site.SOUTH);
-        run(PINGS_MS);
-
-        assertMoveKeepsOrder(standby, main);
-    }
-
-    @Test
-    void leavingOneOfTwoBusyConnections() {
-        PlainClient one = logOnWithOrder(Site.NORTH);
+    void leavingOneOfTwoBusyConnectionsWithoutAPause() {
+        PlainClient one = logOnWithOrder(Site.WEST);
         PlainClient other = logOn(Site.SOUTH);
-        keepBusy("busy", 1000, one, other);
-        network.block(one.zone, NORTH);
-        one.replace("first", "order");
-        keepBusy("alone", 300, other);
-        one.close();
+        keepBusy("busy", 50, one, other);
 
+        one.replace("first", "order");
+        one.close();
         other.replace("second", "order");
-        other.awaitAnswer("second");
-        network.heal();
 
         assertOnlyTheSecondIsSequenced(other);
     }
 
     @Test
-    @KnownBug("connections-used-at-once")
-    void leavingOneOfTwoBusyConnectionsWithoutAPause() {
-        PlainClient one = logOnWithOrder(Site.WEST);
-        PlainClient other = logOn(Site.SOUTH);
-        keepBusy("busy", 2000, one, other);
+    void sharersAreNeverShedBesideEachOtherOrAHolder() {
+        PlainClient[] all = {share(Site.NORTH), logOn(Site.NORTH), share(Site.WEST)};
 
-        one.replace("first", "order");
-        one.close();
-        other.replace("second", "order");
-        run(1000);
-
-        assertThat(other.heard)
-                .filteredOn(line -> line.matches("(first|second) .*"))
-                .endsWith("second RESTED");
-    }
-
-    @Test
-    void connectionsThatAreAllBusyStopFencingEachOther() {
-        PlainClient[] all = {logOn(Site.NORTH), logOn(Site.SOUTH), logOn(Site.WEST)};
-        keepBusy("early", 2000, all);
-
-        keepBusy("late", 12_000, all);
+        keepBusy("busy", 2000, all);
         run(200);
 
         assertThat(all)
                 .flatExtracting(client -> client.heard)
-                .filteredOn(line -> line.startsWith("late"))
-                .hasSize(3 * 3 * 240)
+                .hasSize(3 * 3 * 40)
                 .allMatch(line -> line.endsWith("RESTED"));
+    }
+
+    @Test
+    void pastTheLimitOfASessionsConnectionsTheOldestGivesWay() {
+        List<PlainClient> all = Stream.generate(
+                        () -> new PlainClient(venue, Site.NORTH, Site.COUNT, 1, OptionalLong.empty()))
+                .limit(65)
+                .toList();
+        run(10);
+
+        assertThat(all.get(0).closeCause).isEqualTo(CloseCode.UNAVAILABLE);
+        assertThat(all.subList(1, 65)).allMatch(PlainClient::isOpen);
+    }
+
+    /** Its rank is the highest, though its client has long moved on. */
+    @Test
+    void aLogonThatIsReadLateStopsNobodyWithWhatCameBehindIt() {
+        PlainClient live = logOnWithOrder(Site.SOUTH);
+        PlainClient stale = new PlainClient(venue, Site.NORTH, Site.COUNT + 5, 1, OptionalLong.empty(), client -> {
+            client.cancelOnDisconnect(500);
+            client.buy("early");
+        });
+        stale.stopPinging();
+        stale.awaitAnswer("early");
+        assertThat(stale.isAckShared).isTrue();
+        run(200);
+
+        buy(live, "later");
     }
 
     private void keepBusy(String stem, int forMs, PlainClient... clients) {

@@ -26,10 +26,10 @@ final class WorkerPoolTest extends PlainScenario {
     }
 
     @Test
-    void aSessionsSecondLogonFindsTheWorkerOfItsFirst() {
-        PlainClient first = logOn(Site.NORTH, 1);
-        run(100);
+    void aSessionsSecondConnectionEndsItsFirstByActing() {
+        PlainClient first = logOnWithOrder(Site.NORTH);
         PlainClient second = logOn(Site.NORTH, 1);
+        second.buy("second");
         run(2000);
 
         assertThat(first.isOpen()).isFalse();
