@@ -20,7 +20,7 @@ A connection remembers, for its amendments that have no ack, the ID that began t
 3. Otherwise it takes the root's order, if this session sent the root before naming it, and the reference means no other order.
 4. If neither ID means anything there is no order, and a cancel reserves the root. Any other case is invalid, and touches nothing.
 
-An action was sent *before* if it lies ahead of the connection's generation in the journal, or has a lower count. The sequencer's ring keeps a text amendment's order and sender, so a pipeline needs no matcher. A root is looked up only if the reference has failed.
+An action was sent *before* if it lies ahead of the connection's generation in the journal, or has a lower count. The sequencer's ring keeps a text action's sender, and an amendment's order, so a pipeline needs no matcher.
 
 ## What was tried
 
@@ -37,11 +37,18 @@ The rule was first searched in a model, with two connections, five requests, she
 | Let FIX take a first ID from its reports before it looks for a link. | The report may be of another session's use of that ID. The link now comes first. |
 | Keep no link for a message that FIX resends after a logon. | A cancel behind a replace that was lost with its gateway would miss its order. It leaves a link, which ends if its root is sent again. |
 
+At first the ring kept no sender for a new order, since a root is needed only behind a failed replace. With stock QuickFIX/J, a rate limit and a primary in West, each such request held its session's later orders for a round trip, and 552 of 684 cancels passed their own order. The answers were right, but an overload is just when replaces fail.
+
 We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed, and count under any account and symbol.
+
+## How it is checked
+
+The simulator's `ChainAudit` judges each amendment by the order in which its client really sent things, through takeovers, reservations and reused IDs. Within 80 seeds it caught 7 of 10 weakened rules: no root, any session, any time, a stray that leads on, a reserved reused root, a stale link and a stale word of the matcher's.
+`OrderNamesTest` catches those of the engine, and the other three: a passed connection, a sharer or cancel, and a reference that disagrees with its root. No seed loses history, so that is one story of `FailedLinksTest`.
 
 ## What it costs
 
 - Over HTTP, or after a reconnect, a failed ID names no order. The ack says that nothing was cancelled, but the client must then give the first ID.
 - A client that resends a shed new, and then names a replace from before that resend, is told that the chain is ambiguous. The venue can't tell a resend from another order.
 - A request that itself names a reused ID reaches the order that the journal has under it. Nothing can know better.
-- A binary action pays a test of a null, as before. A text order pays a hash lookup only while its connection has an amendment with no ack. Neither has been timed.
+- A binary action pays a test of a null, as before. A FIX or WebSocket order takes one more place in the ring, and a hash lookup while its connection has an amendment with no ack. None of that has been timed.

@@ -73,9 +73,6 @@ public final class FeatureLevel {
     /** A session's record says who holds it. */
     public static final int SESSION_HOLDERS = 7;
 
-    /** A list of an order's names says which IDs of its chain it leaves out. */
-    public static final int LEFT_OUT_NAMES = 7;
-
     /** A session gets every report of its orders, even on an account that its firm has lost. */
     public static final int WHOLE_REPORTS = 8;
 

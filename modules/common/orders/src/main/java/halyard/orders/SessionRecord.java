@@ -98,13 +98,11 @@ public record SessionRecord(
         return stored == null ? 0 : stored.value.version();
     }
 
+    /** The latest. Only a checkpoint has earlier ones too. */
     public @Nullable Stored in(SessionValue.Slot slot) {
-        List<Stored> all = allIn(slot);
-        return all.isEmpty() ? null : all.get(all.size() - 1);
-    }
-
-    /** Oldest first. Earlier values come only in a checkpoint, or if a query gives the complement of the session's key. */
-    public List<Stored> allIn(SessionValue.Slot slot) {
-        return values.stream().filter(stored -> stored.value.slot() == slot).toList();
+        return values.stream()
+                .filter(stored -> stored.value.slot() == slot)
+                .reduce((earlier, later) -> later)
+                .orElse(null);
     }
 }

@@ -29,28 +29,7 @@ final class TransitClock {
         leastAtNs = nowNs;
     }
 
-    /**
-     * What this clock showed at a time on the sender's, if the quickest trips each way took equally long. It is {@link
-     * Long#MIN_VALUE} until there has been a sound round trip.
-     */
-    long likelyAt(long senderNs) {
-        long roundTripNs = quickest - least;
-        return leastAtNs < 0 || roundTripNs > LONGEST_TRIP_NS ? Long.MIN_VALUE : senderNs + least + roundTripNs / 2;
-    }
-
-    /** The same, less what the clocks may have drifted. */
-    long timeAt(long senderNs) {
-        long ownNs = likelyAt(senderNs);
-        return ownNs == Long.MIN_VALUE ? ownNs : ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
-    }
-
-    /** The least that this clock showed at a time on the sender's, or {@link Long#MIN_VALUE}. */
-    long leastAt(long senderNs) {
-        long ownNs = senderNs + least;
-        return leastAtNs < 0 ? Long.MIN_VALUE : ownNs - (Math.abs(ownNs - leastAtNs) >> CREEP_SHIFT);
-    }
-
-    /** The most that it showed then, or {@link Long#MAX_VALUE}. */
+    /** The most that this clock showed at a time on the sender's, or {@link Long#MAX_VALUE}. */
     long mostAt(long senderNs) {
         long ownNs = senderNs + quickest;
         return quickestAtNs < 0 ? Long.MAX_VALUE : ownNs + (Math.abs(ownNs - quickestAtNs) >> CREEP_SHIFT);

@@ -33,8 +33,6 @@ public final class ShardCursor {
 
     private @Nullable Mark atLogon;
     private Writer.Start ownStart = Writer.UNKNOWN.start();
-    /** Without that, the next gateway would answer whatever it asked for again. */
-    private boolean storesAnswered;
 
     private boolean started;
     /** The reports that it lacks are the ones to send. */
@@ -118,11 +116,6 @@ public final class ShardCursor {
 
     long confirmedBeforeChange() {
         return atLogon != null && atLogon.changeUntold() ? atLogon.position() : Marks.UNCHANGED;
-    }
-
-    /** As of the logon. It is false until the shard has answered. */
-    public boolean hasLevel7() {
-        return storesAnswered;
     }
 
     public boolean isStarted() {
@@ -397,7 +390,6 @@ public final class ShardCursor {
                 writer,
                 from.answered(),
                 start.rejected());
-        storesAnswered = store.record().namesHolders();
         store.write(atLogon);
     }
 
