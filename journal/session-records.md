@@ -1,5 +1,7 @@
 # A record for each session
 
+The dating of starts by clocks, below, has since been [replaced](clocks.md).
+
 ## The problem
 
 A shard knew only each session's last report number. Gateways made up the rest, and 21 recorded bugs came of that.

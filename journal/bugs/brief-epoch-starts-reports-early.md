@@ -12,3 +12,5 @@ West never restarted, so this is not [the case that has no exact answer](reports
 **Cost.** A call and a comparison for each batch. No format changes.
 
 **Test.** `PastStampsTest.anEpochIsDatedByItsArrivalIfItTurnsOutFinal`.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

@@ -9,3 +9,5 @@
 **Cost.** A moment in between is dated by an earlier sighting, which errs towards early.
 
 **Test.** `EarlySightingsTest`.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

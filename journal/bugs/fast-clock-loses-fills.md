@@ -13,3 +13,5 @@ Released libraries cut by `LogonAccepted`'s time themselves. They get the earlie
 **Cost.** A field and a message. Released libraries [are sent away](released-library-cuts-by-unheard-clock.md) while a shard's clock is unknown.
 
 **Test.** `PastStampsTest.howeverThePrimarysClockIsSet`, `FromNowTest`, `ReportStreamTest`, `test_session.py`, and the simulator's `NO_LATE_START`, which now has no exception for clocks.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

@@ -20,3 +20,5 @@ Answering the logon at a fresh position left 23 of 312 seeds. The model tester g
 
 The first fix had narrowed two tests. `LateLogonTest` is as it was, and `PlainClient` no longer pings behind its logon. Five cases of `ReconnectOrderTest` demanded this bug:
 they expected an ack from before a logon that had no cursor. Its West clients now give a cursor, and expect the same.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

@@ -13,3 +13,5 @@
 **Cost.** A correction that is made while the link is down is followed 2 s later.
 
 **Test.** `AgreedClockTest`.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

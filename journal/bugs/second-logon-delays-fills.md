@@ -11,3 +11,5 @@
 **Cost.** Released libraries still replay.
 
 **Test.** `FromNowTest.orFromAnEarlierLogonThatItNames`.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

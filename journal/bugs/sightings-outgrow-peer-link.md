@@ -11,3 +11,5 @@ South closed the link without a word, dialled again, and got the same frame. A r
 The guess came from starved real processes, whose link to West kept closing for 13 s, once with "a lane carried more than parcels". That is how a dialler reads the refusal of a lane whose link has ended. Those closings had [another cause](busy-replica-closes-links.md).
 
 **Test.** `LongTimelineTest`.
+
+The timelines have since been [replaced](../clocks.md), and their tests with them.

@@ -3,6 +3,9 @@ package halyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
+import halyard.client.Failure;
+import halyard.client.Reply;
+import halyard.orders.AccountRisk;
 import halyard.orders.CallKind;
 import halyard.orders.CommandStep;
 import halyard.orders.Control;
@@ -10,6 +13,7 @@ import halyard.orders.MarketControl;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +60,38 @@ final class AuctionTimingTest extends MarketScenario {
         stepClocks(60 * MINUTE_MICROS);
 
         assertThat(cross()).containsExactly("RESTED 0", "RESTED 0");
+    }
+
+    @Test
+    void aQuietShardSaysThatAFreezeHasEndedAndNoTakeoverBringsItBack() {
+        command(new MarketControl.Protect(1, 1, 1_000_000, 5, 5, 1_500_000));
+        var maker = new ReportLog(venue, Site.WEST, 1, Cursors.NONE);
+        maker.send(quote("quote", 1, 90), sell(2, "taker", 6, 90));
+        assertThat(isFrozen(maker)).isTrue();
+
+        run(1400);
+        assertThat(isFrozen(maker)).isFalse();
+        venue.replica(Site.NORTH, 0).kill();
+        run(500);
+        assertThat(isFrozen(maker)).isFalse();
+    }
+
+    private boolean isFrozen(ReportLog session) {
+        var answers = new ArrayList<AccountRisk>();
+        session.core.risk(1, 1, new Reply<>() {
+            @Override
+            public void onAnswer(AccountRisk risk) {
+                answers.add(risk);
+            }
+
+            @Override
+            public void onFailure(Failure failure) {
+                throw new AssertionError(failure);
+            }
+        });
+        session.wake();
+        venue.await("the answer", SimulatedVenue.SECOND, () -> !answers.isEmpty());
+        return answers.get(0).isFrozen();
     }
 
     private void assertStartsAnotherCallAfter(Control... controls) {
