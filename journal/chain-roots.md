@@ -37,7 +37,9 @@ The rule was first searched in a model, with two connections, five requests, she
 | Let FIX take a first ID from its reports before it looks for a link. | The report may be of another session's use of that ID. The link now comes first. |
 | Keep no link for a message that FIX resends after a logon. | A cancel behind a replace that was lost with its gateway would miss its order. It leaves a link, which ends if its root is sent again. |
 
-At first the ring kept no sender for a new order, since a root is needed only behind a failed replace. With stock QuickFIX/J, a rate limit and a primary in West, each such request held its session's later orders for a round trip, and 552 of 684 cancels passed their own order. The answers were right, but an overload is just when replaces fail.
+At first the ring kept no sender for a new order, since a root is needed only behind a failed replace. With stock QuickFIX/J, a rate limit and a primary in West, each such request held its session's later orders for a round trip, and 552 of 684 cancels passed their own order. The answers were right, but an overload is just when replaces fail. With the sender in the ring, and a lower rate, none of 219 did.
+
+A connection that logs on while shard 0 is away has no generation, and at first kept no links. Its replaces are all rejected, so a cancel behind one missed its order. It now keeps them. It can prove nothing earlier, so it reaches a root that its reports have shown, and is otherwise told to give the first ID.
 
 We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed, and count under any account and symbol.
 

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class ChainRootsTest {
     private final FairBudget budget = new FairBudget(4 * ChainRoots.MAX_LINKS);
     private long generation = 1;
+    private boolean isSharer;
     private final ChainRoots chains = connectionOfFirm(1);
 
     @Test
@@ -118,11 +119,20 @@ class ChainRootsTest {
 
     @Test
     void norDoesASharersRequest() {
-        generation = Generation.NONE;
+        isSharer = true;
 
         chains.note(replace("b", "a"), null);
 
         assertThat(ask("b").hasRoot()).isFalse();
+    }
+
+    @Test
+    void butOneThatAwaitsItsRankDoes() {
+        generation = Generation.NONE;
+
+        chains.note(replace("b", "a"), ClientId.of("a"));
+
+        assertThat(ask("b").root).hasToString("a");
     }
 
     @Test
@@ -142,7 +152,8 @@ class ChainRootsTest {
     }
 
     private ChainRoots connectionOfFirm(int firm) {
-        return new ChainRoots(SessionKey.of(firm, 1), () -> generation, budget, new SplittableRandom(firm));
+        return new ChainRoots(
+                SessionKey.of(firm, 1), () -> generation, () -> isSharer, budget, new SplittableRandom(firm));
     }
 
     private Naming ask(String id) {

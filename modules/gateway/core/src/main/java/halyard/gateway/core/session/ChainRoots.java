@@ -3,13 +3,13 @@ package halyard.gateway.core.session;
 import halyard.gateway.core.orders.Name;
 import halyard.orders.Action;
 import halyard.orders.ClientId;
-import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.Naming;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -52,6 +52,7 @@ public final class ChainRoots {
 
     private final int session;
     private final LongSupplier generation;
+    private final BooleanSupplier sendsAsSharer;
     private final FairBudget budget;
     private final long seed;
     /** It is random, so that two senders of one ID give it different tags. */
@@ -66,9 +67,15 @@ public final class ChainRoots {
     /** Whether any name in the tables may have {@link #ANY_SCOPE}. */
     private boolean hasVagueNames;
 
-    public ChainRoots(int session, LongSupplier generation, FairBudget budget, RandomGenerator random) {
+    public ChainRoots(
+            int session,
+            LongSupplier generation,
+            BooleanSupplier sendsAsSharer,
+            FairBudget budget,
+            RandomGenerator random) {
         this.session = session;
         this.generation = generation;
+        this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
         seed = random.nextLong();
         firstTag = random.nextInt(Action.MAX_ATTEMPT_TAG);
@@ -143,8 +150,8 @@ public final class ChainRoots {
         boolean isCounted = action.attemptTag == Action.NO_ATTEMPT;
         Root root = action.hasRef() ? rootOf(action, action.refId) : null;
         Naming naming = action.hasRef() ? naming(action.refId, firstId, root) : null;
-        // Nothing orders the connections of a session that is shared.
-        if (naming != null && isCounted && generation.getAsLong() != Generation.NONE) {
+        // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
+        if (naming != null && isCounted && !sendsAsSharer.getAsBoolean()) {
             link(action, root != null ? root : newRoot(action, naming, isResent));
         } else {
             onOtherUse(action);

@@ -26,6 +26,7 @@ import halyard.gateway.core.uplink.RepeatedGroup;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
+import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionKey;
@@ -105,6 +106,7 @@ public final class Session {
         chains = new ChainRoots(
                 key,
                 tenure::generation,
+                () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 core.context.limits().chainLinks,
                 core.context.loop().random());
         timer = core.ticks.start(this);
