@@ -73,3 +73,12 @@ The relays take 2.3 to 2.5 cores under the spike, two of them in the near link's
 That saves a core, but these runs can't show that the delay stays within 0.15 ms, and one lane has cost the floor 0.5 ms. A worse floor would flatter every ratio. So the relay is unchanged.
 
 We didn't build the kernel's receive times. They would spare the wake-up on arrival, but deliveries come less than 100 µs apart, and a sleep costs half of that.
+
+## Are its threads full?
+
+Under a crowd each near lane took over 0.9 of a core, which was read as saturation. It shows nothing, since a lane that polls takes a whole core at any load.
+
+`RelayBenchmark` sends 200 MB/s over 12 connections, our estimate for 2 million actions a second, through one lane that doesn't poll. With a write at each end every 100 µs, on an idle machine, that lane carried 219,000 writes a second and took its whole core.
+On a busy machine, whose ends wrote less often, it took 0.54 of a core for 135,000 writes, and 0.40 for 65,000. At 43 MB/s and 50,000 writes it took 0.12.
+
+So one lane can carry the bytes, and two should each be about half loaded. We have not shown that, nor measured the delay that they add. Under a fifth of a real lane's profile is Java, so the relay is unchanged: only fewer writes or more lanes would help.

@@ -64,10 +64,49 @@ The Parallel collector with huge pages changed nothing. Neither did the usual in
 
 At 3,000,000/s on six threads, on an overloaded machine, the old sender held the rate with a lag of 317 ms, and one whose turns could always send for 20 ms reached 2,100,000/s. Each ran once. Hence the limit for each session.
 
+## Two million a second on three cores
+
+`GeneratorBenchmark` runs 48 sessions against three stand-ins, without a record. These are single runs of 4 s, three at a time on 10 or 11 cores each of an otherwise idle 32-vCPU EPYC.
+
+| rate | threads | beat, µs | cores | lag p50, ms | lag p99, ms |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 2,000,000, before | 6 | 100 | 5.99 | 0.09 | 1.4 |
+| 2,000,000 | 2 | 100 | 2.75 | 142 | 469 |
+| 2,000,000 | 3 | 100 | 3.83 | 0.20 | 7.7 |
+| 2,000,000 | 3 | 500 | 3.48 | 0.60 | 90 |
+| **2,000,000** | 4 | **1,000** | 2.94 | 0.76 | 4.8 |
+| **400,000**, before | 6 | **100** | 3.45 | 0.07 | 0.17 |
+| 400,000 | 3 | 100 | 2.48 | 0.07 | 0.47 |
+| 400,000 | 2 | 100 | 1.93 | 0.10 | 0.82 |
+
+We had guessed that rows were too dear. But over half of the six cores went to system calls: each beat costs every session a write and a read, whatever the rate.
+Fewer threads only make turns longer by saturating, and then have nothing left for a burst. So the beat now grows with a profile's peak above 400,000 a second. It costs about a millisecond at 2 million. The default of six threads has not been timed with that beat.
+
+| change, at 1,500,000/s with a beat of 1 ms | ns a row, before | after |
+| --- | --- | --- |
+| Reading the clock once in 16 rows, and dating an ack by its socket's read | senders 1,364, 1,217 | 1,393, 1,318; with the next change 1,279, 1,275 |
+| Finding a row's session without branches, in a smaller table | feeder 311, 325 | 299, 284 |
+
+The first gains nothing that these runs can show, though the clock was 7% of a sender's profile. The rest is mostly the library's hash chains and its copy of each action, which we left.
+
+## Lag over FIX
+
+At 200,000 a second the generator fell seconds behind. Text costs it several times as much to read, so a turn could read for tens of milliseconds. It then sent for 50 µs a session, and each step gave twelve queues of retries as much as the new rows.
+
+Over a text interface a turn now sends for as long as it did other things, up to 100 ms. Retries have one step, and then only what new rows leave. Retries also end at 0.9 s and not 1.5, [for another reason](bugs/fix-load-leaves-rows-unresolved.md).
+We timed the three only together, once, for 4 s on one cluster, at a load average of about 150:
+
+| generator | lag p50, ms | lag p99, ms | acked of 800,000 | unresolved |
+| --- | ---: | ---: | ---: | ---: |
+| 0.4.0 | 447 | 3,611 | 401,477 | 283,217 |
+| **now** | 23 | 200 | 655,330 | 13,104 |
+
+The old one ran first, on a colder venue. Neither has been timed on a calm machine.
+
 ## Lag in a storm of resubmissions
 
 Release 0.2.0 lagged 400 ms when a site died in such a storm, and the release before it under 50. Between them only the library changed. We suspected its list of borrowed repeats, which was searched at each stray reject, but that was 0.2% of a profile.
-With 200,000 rows waiting, 22% went to finding submissions, in tables that 0.2.0 gave a second hash chain. Retries could also take six times as much of a turn as new rows, and still can. That profile is from an overloaded machine, so neither is proven to be the cause.
+With 200,000 rows waiting, 22% went to finding submissions, in tables that 0.2.0 gave a second hash chain. Retries could also take six times as much of a turn as new rows. That profile is from an overloaded machine, so neither is proven to be the cause.
 
 ## Giving up a row in doubt
 

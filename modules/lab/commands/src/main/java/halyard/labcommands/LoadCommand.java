@@ -124,8 +124,10 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(
             names = "--beat-micros",
             paramLabel = "N",
-            description = "Sends due rows and reads answers this often. Default: ${DEFAULT-VALUE}")
-    int beatMicros = LoadSettings.DEFAULT_BEAT_MICROS;
+            description =
+                    "Sends due rows and reads answers this often. Default: 100, and up to 1,000 for a fast profile")
+    @Nullable
+    Integer beatMicros;
 
     @Option(
             names = "--patience",
@@ -164,6 +166,9 @@ public final class LoadCommand implements Callable<Integer> {
                     flow.profile, profile.rows(), profile.seconds() / speed, profile.seed());
             if (!quiet) {
                 tell(name);
+            }
+            if (beatMicros == null && part.equals(Part.WHOLE)) {
+                settings.beatFor(profile.peak().rate() * speed);
             }
             sources = part.of(profile);
             hot = profile.hotInstruments();
@@ -223,7 +228,6 @@ public final class LoadCommand implements Callable<Integer> {
                 .wholeFeeds(!noWholeFeed)
                 .speed(speed)
                 .skew(skew)
-                .beat(Duration.ofNanos(1000L * beatMicros))
                 .retry(!noRetry && !dropRejected)
                 .forgetRejected(dropRejected)
                 .via(via.equalsIgnoreCase("binary") ? null : Dialect.named(via))
@@ -239,6 +243,9 @@ public final class LoadCommand implements Callable<Integer> {
         }
         if (graceMs != null) {
             settings.graceMs(graceMs);
+        }
+        if (beatMicros != null) {
+            settings.beat(Duration.ofNanos(1000L * beatMicros));
         }
         if (threads != null) {
             settings.threads(threads);

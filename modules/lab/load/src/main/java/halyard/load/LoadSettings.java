@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
 /** How a {@link LoadRun} sends its flow. Every setter returns this object. */
 public final class LoadSettings {
     /** A write costs as much as ten rows. See journal/load-generator.md. */
-    public static final int DEFAULT_BEAT_MICROS = 100;
+    private static final long USUAL_BEAT_NS = 100_000;
+
+    private static final long USUAL_PEAK = 400_000;
+    private static final long FASTEST_FLOWS_BEAT_NS = 1_000_000;
+    private static final long FASTEST_PEAK = 2_000_000;
 
     private static final int MAX_THREADS = 64;
     private static final int MAX_SESSIONS_PER_SITE = 5000;
@@ -45,7 +49,7 @@ public final class LoadSettings {
     int sessionsPerSite;
     double skew;
     int graceMs;
-    private long beatNs = DEFAULT_BEAT_MICROS * 1000L;
+    private long beatNs = USUAL_BEAT_NS;
     long patienceNs = TimeUnit.SECONDS.toNanos(20);
 
     @Nullable
@@ -172,6 +176,15 @@ public final class LoadSettings {
         require(problem == null, String.valueOf(problem));
         this.graceMs = graceMs;
         return this;
+    }
+
+    /**
+     * Sets the beat that suits a flow's peak, in rows a second. Each beat costs every session a write and a read, and a fast
+     * flow needs those cores for its rows: journal/load-generator.md.
+     */
+    public LoadSettings beatFor(double peak) {
+        double part = Math.max(0, Math.min(1, (peak - USUAL_PEAK) / (FASTEST_PEAK - USUAL_PEAK)));
+        return beat(Duration.ofNanos(USUAL_BEAT_NS + Math.round(part * (FASTEST_FLOWS_BEAT_NS - USUAL_BEAT_NS))));
     }
 
     /** Sends a thread's due rows together this often, for a network that is short of packets. The wait counts as latency. */

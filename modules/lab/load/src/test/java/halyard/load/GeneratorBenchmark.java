@@ -47,7 +47,9 @@ public final class GeneratorBenchmark {
         }
         for (String run : arguments) {
             String[] parts = run.split(":", -1);
-            var settings = new LoadSettings(venue, Firm::name).warnings(System.err::println);
+            var settings = new LoadSettings(venue, Firm::name)
+                    .beatFor(Integer.parseInt(parts[0]))
+                    .warnings(System.err::println);
             if (parts.length > 1) {
                 settings.threads(Integer.parseInt(parts[1])).beat(Duration.ofNanos(1000 * Long.parseLong(parts[2])));
             }

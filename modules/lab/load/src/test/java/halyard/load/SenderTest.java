@@ -13,6 +13,7 @@ import halyard.venue.Tuning;
 import halyard.venue.Venue;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.DoubleStream;
 import org.agrona.concurrent.ringbuffer.RingBuffer;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +34,13 @@ class SenderTest {
                     Tuning.DEFAULT));
     private final LoadSettings settings = new LoadSettings(venue, Firm::name);
     private final FakeWorld world = new FakeWorld(1);
+
+    @Test
+    void onlyAFlowAboveTheVenuesPeakGetsALongerBeat() {
+        assertThat(DoubleStream.of(40_000, 400_000, 1_200_000, 2_000_000, 5_000_000)
+                        .mapToLong(peak -> settings.beatFor(peak).beatNs() / 1000))
+                .containsExactly(100L, 100L, 550L, 1000L, 1000L);
+    }
 
     @Test
     void aTurnThatHasReadForLongSendsAllTheRowsThatFellDue() {
