@@ -102,6 +102,7 @@ We timed the three only together, once, for 4 s on one cluster, at a load averag
 | **now** | 23 | 200 | 655,330 | 13,104 |
 
 The old one ran first, on a colder venue. Neither has been timed on a calm machine.
+At a load average of 260, with a record and three threads, the new one was still 10 s late at the median.
 
 ## Lag in a storm of resubmissions
 

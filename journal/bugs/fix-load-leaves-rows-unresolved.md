@@ -11,7 +11,7 @@ In that run `check` also found 7 breaches of promise 5, and printed only the fir
 
 | breaches | kind | whose |
 | ---: | --- | --- |
-| 1,816 | An order entered late. | The generator's, and fixed. It retried for 1.5 s, and each retry has a new SendingTime, and so another second to live. It now stops at 0.9 s. |
+| 1,816 | An order entered late. | The generator's, and fixed. It retried for 1.5 s, and each retry has a new SendingTime, and so another second to live. It now stops at 0.9 s, and the next such run had none. |
 | 16,620 | An attempt had no answer for 2 s. The first was a cancel. | Presumably [requests that wait in a full socket](known-25-pipelined-answers-over-2s.md), which is listed. |
 | 73 | The caller had no answer for 2 s. | Presumably the generator's [long turns](../load-generator.md#lag-over-fix), since its library gives up at 1.9 s. |
 

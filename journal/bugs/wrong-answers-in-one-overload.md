@@ -17,6 +17,7 @@ Only the total was kept. It adds up gaps in reports, second outcomes, acks after
 
 **Tried.** Seven runs on a small, starved cluster, at 300,000 and 900,000 a second, most with changes of primary. One counted stray answers, but the first of them named the previous run's orders, after `end-of-day` had failed. The others counted none.
 Six more, of 50 sessions at 150,000 to 900,000 a second on four cores, had 55 to 87% rejected. Each drained, so all of the client's checks applied to its 5.7 million acks in all, and none was wrong.
+Nor did `check` find anything in a whole record of 3.6 million rows, offered at 1.2 million a second on a starved machine, with 13% rejected.
 So the likeliest cause is the client's own count, but that run's output is gone.
 
 **Test.** None.
