@@ -274,6 +274,7 @@ public final class ClientCore implements Duty {
             queries.check(check, listing.instrumentOn(check.shard));
         }
         dueNs = Math.min(Math.min(finderNs, feed.work(nowNs)), Math.min(submissions.work(nowNs), queries.work(nowNs)));
+        savePoints.saveIfDue(); // A held ack may have been handed over just now.
         return dueNs;
     }
 

@@ -103,16 +103,19 @@ class OwnAcksTest {
     }
 
     @Test
-    void anAckWhoseBarrierNeverPassesIsHandedOverInTime() {
+    void anAckWhoseBarrierNeverPassesIsHandedOverAndSavedInTime() {
+        scene.runsAlone = true;
+        north.passesBarriers = false;
         south.passesBarriers = false;
         scene.start().order("a");
         scene.run(1);
         north.drop();
         scene.run(10);
         south.ack(north.last());
-        scene.run(1900);
+        scene.world.runUntil(() -> !scene.answers.isEmpty(), 1_900_000_000);
 
         assertThat(scene.answers).containsExactly("1 a acked");
+        assertThat(scene.answersAtLastSave).as("a receipt waits for that save").isOne();
     }
 
     @Test

@@ -30,6 +30,9 @@ final class Scene implements ClientListener {
     Loop loop;
     ClientCore client;
     String refusal;
+    boolean runsAlone;
+    int answersAtLastSave;
+
     Runnable onAnswer = () -> {};
     Consumer<ClientCore> beforeStart = client -> {};
 
@@ -61,6 +64,9 @@ final class Scene implements ClientListener {
             loop = started;
             client = new ClientCore(loop, settings, this, observer);
             beforeStart.accept(client);
+            if (runsAlone) {
+                return client;
+            }
             group.add(client);
             return group;
         });
@@ -127,6 +133,11 @@ final class Scene implements ClientListener {
     @Override
     public void onReport(Ack ack) {
         reports.add(ack.clientId.toString());
+    }
+
+    @Override
+    public void onSavePoint() {
+        answersAtLastSave = answers.size();
     }
 
     @Override
