@@ -28,8 +28,12 @@ Its 150 seeds take about 3 s, and seeds 0 to 3,999 pass. It catches ten weakened
 
 It doesn't model lost history, sharers, deadlines, chains or a mass cancel of several shards. Scripted tests cover all but the last.
 
+On real processes, twelve programs made 50,848 calls in 90 s, through 20 faults, 224 stalled or broken connections and 85 restarts. None was out of order or called a repeat, none of the 2,075 rejected ones was sequenced, and each report came once.
+Of the 736 that ended unanswered, 578 were mass quotes, which are never resent.
+
 ## What remains
 
 - A sharer, and a cancel from before the offer, go by the tag alone. Another program's equal ID then looks like their own once in 500 million times. So does an ack whose barrier came too late.
 - A mass cancel is resent behind later orders that it doesn't cover. Otherwise a busy session could never resend one.
+- A mass quote in doubt ends as unanswered at once, though a barrier could settle it.
 - A sharer has no barrier, so after a move it resends only each shard's last call.
