@@ -83,6 +83,13 @@ class ClusterTest(unittest.IsolatedAsyncioTestCase):
 
         self.assertEqual(repeats, [False, True, True])
 
+    async def test_sharers_trade_at_one_gateway_and_each_knows_its_own_acks(self) -> None:
+        async with self.client(1, 76, share_session=True) as one, self.client(1, 76, share_session=True) as other:
+            calls = ((one, "a"), (other, "b"), (one, "b"), (one, "c"))
+            acks = [await client.new(722, "I0039", "buy", 1, 1, client_id=name) for client, name in calls]
+
+        self.assertEqual([ack.repeat for ack in acks], [False, False, True, False])
+
     async def test_its_guard_is_confirmed_and_its_own_resend_of_a_block_is_no_repeat(self) -> None:
         receive, lost = WebSocket.receive, list[str]()
 
