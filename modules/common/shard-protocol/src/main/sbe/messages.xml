@@ -206,7 +206,7 @@
     <field name="request" id="1" type="int64"/>
     <data name="sessions" id="2" type="Bytes" description="Up to 2,048 keys, as varints"/>
   </sbe:message>
-  <sbe:message name="AskRanks" id="177" description="To shard 0: ranks for new programs. Answered by Ranks, or by QueryFailed.">
+  <sbe:message name="AskRanks" id="177" description="To shard 0: ranks for new programs. A backup relays it. Answered by Ranks, or by QueryFailed.">
     <field name="request" id="1" type="int64"/>
     <data name="rankings" id="2" type="Bytes" description="Ranking.write, up to 1,024 times"/>
   </sbe:message>
@@ -340,7 +340,7 @@
   </sbe:message>
   <sbe:message name="Unguarded" id="175" description="The journal lacks a connection's grace period, or its Presence could not be judged. The gateway may name it again.">
     <field name="connection" id="1" type="int64"/>
-    <field name="disconnect" id="2" type="int64" description="The position that its request must name, or 0."/>
+    <field name="disconnect" id="2" type="int64" description="The position that its request must name, or 0. With the highest value, the request is too late for good."/>
   </sbe:message>
   <sbe:message name="Ranks" id="178" description="Final.">
     <field name="request" id="1" type="int64"/>

@@ -108,4 +108,9 @@
     <field name="sequence" id="1" type="int64" description="From 1 for each link. 0 only keeps a lane in use."/>
     <data name="zstd" id="2" type="Bytes"/>
   </sbe:message>
+  <sbe:message name="Errand" id="8" description="A backup passes on the request of a gateway that is cut off from the primary, or the primary answers it.">
+    <field name="number" id="1" type="int64" description="The backup's own, and echoed."/>
+    <field name="isAnswer" id="2" type="uint8"/>
+    <data name="body" id="3" type="Bytes"/>
+  </sbe:message>
 </sbe:messageSchema>

@@ -36,8 +36,11 @@ public record PresenceEntry(
         LEFT
     }
 
-    /** {@code disconnect} is the position of the last one that the connection heard of while it was present, or 0. */
-    public record Request(long disconnect) {}
+    /**
+     * @param holder its own generation. A connection without one gives the holder that its gateway knew of when it asked.
+     * @param disconnect the position of the last one that the connection heard of while it was present, or 0
+     */
+    public record Request(long holder, long disconnect) {}
 
     private static final int HAS_REQUEST = 0x40;
     private static final Kind[] KINDS = Kind.values();
@@ -64,7 +67,7 @@ public record PresenceEntry(
                 in.readVarLong(),
                 in.readVarLong(),
                 in.readVarInt(),
-                (kindAndFlag & HAS_REQUEST) == 0 ? null : new Request(in.readVarLong()),
+                (kindAndFlag & HAS_REQUEST) == 0 ? null : new Request(in.readVarLong(), in.readVarLong()),
                 kind == Kind.LEFT ? in.readWord(Long.BYTES) : 0);
     }
 
@@ -75,6 +78,7 @@ public record PresenceEntry(
         out.writeVarLong(generation);
         out.writeVarLong(graceMs);
         if (request != null) {
+            out.writeVarLong(request.holder);
             out.writeVarLong(request.disconnect);
         }
         if (kind == Kind.LEFT) {

@@ -2,8 +2,11 @@ package halyard.shardprotocol;
 
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
+import halyard.orders.EncodedLists;
 import halyard.orders.MalformedDataException;
 import halyard.orders.SessionKey;
+import java.util.List;
+import org.agrona.concurrent.UnsafeBuffer;
 
 /** A rank for a session's new program: the least that will do, or the one that shard 0 has given. */
 public record Ranking(int session, long rank) {
@@ -16,6 +19,15 @@ public record Ranking(int session, long rank) {
         if (session <= 0 || SessionKey.number(session) == 0 || rank < 0 || rank > Integer.MAX_VALUE) {
             throw new MalformedDataException("a rank or its session is out of range");
         }
+    }
+
+    public static byte[] encode(List<Ranking> rankings) {
+        return EncodedLists.encode(rankings, Ranking::write);
+    }
+
+    public static List<Ranking> decode(byte[] bytes) {
+        return EncodedLists.readAll(
+                new ByteReader().wrap(new UnsafeBuffer(bytes), 0, bytes.length), MAX_IN_A_MESSAGE, Ranking::read);
     }
 
     public static Ranking read(ByteReader in) {

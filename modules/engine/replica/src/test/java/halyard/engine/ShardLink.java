@@ -305,8 +305,8 @@ public final class ShardLink implements LinkHandler {
 
     /** Asks for cancel-on-disconnect. */
     void arm(int session, int graceMs) {
-        var entry =
-                new PresenceEntry(PresenceEntry.Kind.PRESENT, session, 1, 0, graceMs, new PresenceEntry.Request(0), 0);
+        var entry = new PresenceEntry(
+                PresenceEntry.Kind.PRESENT, session, 1, 0, graceMs, new PresenceEntry.Request(0, 0), 0);
         byte[] bytes = EncodedLists.encode(List.of(entry), PresenceEntry::write);
         send(frame -> new PresenceEncoder()
                 .wrapAndApplyHeader(frame, 0, out)

@@ -5,8 +5,8 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.MalformedDataException;
 import halyard.orders.Site;
 import halyard.replication.sbe.EntriesDecoder;
+import halyard.replication.sbe.ErrandDecoder;
 import halyard.replication.sbe.MessageHeaderDecoder;
-import halyard.replication.sbe.PeerHelloDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.replication.sbe.Stream;
@@ -24,6 +24,7 @@ final class Inbox implements PeerLinks.Listener {
             Leadership leadership,
             StateMarks marks,
             Outbox outbox,
+            Errands errands,
             Consumer<String> stop) {}
 
     /** Where a status of {@link FeatureLevel#OLDEST_PEER} ends. */
@@ -79,13 +80,15 @@ final class Inbox implements PeerLinks.Listener {
             if (!readers.intake.take(peer, entries.wrapAndApplyHeader(frame, 0, header), frame)) {
                 readers.stop.accept("its journal doesn't lead up to " + peer.site + "'s" + Divergence.SET_IT_ASIDE);
             }
+        } else if (template == ErrandDecoder.TEMPLATE_ID) {
+            readers.errands.take(peer, frame);
         } else if (!isOnlyOfLaterRelease(template)) {
             throw new MalformedDataException("it sent a frame that no replica sends");
         }
     }
 
     private boolean isOnlyOfLaterRelease(int template) {
-        return template > PeerHelloDecoder.TEMPLATE_ID && header.version() > FeatureLevel.CURRENT;
+        return template > ErrandDecoder.TEMPLATE_ID && header.version() > FeatureLevel.CURRENT;
     }
 
     @Override

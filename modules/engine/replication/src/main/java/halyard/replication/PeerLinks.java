@@ -152,7 +152,7 @@ final class PeerLinks {
         private Link connect(Connection connection) {
             Address address = venue.route(site, venue.replicaAddress(shard, peer.site));
 
-            return loop.connect(address, parcels.maxLength(), connection);
+            return loop.connect(address, Math.max(parcels.maxLength(), Errands.MAX_FRAME_LENGTH), connection);
         }
 
         private void onDialled(Link link) {

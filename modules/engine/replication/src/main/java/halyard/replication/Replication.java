@@ -38,6 +38,7 @@ public final class Replication {
     private final Backing backing;
     private final Leadership leadership;
     private final Outbox outbox;
+    private final Errands errands;
     private final Chronicle chronicle;
     private final ReadBarrier readBarrier;
     private final Levels levels;
@@ -64,13 +65,14 @@ public final class Replication {
         backing = new Backing(self, peers, intake, timeouts, loop);
         leadership = new Leadership(self, peers, timeouts, venue.homeOf(shard));
 
+        errands = new Errands(backing);
         outbox = new Outbox(self, peers, timeouts, intake, ballot, campaign, leadership);
         chronicle = new Chronicle(self, peers, timeouts, loop);
         readBarrier = new ReadBarrier(self, peers, timeouts);
         levels = new Levels(journal.state(), peers);
         divergence = new Divergence(self, peers, marks, journal, timeouts, loop, this::leavePeers);
         waiver = new Waiver(self, timeouts, loop);
-        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, divergence::stop);
+        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, errands, divergence::stop);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
@@ -128,6 +130,10 @@ public final class Replication {
     /** For tests of old histories: start records name this level, so that matching goes as an earlier release's did. */
     public void writeAtLevel(int level) {
         self.heldLevel = level;
+    }
+
+    public Errands errands() {
+        return errands;
     }
 
     public Levels levels() {

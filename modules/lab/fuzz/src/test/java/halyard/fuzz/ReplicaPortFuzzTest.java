@@ -242,7 +242,7 @@ class ReplicaPortFuzzTest {
                                     1,
                                     1,
                                     guard.graceMs(),
-                                    new PresenceEntry.Request(0),
+                                    new PresenceEntry.Request(1, 0),
                                     0)),
                             PresenceEntry::write)
                     : Setting.encode(List.of(setting));

@@ -68,8 +68,7 @@ final class Holders {
     /** The position of the last disconnect since that generation became the holder, or 0. Its guard requests must name it. */
     long disconnectOf(int session, long generation) {
         Holding holding = holdingOf(session);
-        boolean isSince =
-                generation != Generation.NONE && generation == holding.generation && holding.disconnect > holding.since;
+        boolean isSince = generation == holding.generation && holding.disconnect > holding.since;
         return isSince ? holding.disconnect : 0;
     }
 

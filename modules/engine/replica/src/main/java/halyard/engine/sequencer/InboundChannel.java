@@ -191,11 +191,14 @@ final class InboundChannel {
 
     private void onRanksAsked(long number, ByteReader encoded) {
         List<Ranking> wanted = EncodedLists.readAll(encoded, Ranking.MAX_IN_A_MESSAGE, Ranking::read);
-        desk.controls()
-                .rank(
-                        wanted,
-                        knowsAccessOf.and(desk.sessionWrites()::admitsOneOf),
-                        given -> replies.ranks(number, given));
+        Consumer<List<Ranking>> answer = given -> replies.ranks(number, given);
+        if (desk.replication().isPrimary()) {
+            desk.controls().rank(wanted, knowsAccessOf.and(desk.sessionWrites()::admitsOneOf), answer);
+        } else if (wanted.stream().allMatch(each -> knowsAccessOf.test(SessionKey.firm(each.session())))) {
+            desk.replication().errands().send(Ranking.encode(wanted), given -> answer.accept(Ranking.decode(given)));
+        } else {
+            replies.queryFailed(number);
+        }
     }
 
     private void onTrips(int epoch, ByteReader encoded) {

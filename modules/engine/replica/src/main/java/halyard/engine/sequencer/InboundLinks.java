@@ -5,9 +5,11 @@ import halyard.replication.Levels;
 import halyard.replication.Timeouts;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
+import halyard.shardprotocol.Ranking;
 import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** A replica's links from gateways, operators and peers that copy, and the status that it keeps telling them. */
@@ -36,6 +38,15 @@ public final class InboundLinks {
         var timeouts = new Timeouts(desk.venue().tuning().takeoverTimeoutNs());
         statusIntervalNs = timeouts.statusNs();
         noteLastsNs = timeouts.deadLinkNs();
+        desk.replication().errands().serveWith(this::rankForBackup);
+    }
+
+    private void rankForBackup(byte[] wanted, Consumer<byte[]> answer) {
+        desk.controls()
+                .rank(
+                        Ranking.decode(wanted),
+                        desk.sessionWrites()::admitsOneOf,
+                        given -> answer.accept(Ranking.encode(given)));
     }
 
     public long statusIntervalNs() {

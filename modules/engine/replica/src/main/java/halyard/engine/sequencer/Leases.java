@@ -1,5 +1,6 @@
 package halyard.engine.sequencer;
 
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.shardprotocol.PresenceEntry;
 import java.util.List;
@@ -80,7 +81,12 @@ final class Leases {
     private void decide(Lease.Member member, PresenceEntry.Request request, boolean hasAccess) {
         int session = member.session;
         int graceMs = member.graceMs;
-        long disconnect = holders.disconnectOf(session, member.generation);
+        boolean isSharer = member.generation == Generation.NONE;
+        if (isSharer && !member.isResponsive && request.holder() != holders.generationOf(session)) {
+            refuse(member, Long.MAX_VALUE); // It has left, and nothing shows that it asked after this holder.
+            return;
+        }
+        long disconnect = isSharer && member.isResponsive ? 0 : holders.disconnectOf(session, request.holder());
         if (request.disconnect() < disconnect || !hasAccess || yields(member) || !sequencer.hasRoomForGuard()) {
             refuse(member, disconnect);
             return;

@@ -92,7 +92,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         records = new SessionRecords(context.loop(), queries);
         rules = new ShardRules(context, index);
         sessionOrderQueue = new SessionOrderQueue();
-        lease = new ShardLease(context);
+        lease = new ShardLease(context, records);
         ranks = new Ranks(context.loop(), queries, replicas);
         barriers = new Barriers(this);
         var dispatch = new Dispatch(context, this);

@@ -86,9 +86,15 @@ public final class Barriers {
             call.failure = holderIn(record) < own ? RejectCause.DISK_FULL : RejectCause.OVERLOAD;
         } else {
             SessionRecord.Stored program = record.in(SessionValue.Slot.PROGRAM);
-            boolean isKnown = program != null
-                    && Generation.areOfOneProgram(program.value().version(), own);
-            call.passed = new Passed(shard.index, shard.era(), holder.position(), isKnown ? program.position() : 0);
+            call.passed = new Passed(
+                    shard.index,
+                    shard.era(),
+                    holder.position(),
+                    program != null
+                                    && Generation.areOfOneProgram(
+                                            program.value().version(), own)
+                            ? program.position()
+                            : 0);
         }
     }
 

@@ -1,8 +1,11 @@
 package halyard.gateway.core.session;
 
 import halyard.gateway.core.Context;
+import halyard.gateway.core.queries.SessionRecords;
 import halyard.gateway.core.uplink.ReplicaLink;
 import halyard.orders.Generation;
+import halyard.orders.SessionRecord;
+import halyard.orders.SessionValue;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.PresenceEntry.Kind;
 import java.util.ArrayList;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * changes. To the primary, a lease that is not renewed is the disconnect of all its sessions.
  *
  * <p>A request for cancel-on-disconnect is <em>owed</em> until the shard has journaled it, or has said that it is too late. So it
- * outlives its connection. A sharer's doesn't, since nothing would tell it from a later one.
+ * outlives its connection. One without a generation has no place in the order, so it then counts only under the holder that this gateway knew of.
  */
 public final class ShardLease {
     /** A sleeping loop may be late, and the primary expects to hear every 60 ms. */
@@ -28,6 +31,9 @@ public final class ShardLease {
 
         /** The period that it has asked for, or 0. */
         int askedMs;
+
+        /** Its own generation, or else the holder that the shard had when it asked. */
+        long holder;
 
         boolean isOwed;
         boolean isGuarded;
@@ -44,6 +50,7 @@ public final class ShardLease {
     final Departures departures = new Departures();
 
     private final Context context;
+    private final SessionRecords records;
     private final Long2ObjectHashMap<Member> byConnection = new Long2ObjectHashMap<>();
     /** By session, the latest closed connection whose request is owed. */
     private final Int2ObjectHashMap<Member> closed = new Int2ObjectHashMap<>();
@@ -57,16 +64,21 @@ public final class ShardLease {
     private int toldEpoch;
     private long renewalNs = Long.MIN_VALUE;
 
-    public ShardLease(Context context) {
+    public ShardLease(Context context, SessionRecords records) {
+        this.records = records;
         this.context = context;
     }
 
     void put(Presence.Entry entry) {
         Member member = byConnection.computeIfAbsent(entry.connection, (long absent) -> new Member(entry));
-        if (entry.asksForGuard && entry.graceMs != member.askedMs) {
+        if (entry.asksForGuard && (entry.graceMs != member.askedMs || entry.generation > member.holder)) {
             member.askedMs = entry.graceMs;
-            member.isOwed = entry.generation != Generation.NONE;
+            member.holder = entry.generation;
+            member.isOwed = true;
             member.isGuarded = false;
+            if (entry.generation == Generation.NONE) {
+                records.read(entry.session, record -> onRecord(member, record));
+            }
         }
         if (entry.kind == Kind.CLOSED && member.isOwed) {
             keepLatest(member);
@@ -98,14 +110,15 @@ public final class ShardLease {
         if (disconnect > member.disconnect && member.entry.kind != Kind.PRESENT) {
             settle(member); // Its orders have been cancelled, and the guard must not run out twice.
         } else {
-            member.disconnect = Math.max(member.disconnect, disconnect);
+            member.disconnect =
+                    disconnect == Long.MAX_VALUE ? member.disconnect : Math.max(member.disconnect, disconnect);
             refused.add(member);
         }
     }
 
     public void onHolder(int session, long holder) {
         Member member = closed.get(session);
-        if (member != null && member.entry.generation < holder) {
+        if (member != null && member.holder < holder) {
             settle(member);
         }
     }
@@ -126,9 +139,16 @@ public final class ShardLease {
         departures.dropExpired(nowNs);
     }
 
+    private static void onRecord(Member member, @Nullable SessionRecord record) {
+        if (record != null && member.entry.generation == Generation.NONE && member.entry.kind == Kind.PRESENT) {
+            member.holder = record.versionOf(SessionValue.Slot.GENERATION);
+            member.disconnect = record.guardMark();
+        }
+    }
+
     private void keepLatest(Member member) {
         Member other = closed.get(member.entry.session);
-        if (other != null && other.entry.generation > member.entry.generation) {
+        if (other != null && other.holder > member.holder) {
             member.isOwed = false;
             return;
         }
@@ -178,7 +198,9 @@ public final class ShardLease {
         var changes = new ArrayList<PresenceEntry>();
         if (startsAnew) {
             for (Member member : byConnection.values()) {
-                member.disconnect = primary.epoch == toldEpoch ? member.disconnect : 0; // It may not have been final.
+                if (primary.epoch != toldEpoch && member.entry.generation != Generation.NONE) {
+                    member.disconnect = 0; // The last primary's word may not have been final.
+                }
                 markUntold(member);
             }
             departures.tellAll(changes);
@@ -217,7 +239,11 @@ public final class ShardLease {
                 entry.connection,
                 entry.generation,
                 entry.graceMs,
-                asks ? new PresenceEntry.Request(member.disconnect) : null,
+                asks
+                        ? new PresenceEntry.Request(
+                                entry.generation == Generation.NONE ? member.holder : entry.generation,
+                                member.disconnect)
+                        : null,
                 0);
     }
 }
