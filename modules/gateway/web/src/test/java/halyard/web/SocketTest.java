@@ -166,7 +166,7 @@ class SocketTest extends VenueTest {
         try (Stream first = north.session(3);
                 Stream second = north.session(3)) {
             first.ask(
-                    "{'type':'new','account':1,'instrument':'I20','client_id':'first','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
+                    "{'type':'new','account':101,'instrument':'I20','client_id':'first','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
             second.send("{'type':'barrier','request':'1','shard':0}");
             assertHas(second.await(message -> message.has("request")), "{'type':'barrier_passed','shard':0,'era':0}");
             assertHas(first.await(message -> message.has("cause")), "{'type':'close','cause':'superseded'}");
@@ -189,7 +189,7 @@ class SocketTest extends VenueTest {
         try (Stream one = north.stream("'session':31,'shares_session':true");
                 Stream other = north.stream("'session':31,'shares_session':true")) {
             one.send(
-                    "{'type':'new','account':1,'instrument':'I20','client_id':'shared','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
+                    "{'type':'new','account':101,'instrument':'I20','client_id':'shared','side':'buy','quantity':'1','price':'1','time_in_force':'ioc'}");
             for (Stream each : List.of(one, other)) {
                 assertHas(each.next(), "{'type':'ack','client_id':'shared','shared':true}");
             }

@@ -48,8 +48,7 @@ final class OwedGuardTest extends PlainScenario {
         PlainClient client = logOnWithOrder(Site.WEST);
         client.cancelOnDisconnect(500);
         run(200);
-        network.cut(WEST, NORTH);
-        network.cut(WEST, Site.SOUTH.ordinal());
+        cutOffWest();
         run(100);
         client.close();
         run(3000);
@@ -63,8 +62,7 @@ final class OwedGuardTest extends PlainScenario {
         run(500);
         PlainClient earlier = logOn(Site.NORTH);
         PlainClient later = logOn(Site.WEST);
-        network.cut(WEST, NORTH);
-        network.cut(WEST, Site.SOUTH.ordinal());
+        cutOffWest();
         leaveWithGrace(earlier, 60_000);
         leaveWithGrace(later, 500);
         PlainClient watcher = logOn(Site.SOUTH);
@@ -78,8 +76,7 @@ final class OwedGuardTest extends PlainScenario {
     void aSuccessorKeepsAGraceThatTheSessionAlreadyHad() {
         leaveWithGrace(logOnWithOrder(Site.NORTH), 60_000);
         PlainClient left = logOn(Site.WEST);
-        network.cut(WEST, NORTH);
-        network.cut(WEST, Site.SOUTH.ordinal());
+        cutOffWest();
         leaveWithGrace(left, 500);
         leaveWithGrace(logOn(Site.NORTH), 60_000);
 
@@ -115,7 +112,7 @@ final class OwedGuardTest extends PlainScenario {
     @Test
     void heartbeatsSayWhetherTheShardHasIt() {
         PlainClient client = logOn(Site.WEST);
-        network.isolate(WEST);
+        cutOffWest();
         client.cancelOnDisconnect(60_000);
         run(150);
         assertThat(client.guarded).as("while it is owed").isFalse();
@@ -123,7 +120,7 @@ final class OwedGuardTest extends PlainScenario {
         heal(false);
         assertThat(client.guarded).isTrue();
 
-        network.isolate(WEST);
+        cutOffWest();
         run(1000);
         assertThat(client.guarded).as("while the shard is out of reach").isFalse();
     }
@@ -144,7 +141,7 @@ final class OwedGuardTest extends PlainScenario {
     void oneThatHadNoRankCountsUnlessAnotherConnectionHasActedSince(boolean anotherActs) {
         logOnWithOrder(Site.NORTH).close();
         run(500);
-        network.isolate(WEST);
+        cutOffWest();
         var unranked =
                 new PlainClient(venue, Site.WEST, Site.COUNT + 5, 1, OptionalLong.of(0), each -> each.reachable = true);
         run(1100);
@@ -177,8 +174,7 @@ final class OwedGuardTest extends PlainScenario {
         logOnWithOrder(Site.NORTH).close();
         run(500);
         PlainClient client = logOn(Site.WEST);
-        network.cut(WEST, NORTH);
-        network.cut(WEST, Site.SOUTH.ordinal());
+        cutOffWest();
         run(afterMs);
 
         client.cancelOnDisconnect(500);
@@ -187,7 +183,9 @@ final class OwedGuardTest extends PlainScenario {
         run(3000);
     }
 
-    private void heal(boolean withTakeover) {
+    private void cutOffWest() { network.cut(WEST, NORTH); network.cut(WEST, Site.SOUTH.ordinal()); }
+
+private void heal(boolean withTakeover) {
         if (withTakeover) {
             venue.replica(Site.NORTH, 0).kill();
             run(100);

@@ -200,7 +200,6 @@ final class RankedProgramsTest extends PlainScenario {
         return newer;
     }
 
-    @Test
     @ParameterizedTest
     @ValueSource(ints = {0, 5, 40, 70, 100, 130})
     void ofStartsThatOverlapExactlyOneGoesOn(int apartMs) {

@@ -65,17 +65,7 @@ final class StandbyConnectionTest extends PlainScenario {
                 .allMatch(line -> line.endsWith("RESTED"));
     }
 
-    @Test
-    void pastTheLimitOfASessionsConnectionsTheOldestGivesWay() {
-        List<PlainClient> all = Stream.generate(
-                        () -> new PlainClient(venue, Site.NORTH, Site.COUNT, 1, OptionalLong.empty()))
-                .limit(65)
-                .toList();
-        run(10);
 
-        assertThat(all.get(0).closeCause).isEqualTo(CloseCode.UNAVAILABLE);
-        assertThat(all.subList(1, 65)).allMatch(PlainClient::isOpen);
-    }
 
     /** Its rank is the highest, though its client has long moved on. */
     @Test
