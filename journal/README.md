@@ -33,6 +33,7 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [fix](fix.md) | A FIX session that resumes in another site. |
 | [absence](absence.md) | When a session with cancel-on-disconnect was last there. |
 | [generations](generations.md) | Numbered connections, and presence, fences and disconnects at no cost for each session. |
+| [one holder](one-holder.md) | One journaled number says who holds a session, in place of fences, ages and dates. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | The spike and a crowd, timed against release 0.3.0. |
 | [session-records](session-records.md) | Marks, names and last reports in the matched state, and what "from now" means. |
 | [storms](storms.md) | Where the rejects after a site's loss come from, and shedding that fed itself. |

@@ -134,7 +134,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [In a handover, a closed connection's reduce passed the next connection's replace](closed-reduce-passes-fence.md)
 - [A closed WebSocket could delay its cancel-on-disconnect](closed-socket-stays-present.md)
 - [A session that was back just in time lost its orders](back-in-time-loses-orders.md)
-- [A limit: two connections that are used at once have no order between them](connections-used-at-once.md)
+- [Two connections that were used at once had no order between them](connections-used-at-once.md)
 - [A dead program's late logon stopped its successor](dead-logon-stops-successor.md)
 - [Just after a move, the new connection's reduces were rejected](fence-sheds-new-connections-reduce.md) †
 - [After a handover, an order was sequenced behind its connection's later one](handover-resends-passed-order.md)
@@ -502,7 +502,7 @@ A model sorted them by cause. A dagger marks a bug that an earlier fix caused or
 - [A library of 0.2.0 could drop the fills of a shard whose clock its gateway had never heard](released-library-cuts-by-unheard-clock.md)
 - [Clocks that were briefly a little ahead prolonged calls and freezes](small-clock-error-prolongs-calls.md) †
 - [After two fast clocks were set right, a session's only program was stopped](corrected-clock-stops-later-program.md) †
-- [Open: a shard misdates what it couldn't hear while two sites' clocks were set](clock-set-while-unheard.md) †
+- [A shard misdated what it couldn't hear while two sites' clocks were set](clock-set-while-unheard.md) †
 - [After fast clocks were set right, a replaced FIX connection could confirm fills](future-logon-hides-takeover.md) †
 - [A status that was held up could make one slow clock the shard's](late-status-seconds-slow-clock.md) †
 

@@ -1,4 +1,6 @@
-# Open: a shard misdates what it couldn't hear while two sites' clocks were set
+# A shard misdated what it couldn't hear while two sites' clocks were set
+
+**Fixed** in 0.5.0: [one number now holds a session](../one-holder.md), and no time decides. The rest of this page is from before that.
 
 **Found by** the developer who fixed [corrected-clock-stops-later-program](corrected-clock-stops-later-program.md), in the simulator.
 

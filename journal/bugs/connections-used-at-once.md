@@ -1,4 +1,6 @@
-# A limit: two connections that are used at once have no order between them
+# Two connections that were used at once had no order between them
+
+**Fixed** in 0.5.0: [one number now holds a session](../one-holder.md), and no time decides. The rest of this page is from before that.
 
 **Found by** the model that fixed [the standby's fence](standby-raises-no-fence.md).
 

@@ -1,5 +1,7 @@
 # Of two programs that start close together, the earlier can stop the later
 
+**Fixed** in 0.5.0: [one number now holds a session](../one-holder.md), and no time decides. The rest of this page is from before that.
+
 **Open.** No exact fix is possible.
 
 **Found by** a model tester.

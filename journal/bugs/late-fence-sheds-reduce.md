@@ -1,5 +1,7 @@
 # A reduce was shed if the news of its session's old connection was slow
 
+**Fixed** in 0.5.0: [one number now holds a session](../one-holder.md), and no time decides. The rest of this page is from before that.
+
 **Found by** the audit beside a spike, with seed 344495. It is what the fix for [fence-sheds-new-connections-reduce](fence-sheds-new-connections-reduce.md) left.
 
 **How it showed.** While two shards were being resumed without North, two sessions logged on again and sent hundreds of actions. All but their cancels on one shard got `OVERLOAD` after 0.12 to 0.15 s, three reduces among them. They were sequenced on the retry.

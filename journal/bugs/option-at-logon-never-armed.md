@@ -9,6 +9,8 @@
 **Fix.** The gateway owes it to each shard (`OwedGuards`), until one primary has had it for 2 s over one link. It sends it even if the connection has closed or fallen silent.
 It [has a date](owed-guard-still-shortens-grace.md), so it can't override a successor.
 
+Since 0.5.0 [one number now holds a session](../one-holder.md). The request is owed until the primary confirms it, and its generation takes the place of its date. Heartbeats and a FIX News show what is unconfirmed.
+
 **Cost.** A few hundred bytes for each such session while a shard is away.
 
 **Still open.** The request is lost if its gateway dies before any primary has it. Only older orders that had no guard can then stay, since each order carries its own connection's period.

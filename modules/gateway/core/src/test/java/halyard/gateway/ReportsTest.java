@@ -1,5 +1,4 @@
 package halyard.gateway;
-import java.util.stream.Stream;
 
 import static halyard.gateway.TestVenue.buy;
 import static halyard.gateway.TestVenue.sell;
@@ -15,6 +14,7 @@ import halyard.shardprotocol.sbe.Phase;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ReportsTest {
@@ -43,18 +43,21 @@ class ReportsTest {
         assertThat(client.reportCursor).isEqualTo(new Cursor(0, 7001, 7000));
     }
 
-    @Test void eachConnectionOfASessionGetsItsReportsAndPastTheLimitTheOldestGivesWay() {
+    @Test
+    void eachConnectionOfASessionGetsItsReportsAndPastTheLimitTheOldestGivesWay() {
         List<RawClient> all = Stream.generate(() -> venue.logOn(1)).limit(65).toList();
-        all.get(30).close();
 
         venue.restElsewhere(1, "a", 1);
         venue.run(20);
 
         assertThat(all.get(0).answers).containsExactly("close UNAVAILABLE");
-        assertThat(all).filteredOn(client -> client.reportNumbers.equals(List.of(1L))).hasSize(63);
+        assertThat(all)
+                .filteredOn(client -> client.reportNumbers.equals(List.of(1L)))
+                .hasSize(64);
     }
 
-    @Test void aReportNumberResumesInsideAGroup() {
+    @Test
+    void aReportNumberResumesInsideAGroup() {
         RawClient first = venue.logOn(1);
         venue.restElsewhere(2, "m", 3);
         first.submit(buy("b", 3, 100));

@@ -63,10 +63,10 @@ final class HolderStoriesTest extends PlainScenario {
         network.cut(NORTH, WEST);
         run(1000);
         PlainClient client = connect(Site.WEST);
-        
-assertThat(client.awaitAnswer(buy(0, 1))).endsWith("RESTED");
-assertThat(client.awaitAnswer(buy(0, 0))).endsWith("UNREACHABLE");
-}
+
+        assertThat(client.awaitAnswer(buy(0, 1))).endsWith("RESTED");
+        assertThat(client.awaitAnswer(buy(0, 0))).endsWith("UNREACHABLE");
+    }
 
     private void take(SplittableRandom random) {
         Site site = Site.at(random.nextInt(Site.COUNT));

@@ -183,9 +183,12 @@ final class OwedGuardTest extends PlainScenario {
         run(3000);
     }
 
-    private void cutOffWest() { network.cut(WEST, NORTH); network.cut(WEST, Site.SOUTH.ordinal()); }
+    private void cutOffWest() {
+        network.cut(WEST, NORTH);
+        network.cut(WEST, Site.SOUTH.ordinal());
+    }
 
-private void heal(boolean withTakeover) {
+    private void heal(boolean withTakeover) {
         if (withTakeover) {
             venue.replica(Site.NORTH, 0).kill();
             run(100);

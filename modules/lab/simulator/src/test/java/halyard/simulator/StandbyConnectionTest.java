@@ -4,9 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.orders.Site;
-import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -64,8 +62,6 @@ final class StandbyConnectionTest extends PlainScenario {
                 .hasSize(3 * 3 * 40)
                 .allMatch(line -> line.endsWith("RESTED"));
     }
-
-
 
     /** Its rank is the highest, though its client has long moved on. */
     @Test
