@@ -41,7 +41,7 @@ At first the ring kept no sender for a new order, since a root is needed only be
 
 A connection that logs on while shard 0 is away has no generation, and at first kept no links. Its replaces are all rejected, so a cancel behind one missed its order. It now keeps them. It can prove nothing earlier, so it reaches a root that its reports have shown, and is otherwise told to give the first ID.
 
-We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed, and count under any account and symbol.
+We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed. They first counted under any account, and the audit met one that stood in for another account's ID. They now keep their account, if that was right.
 
 ## How it is checked
 

@@ -102,6 +102,25 @@ class ChainRootsTest {
     }
 
     @Test
+    void oneWithOnlyAWrongSymbolKeepsToItsAccount() {
+        Action ofAnother = replace("b", "a");
+        ofAnother.account++;
+        ofAnother.instrument = ChainRoots.ANY_SCOPE;
+
+        chains.note(ofAnother, null);
+
+        assertThat(ask("b").hasRoot()).isFalse();
+        assertThat(chains.ask(ofAnother, ClientId.of("b"), null).root).hasToString("a");
+    }
+
+    @Test
+    void aRequestThatNamesItselfBeginsNoChain() {
+        chains.note(replace("self", "self"), null);
+
+        assertThat(ask("self").hasRoot()).isFalse();
+    }
+
+    @Test
     void aClientsOwnTagLeavesNoLinkAndMayNotPassForAnEarlierOne() {
         Action counted = replace("b", "a");
         chains.note(counted, null);

@@ -15,7 +15,7 @@ class UnsentIdsTest extends VenueTest {
     private static final int SESSIONS_OF_A_FIRM = 1024;
 
     @Test
-    void aReplaceThatWaitsBehindAMassCancelNamesItsOrderOnAnotherConnection() throws IOException {
+    void aFirstIdPassesAReplaceThatWaitsBehindAMassCancelOnAnotherConnection() throws IOException {
         north.place(101, "I3", "a", "buy", "5", "1");
         try (var one = new RawSocket(north.address());
                 var other = new RawSocket(north.address())) {
@@ -27,7 +27,7 @@ class UnsentIdsTest extends VenueTest {
                     + RawSocket.post("/v1/orders/mass_cancel", "{'client_id':'n','scope':'account','account':102}")
                     + RawSocket.post("/v1/orders/replace", with(action(101, "b", "a"), TERMS)));
             LockSupport.parkNanos(50_000_000);
-            other.write(RawSocket.post("/v1/orders/cancel", action(101, "c", "b")));
+            other.write(RawSocket.post("/v1/orders/cancel", with(action(101, "c", "b"), "'first_id':'a'")));
             LockSupport.parkNanos(50_000_000);
             venue.thaw();
 
@@ -36,7 +36,7 @@ class UnsentIdsTest extends VenueTest {
     }
 
     @Test
-    void soDoesOneThatWasRejectedForWantOfASession() throws IOException {
+    void andOneThatWasRejectedForWantOfASession() throws IOException {
         rival.place(201, "I3", "a", "buy", "5", "1");
         var requests = new StringBuilder();
         for (int session = 1; session <= SESSIONS_OF_A_FIRM; session++) {
@@ -44,7 +44,7 @@ class UnsentIdsTest extends VenueTest {
             requests.append(RawSocket.post("/v1/orders/cancel", with(action(1, "x", "y"), "'session':" + session)));
         }
         requests.append(RawSocket.post("/v1/orders/replace", with(action(201, "b", "a"), TERMS + ",'session':2000")))
-                .append(RawSocket.post("/v1/orders/cancel", with(action(201, "c", "b"), "'session':1")));
+                .append(RawSocket.post("/v1/orders/cancel", with(action(201, "c", "b"), "'session':1,'first_id':'a'")));
         try (var socket = new RawSocket(north.address())) {
             socket.write(requests.toString().replace("key-1", "key-2"));
             for (int i = 0; i < SESSIONS_OF_A_FIRM; i++) {

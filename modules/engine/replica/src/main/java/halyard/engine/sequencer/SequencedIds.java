@@ -168,8 +168,8 @@ public final class SequencedIds {
     void addWithSender(long hash, Action action, long position) {
         add(hash, scopeOf(action) | FOLLOWED | (action.hasRef() ? 0 : NEW_ORDER), action.clientId);
         ClientId order = action.refId;
-        long sender = (long) Meaning.orderedSessionOf(action) << 32 | action.attemptTag;
-        write(position / FOLLOWER << 32 | FOLLOWER | position % FOLLOWER, sender, order.word(0), order.word(1));
+        long sender = ((long) Meaning.orderedSessionOf(action) << 32) | action.attemptTag;
+        write(((position / FOLLOWER) << 32) | FOLLOWER | (position % FOLLOWER), sender, order.word(0), order.word(1));
         if (action.hasRef() && order.wordCount() >= SHORT_WORDS) {
             write(0, order.word(2), order.word(3), order.word(4));
         }

@@ -65,7 +65,7 @@ final class Namings {
     }
 
     private @Nullable ClientId reportedFirstId(Action scope, ClientId id) {
-        if (scope.account == ChainRoots.ANY_SCOPE) {
+        if (scope.instrument == ChainRoots.ANY_SCOPE) {
             return null;
         }
         Order order = orders.anyNamed(context.server().sharedCaches.name(scope.account, scope.instrument, id));

@@ -94,11 +94,11 @@ public final class RequestReader {
         if (action.hasRef()) {
             readIdOrClear(message, referenceTagOf(message), action.refId);
         }
+        action.account = ChainRoots.ANY_SCOPE;
         try {
             action.account = readAccount(message);
             action.instrument = readInstrument(message).id();
         } catch (Invalid | Malformed e) {
-            action.account = ChainRoots.ANY_SCOPE;
             action.instrument = ChainRoots.ANY_SCOPE;
         }
     }

@@ -91,16 +91,15 @@ public final class Requests {
     public static Action namesOfInvalid(ActionKind kind, Fields fields, GatewayCore core) {
         var action = new Action();
         action.kind = kind;
+        action.account = ChainRoots.ANY_SCOPE;
         try {
             action.clientId.set(readId(fields, Field.CLIENT_ID, new ClientId()));
             if (action.hasRef()) {
                 action.refId.set(readReference(fields, new ClientId()));
             }
-            OrderName name = orderName(fields, core);
-            action.account = name.account;
-            action.instrument = name.instrument.id();
+            action.account = readAccount(fields);
+            action.instrument = orderName(fields, core).instrument.id();
         } catch (BadRequest e) {
-            action.account = ChainRoots.ANY_SCOPE;
             action.instrument = ChainRoots.ANY_SCOPE;
         }
         return action;

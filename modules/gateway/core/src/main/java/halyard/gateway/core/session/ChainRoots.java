@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChainRoots {
     public static final String AMBIGUOUS = "ambiguous chain, so no order was touched; give the first ID";
 
-    /** As both the account and the instrument, of a request that didn't give them rightly. */
+    /** As the instrument of a request that didn't give it rightly, and as the account too if that was wrong. */
     public static final int ANY_SCOPE = 0;
 
     public static final int MAX_LINKS = 1024;
@@ -122,16 +122,19 @@ public final class ChainRoots {
         if (links.isEmpty()) {
             return;
         }
-        if (action.account == ANY_SCOPE) {
+        if (action.instrument == ANY_SCOPE) {
             Stream.concat(links.keySet().stream(), usesOfRoots.keySet().stream())
                     .filter(name -> name.id.equals(action.clientId))
+                    .filter(name ->
+                            name.account == action.account || name.account == ANY_SCOPE || action.account == ANY_SCOPE)
                     .toList()
                     .forEach(this::onUse);
             return;
         }
         onUse(nameOf(action, action.clientId));
         if (hasVagueNames) {
-            onUse(vagueNameOf(action.clientId));
+            onUse(vagueNameOf(action.account, action.clientId));
+            onUse(vagueNameOf(ANY_SCOPE, action.clientId));
         }
     }
 
@@ -151,7 +154,10 @@ public final class ChainRoots {
         Root root = action.hasRef() ? rootOf(action, action.refId) : null;
         Naming naming = action.hasRef() ? naming(action.refId, firstId, root) : null;
         // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
-        if (naming != null && isCounted && !sendsAsSharer.getAsBoolean()) {
+        if (naming != null
+                && isCounted
+                && !sendsAsSharer.getAsBoolean()
+                && (root != null || !action.refId.equals(action.clientId))) {
             link(action, root != null ? root : newRoot(action, naming, isResent));
         } else {
             onOtherUse(action);
@@ -182,7 +188,7 @@ public final class ChainRoots {
     private @Nullable Root rootOf(Action scope, ClientId id) {
         Root root = links.isEmpty() ? null : links.get(nameOf(scope, id));
         if (root == null && hasVagueNames) {
-            root = links.get(vagueNameOf(id));
+            root = links.getOrDefault(vagueNameOf(scope.account, id), links.get(vagueNameOf(ANY_SCOPE, id)));
         }
         return root != null && root.isResent && root.isReused() ? null : root;
     }
@@ -196,7 +202,7 @@ public final class ChainRoots {
     private void link(Action amendment, Root root) {
         root.uses.links++;
         onOtherUse(amendment);
-        hasVagueNames = root.name.account == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
+        hasVagueNames = root.name.instrument == ANY_SCOPE || (hasVagueNames && !links.isEmpty());
         links.put(nameOf(amendment, amendment.clientId.copy()), root);
         budget.add(SessionKey.firm(session), 1);
         if (links.size() > MAX_LINKS || (links.size() > ASSURED_LINKS && budget.isOver(SessionKey.firm(session)))) {
@@ -226,8 +232,8 @@ public final class ChainRoots {
         return new Name(seed, scope.account, scope.instrument, id);
     }
 
-    private Name vagueNameOf(ClientId id) {
-        return new Name(seed, ANY_SCOPE, ANY_SCOPE, id);
+    private Name vagueNameOf(int account, ClientId id) {
+        return new Name(seed, account, ANY_SCOPE, id);
     }
 
     private long oldestCount() {
