@@ -19,6 +19,7 @@
       <type name="length" primitiveType="uint16"/>
       <type name="varData" primitiveType="uint8" length="0" characterEncoding="UTF-8"/>
     </composite>
+    <type name="BySite" primitiveType="int32" length="3"/>
     <enum name="Bool" encodingType="uint8">
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
@@ -239,6 +240,9 @@
     <field name="diskLookups" id="151" type="int64" description="History.diskLookups."/>
     <field name="missedCloses" id="152" type="int64" description="Books.missedCloses."/>
     <field name="booksMicros" id="186" type="int64" description="The time that its matched entries have brought the books to."/>
+    <field name="tenancy" id="190" type="int32" description="Its own, by its venue file."/>
+    <field name="tenancies" id="191" type="BySite" description="The highest that it knows each seat to have had."/>
+    <field name="counts" id="192" type="Bool" description="It has recovered, so it is one of the copies, even if it doesn't serve yet."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

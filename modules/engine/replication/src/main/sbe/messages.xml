@@ -11,6 +11,7 @@
       <type name="length" primitiveType="uint32" maxValue="1073741824"/>
       <type name="varData" primitiveType="uint8" length="0"/>
     </composite>
+    <type name="BySite" primitiveType="int32" length="3"/>
     <enum name="Bool" encodingType="uint8">
       <validValue name="NO">0</validValue>
       <validValue name="YES">1</validValue>
@@ -35,6 +36,7 @@
     <field name="site" id="4" type="uint8"/>
     <field name="lane" id="5" type="uint8" sinceVersion="3" description="0 for the link itself, or which of its lanes this connection is."/>
     <field name="linkNonce" id="6" type="int64" sinceVersion="3" description="The same for a link and its lanes."/>
+    <field name="tenancy" id="7" type="int32"/>
   </sbe:message>
   <sbe:message name="Status" id="2" description="All that a replica has to say: heartbeat, confirmation, poll, request and promise. Sent on every change.">
     <field name="role" id="1" type="Role"/>
@@ -96,6 +98,8 @@
     <field name="epochDigest" id="113" type="int64" sinceVersion="7" description="Of its state after the last start record that it matched, or 0."/>
     <field name="agreedMicros" id="114" type="int64" description="The time of day that two sites last agreed on, run on to now, or 0."/>
     <field name="hearsThird" id="130" type="Bool" description="It has lately heard the third replica."/>
+    <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>
+    <field name="tenancies" id="141" type="BySite" description="The highest that it knows each seat to have had."/>
   </sbe:message>
   <sbe:message name="Entries" id="3">
     <field name="stream" id="1" type="Stream"/>

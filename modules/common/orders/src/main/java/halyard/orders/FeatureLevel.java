@@ -85,6 +85,9 @@ public final class FeatureLevel {
     /** Every step of the clock is journaled, and timers move by exactly those. */
     public static final int JOURNALED_STEPS = 8;
 
+    /** A folder says which tenancy each site's seat has reached. */
+    public static final int TENANCIES = 8;
+
     /** Every epoch begins at this level or above, and a node that doesn't know it is refused. */
     public static final int OLDEST_PEER = 8;
 

@@ -72,7 +72,8 @@ public final class HostPlan {
             String host = hosts.get(i);
             Map<Service, Address> services = Map.of(Service.MONITOR, take(host, ENGINE_MONITORS, 1));
             Address address = take(host, 0, held.size());
-            engines.add(new EngineNode(site + "-engine-" + (i + 1), site, address, held, services, null, journal));
+            engines.add(new EngineNode(site + "-engine-" + (i + 1), site, address, held, services)
+                    .withStorage(null, journal));
         }
     }
 

@@ -146,6 +146,10 @@ public record Venue(
         return engineOf(shard, site).addressOf(shard);
     }
 
+    public int tenancyOf(int shard, Site site) {
+        return engineOf(shard, site).tenancy();
+    }
+
     public EngineNode engineOf(int shard, Site site) {
         for (EngineNode engine : engines) {
             if (engine.site() == site && engine.shards().contains(shard)) {

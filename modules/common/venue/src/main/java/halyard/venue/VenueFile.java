@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 /** Reads and writes the venue file, which docs/venue-file.md describes. */
 public final class VenueFile {
     public static final int MAX_SHARDS = 256;
+    public static final int MAX_TENANCY = 1_000_000;
 
     private static final String BYTE_ORDER_MARK = "\uFEFF";
 

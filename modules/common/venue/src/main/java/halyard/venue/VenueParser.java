@@ -107,7 +107,7 @@ final class VenueParser {
         List<EngineNode> engines = new ArrayList<>();
         String[][] holders = new String[Site.COUNT][shardCount];
         for (Table table : root.tables("engine")) {
-            table.allowing("name", "site", "address", "shards", "monitor", "archive", "journal");
+            table.allowing("name", "site", "address", "shards", "monitor", "archive", "journal", "tenancy");
             String name = nodeName(table);
             EngineNode engine = new EngineNode(
                     name,
@@ -116,7 +116,8 @@ final class VenueParser {
                     table.integers("shards", 0, shardCount - 1),
                     services(table, name),
                     optionalPath(table, "archive"),
-                    optionalPath(table, "journal"));
+                    optionalPath(table, "journal"),
+                    table.integerOr(0, "tenancy", 0, VenueFile.MAX_TENANCY));
             if (engine.shards().isEmpty()) {
                 throw table.problem("shards", "is empty");
             }

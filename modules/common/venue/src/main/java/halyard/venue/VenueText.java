@@ -46,6 +46,9 @@ final class VenueText {
         for (EngineNode engine : venue.engines()) {
             out.node("[[engine]]", engine.name(), engine.site(), engine.address(), engine.services())
                     .put("shards", engine.shards());
+            if (engine.tenancy() > 0) {
+                out.put("tenancy", engine.tenancy());
+            }
             if (engine.archive() != null) {
                 out.put("archive", engine.archive());
             }

@@ -100,6 +100,7 @@ public final class VenueWatch {
                 return;
             }
             requireSameVenue(read);
+            requireNoFormerTenant(read);
             requireOldHoldersShutOut(read);
             if (!read.equals(current)) {
                 adopt(read, log);
@@ -123,17 +124,31 @@ public final class VenueWatch {
         }
     }
 
+    private void requireNoFormerTenant(Venue read) {
+        for (EngineNode was : current.engines()) {
+            for (int shard : was.shards()) {
+                EngineNode is = read.engineOf(shard, was.site());
+                if (is.tenancy() < was.tenancy()) {
+                    throw new InvalidVenueException("it is old: it gives " + is.name() + " tenancy " + is.tenancy()
+                            + ", and shard " + shard + " in " + was.site() + " has had tenancy " + was.tenancy());
+                }
+            }
+        }
+    }
+
     /** Two running processes that both passed for one replica could each back a different primary. */
     private void requireOldHoldersShutOut(Venue read) {
         for (EngineNode was : current.engines()) {
             boolean stays = read.engines().stream()
                     .anyMatch(is -> is.name().equals(was.name())
                             && is.site() == was.site()
+                            && is.tenancy() == was.tenancy()
                             && is.address().equals(was.address())
                             && is.shards().equals(was.shards()));
             if (!stays && read.credentials().agreesWith(current.credentials(), was.name())) {
-                throw new InvalidVenueException(was.name() + " has another address, site or shards, so it needs new"
-                        + " credentials; run 'halyard credentials " + was.name() + "'");
+                throw new InvalidVenueException(
+                        was.name() + " has another address, site, shards or tenancy, so it needs new"
+                                + " credentials; run 'halyard credentials " + was.name() + "'");
             }
         }
     }

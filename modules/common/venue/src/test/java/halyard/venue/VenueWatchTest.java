@@ -80,6 +80,23 @@ class VenueWatchTest {
     }
 
     @Test
+    void aTenancyRisesOnlyWithNewCredentialsAndNeverFalls() throws IOException {
+        String stale = Files.readString(files.file);
+
+        files.edit(text -> text.replaceFirst("\\[\\[engine]]", "$0\ntenancy = 1"));
+        files.show(watch);
+        assertThat(files.log).singleElement().asString().contains("halyard credentials north");
+
+        Authority.renew(files.file, List.of("north"));
+        files.show(watch);
+        files.edit(text -> stale);
+        files.show(watch);
+
+        assertThat(files.log).last().asString().contains("ignores a change", "it is old");
+        assertThat(watch.current().engines().get(0).tenancy()).isEqualTo(1);
+    }
+
+    @Test
     void aListenerThatFailsKeepsTheChangeFromNoOther() {
         watch.listen(venue -> {
             if (heard.size() > 1) {

@@ -102,7 +102,7 @@ public final class Journal {
         if (!claim.isTaken() && witness.life() == Witness.NO_LIFE) {
             state.awaitRecovery(); // With a witness it may go on at any moment, so its first write takes the claim.
         }
-        witness.setState(state.promised(), state.incarnation());
+        witness.setState(state.promised(), state.incarnation(), state.sumOfStoredTenancies());
         witness.setSynced(end, lastChecksum);
         state.promise(lastEpoch);
         segments.prepareNow(end);

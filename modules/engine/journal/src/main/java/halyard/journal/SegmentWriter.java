@@ -133,7 +133,7 @@ final class SegmentWriter {
         busy = false;
         endedWrites++;
         state.onWritten();
-        witness.setState(stagedPromised, stagedIncarnation);
+        witness.setState(stagedPromised, stagedIncarnation, state.sumOfStoredTenancies());
         written = writingTo;
         while (filed < written) {
             long batchEnd = filed + Batch.length(ring.buffer(), ring.indexOf(filed));

@@ -28,6 +28,10 @@ public final class StateFile {
     private static final int WRITES_AT = 32;
     private static final int SEGMENT_SIZE_AT = 40;
     private static final int CHECKSUM_AT = 124;
+    /** They follow the first checksum, so that an earlier release can still tell that a later one wrote the slot. */
+    private static final int TENANCIES_AT = 128;
+
+    private static final int SECOND_CHECKSUM_AT = 140;
 
     private static final int SITES = 3;
     /** The three sites' run numbers share 8 bytes. */
@@ -48,6 +52,8 @@ public final class StateFile {
     private final DiskFile file;
     private final ByteBuffer slot;
     private final int[] orderCapacities = new int[SITES];
+    private final int[] tenancies = new int[SITES];
+    private final int[] storedTenancies = new int[SITES];
     private long writes;
     private int format = FeatureLevel.RAISES;
     private int segmentSize;
@@ -210,6 +216,31 @@ public final class StateFile {
         }
     }
 
+    /** The highest tenancy that a site's seat is known to have had. */
+    public int tenancy(int site) {
+        return tenancies[site];
+    }
+
+    /** Returns whether that was news. A tenancy never falls. */
+    public boolean noteTenancy(int site, int tenancy) {
+        if (tenancy <= tenancies[site]) {
+            return false;
+        }
+        raiseFormat(FeatureLevel.TENANCIES);
+        tenancies[site] = tenancy;
+        dirty = true;
+        return true;
+    }
+
+    public boolean isTenancyStored(int site) {
+        return storedTenancies[site] == tenancies[site];
+    }
+
+    /** It rises with each of them, so it tells an earlier state from a later one. */
+    long sumOfStoredTenancies() {
+        return (long) storedTenancies[0] + storedTenancies[1] + storedTenancies[2];
+    }
+
     /** See {@link Stamp}. */
     FileIdentity stamp() {
         return stamp;
@@ -343,7 +374,11 @@ public final class StateFile {
             slot.putInt(orders);
         }
         slot.putLong(runs);
-        slot.putInt(CHECKSUM_AT, checksum(slot));
+        slot.putInt(checksum(slot, CHECKSUM_AT));
+        for (int tenancy : tenancies) {
+            slot.putInt(tenancy);
+        }
+        slot.putInt(checksum(slot, SECOND_CHECKSUM_AT));
         writingOnlyNote = !dirty;
         dirty = false;
         hasNote = false;
@@ -357,6 +392,9 @@ public final class StateFile {
     }
 
     void onWritten() {
+        if (writing) {
+            readTenancies(storedTenancies);
+        }
         writing = false;
     }
 
@@ -383,14 +421,16 @@ public final class StateFile {
         try (DiskFile file = disk.open(NAME)) {
             for (int i = 0; i < 2; i++) {
                 if (file.read((long) i * Disk.BLOCK_SIZE, read.clear()) != Disk.BLOCK_SIZE
-                        || read.getInt(CHECKSUM_AT) != checksum(read)
+                        || read.getInt(CHECKSUM_AT) != checksum(read, CHECKSUM_AT)
                         || read.getLong(0) != MAGIC) {
                     continue;
                 }
                 if (read.getInt(VERSION_AT) > FORMAT_VERSION) {
                     throw unreadable(read.getInt(VERSION_AT), "a later release wrote it");
                 }
-                if (read.getLong(WRITES_AT) > newest) {
+                boolean isIntact = read.getInt(VERSION_AT) < FeatureLevel.TENANCIES
+                        || read.getInt(SECOND_CHECKSUM_AT) == checksum(read, SECOND_CHECKSUM_AT);
+                if (isIntact && read.getLong(WRITES_AT) > newest) {
                     newest = read.getLong(WRITES_AT);
                     slot.clear().put(read.clear());
                 }
@@ -431,12 +471,22 @@ public final class StateFile {
         disputedPosition = slot.getLong();
         Arrays.setAll(orderCapacities, site -> slot.getInt());
         runs = slot.getLong();
+        if (format >= FeatureLevel.TENANCIES) {
+            readTenancies(tenancies);
+            readTenancies(storedTenancies);
+        }
         dirty = false;
     }
 
-    private static int checksum(ByteBuffer slot) {
+    private void readTenancies(int[] into) {
+        for (int site = 0; site < SITES; site++) {
+            into[site] = slot.getInt(TENANCIES_AT + site * Integer.BYTES);
+        }
+    }
+
+    private static int checksum(ByteBuffer slot, int length) {
         var crc = new CRC32C();
-        crc.update(slot.slice(0, CHECKSUM_AT));
+        crc.update(slot.slice(0, length));
         return (int) crc.getValue();
     }
 }

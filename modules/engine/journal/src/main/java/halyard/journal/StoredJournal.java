@@ -1,5 +1,6 @@
 package halyard.journal;
 
+import halyard.orders.Site;
 import halyard.runtime.Disk;
 import halyard.runtime.DiskFile;
 import java.nio.ByteBuffer;
@@ -140,6 +141,9 @@ public final class StoredJournal implements SegmentFiles {
         var copied = new StateFile(copy, owner, size());
         copied.promise(state.promised());
         copied.setIncarnation(state.incarnation());
+        for (int site = 0; site < Site.COUNT; site++) {
+            copied.noteTenancy(site, state.tenancy(site));
+        }
         copied.setSyncedAtLeast(syncedAtLeast, 0, false);
         copied.setDisputedPosition(state.disputedPosition());
         if (state.hasDiverged()) {

@@ -31,8 +31,10 @@ public final class Witness {
     private static final int SLOT_SIZE = 16;
     private static final int PEER_LIVES_AT = SLOTS_AT + 2 * SLOT_SIZE;
 
+    private static final int TENANCIES_AT = PEER_LIVES_AT + Site.COUNT * Long.BYTES;
+
     /** A later release may use the bytes from here. Each start clears them, so that none outlasts a run that didn't keep it. */
-    private static final int SPARE_AT = PEER_LIVES_AT + Site.COUNT * Long.BYTES;
+    private static final int SPARE_AT = TENANCIES_AT + Long.BYTES;
 
     /** Names the replica, whichever folder it runs on. */
     private static final int OWNER_AT = Disk.MACHINE_MEMORY_SIZE - Long.BYTES;
@@ -71,7 +73,7 @@ public final class Witness {
     /** Makes the next start recover from both peers, unless this process first does. */
     public void erase() {
         vouchFor(NO_LIFE);
-        memory.setMemory(PEER_LIVES_AT, OWNER_AT - PEER_LIVES_AT, (byte) 0);
+        memory.setMemory(PEER_LIVES_AT, TENANCIES_AT - PEER_LIVES_AT, (byte) 0);
     }
 
     /** After a failed write, what a start reads back may not be on the disk. Safe from any thread. */
@@ -95,13 +97,16 @@ public final class Witness {
         memory.putIntOrdered(SLOT_AT, other);
     }
 
-    void setState(int promised, int incarnation) {
+    void setState(int promised, int incarnation, long sumOfTenancies) {
         memory.putIntOrdered(PROMISED_AT, promised);
         memory.putIntOrdered(INCARNATION_AT, incarnation);
+        memory.putLongOrdered(TENANCIES_AT, sumOfTenancies);
     }
 
     boolean isCoveredBy(StateFile state) {
-        return state.promised() >= memory.getInt(PROMISED_AT) && state.incarnation() >= memory.getInt(INCARNATION_AT);
+        return state.promised() >= memory.getInt(PROMISED_AT)
+                && state.incarnation() >= memory.getInt(INCARNATION_AT)
+                && state.sumOfStoredTenancies() >= memory.getLong(TENANCIES_AT);
     }
 
     private int slot() {

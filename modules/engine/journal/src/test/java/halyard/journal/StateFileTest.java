@@ -65,6 +65,29 @@ class StateFileTest {
     }
 
     @Test
+    void aTenancyNeverFallsAndIsStoredOnlyByAWriteThatHasIt() {
+        state.noteTenancy(1, 3);
+        state.noteTenancy(1, 2);
+        state.stage();
+        state.noteTenancy(2, 5);
+        state.write();
+        state.onWritten();
+
+        assertThat(Stream.of(0, 1, 2).map(state::isTenancyStored)).containsExactly(true, true, false);
+        assertThat(Stream.of(0, 1, 2).map(open()::tenancy)).containsExactly(0, 3, 0);
+    }
+
+    @Test
+    void aDamagedTenancySpoilsItsSlot() {
+        state.noteTenancy(0, 1);
+        promise(1);
+
+        disk.flipBit("state", Disk.BLOCK_SIZE + 128, 0);
+
+        assertThat(open().promised()).isZero();
+    }
+
+    @Test
     void aChangeDuringAWriteIsNotDurableWhenThatWriteEnds() {
         state.stage();
         state.promise(3);

@@ -14,6 +14,7 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.Setting;
+import halyard.orders.Site;
 import halyard.replication.Levels;
 import halyard.replication.Replication;
 import halyard.runtime.Link;
@@ -236,7 +237,12 @@ public final class Replies {
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
-                .note(note);
+                .counts(replication.counts() ? Bool.YES : Bool.NO)
+                .tenancy(replication.tenancies().own());
+        for (int site = 0; site < Site.COUNT; site++) {
+            status.tenancies(site, replication.tenancies().latest().get(site));
+        }
+        status.note(note);
         link.commit(status.limit());
     }
 

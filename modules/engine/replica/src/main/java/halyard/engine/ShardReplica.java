@@ -147,7 +147,8 @@ public final class ShardReplica implements Duty {
                             history,
                             books,
                             sequencerView,
-                            replication.stamps()),
+                            replication.stamps(),
+                            replication.tenancies()),
                     crossing));
             return second.around(started.join());
         }));
@@ -254,8 +255,9 @@ public final class ShardReplica implements Duty {
         return files;
     }
 
-    /** Takes a changed venue file's instruments and firms, against which a first seed is checked. */
+    /** Takes a changed venue file's instruments and firms, against which a first seed is checked, and its tenancies. */
     public void follow(Venue changed) {
+        replication.follow(changed);
         matcher.tell(stage -> stage.seedCheck().follow(changed));
     }
 

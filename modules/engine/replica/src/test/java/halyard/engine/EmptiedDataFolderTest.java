@@ -18,7 +18,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,8 +76,7 @@ final class EmptiedDataFolderTest {
 
     private boolean startsAsReplacement(Site site, String dataFolder) throws IOException {
         EngineNode plain = TestShard.VENUE.engines().get(site.ordinal());
-        var node = new EngineNode(
-                plain.name(), site, plain.address(), plain.shards(), Map.of(), root.resolve("archive"), device);
+        var node = plain.withStorage(root.resolve("archive"), device);
         Path data = Files.createDirectory(root.resolve(dataFolder));
         Disk logFolder = EngineProcess.prepareFolders(TestShard.VENUE, node, data, SETTINGS);
         var journal = new Journal(

@@ -16,7 +16,7 @@ import org.agrona.DirectBuffer;
 
 /** Acts on what the peers send: their statuses and their batches. */
 final class Inbox implements PeerLinks.Listener {
-    /** The jobs that hear of it. {@code stop} stops the replica, with the reason. */
+    /** The jobs that hear of it. {@code stop} stops the replica, with the reason, and {@code fence} drops former tenants. */
     record Readers(
             Intake intake,
             Ballot ballot,
@@ -25,11 +25,12 @@ final class Inbox implements PeerLinks.Listener {
             StateMarks marks,
             Outbox outbox,
             Errands errands,
-            Consumer<String> stop) {}
+            Consumer<String> stop,
+            Runnable fence) {}
 
     /** Where a status of {@link FeatureLevel#OLDEST_PEER} ends. */
     private static final int SHORTEST_STATUS =
-            StatusDecoder.disputedEncodingOffset() + StatusDecoder.disputedEncodingLength();
+            StatusDecoder.tenanciesEncodingOffset() + StatusDecoder.tenanciesEncodingLength();
 
     private final Standing self;
     private final Peer[] peers;
@@ -65,7 +66,7 @@ final class Inbox implements PeerLinks.Listener {
                 throw new MalformedDataException("its release doesn't know the shard's feature level");
             }
             requireKnownCodes(incomingStatus.wrapAndApplyHeader(frame, 0, header));
-            if (isOfThisIncarnation(incomingStatus)) {
+            if (isOfPresentTenants(peer, incomingStatus) && isOfThisIncarnation(incomingStatus)) {
                 peer.remember(frame, header, nowNs);
                 if (self.runs.isExposedBy(peer)) {
                     readers.stop.accept("it went on from a folder that it had left, as " + peer.site
@@ -161,6 +162,16 @@ final class Inbox implements PeerLinks.Listener {
             boolean inCharge = peer.said.role() != Role.BACKUP && epoch == self.promised();
             self.leaderHeardNs = inCharge ? nowNs : -Timeouts.FOREVER_NS;
         }
+    }
+
+    /** Whether neither end of the link has been replaced, by all that the two know. */
+    private boolean isOfPresentTenants(Peer peer, StatusDecoder status) {
+        self.tenancies.hear(status);
+        readers.fence.run();
+        if (self.tenancies.isFormer(peer.site, status.tenancy())) {
+            throw new MalformedDataException("it is a former tenant of that seat");
+        }
+        return !self.tenancies.hasLostSeat();
     }
 
     /** After an operator's override, only an empty folder may replace the one that was left out. */

@@ -64,7 +64,7 @@ final class Outbox {
         long deadline = Long.MAX_VALUE;
         for (Peer peer : peers) {
             Link link = peer.link;
-            if (link == null || !link.isOpen()) {
+            if (link == null || !link.isOpen() || !self.tenancies.maySpeakTo(peer.site)) {
                 continue;
             }
             boolean spared = self.role == Role.PRIMARY && leadership.canSpare(peer, nowNs);
@@ -84,6 +84,7 @@ final class Outbox {
                     .hearsThird(StatusSender.flag(third.heardWithin(nowNs, timeouts.unansweredNs())))
                     .rewinds(intake.rewinds());
             ballot.describe(fields, peer);
+            self.tenancies.describe(fields);
             status.send(link, nowNs, intake.received(), matched, marks);
             deadline = Math.min(deadline, Math.min(status.dueNs(), ship(peer, link, nowNs)));
             if (spared && link.backlog() > 0) {

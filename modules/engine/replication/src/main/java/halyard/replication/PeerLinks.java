@@ -34,6 +34,7 @@ final class PeerLinks {
     private final Venue venue;
     private final Site site;
     private final int shard;
+    private final Tenancies tenancies;
     private final Loop loop;
     private final Timeouts timeouts;
     private final Parcels parcels;
@@ -47,6 +48,7 @@ final class PeerLinks {
         this.loop = loop;
         this.listener = listener;
         site = self.site;
+        tenancies = self.tenancies;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
         parcels = self.parcels;
         lines = new Line[] {new Line(peers[0]), new Line(peers[1])};
@@ -58,6 +60,9 @@ final class PeerLinks {
         boolean ours = hello.venueId() == venue.id() && hello.shardCount() == venue.shardCount();
         for (Line line : lines) {
             if (ours && hello.shard() == shard && hello.site() == line.peer.site.ordinal()) {
+                if (tenancies.isFormer(line.peer.site, hello.tenancy())) {
+                    throw new MalformedDataException("a former tenant of " + line.peer.site + "'s seat called");
+                }
                 return line.accept(link, hello.lane(), hello.linkNonce());
             }
         }
@@ -74,6 +79,15 @@ final class PeerLinks {
         for (Line line : lines) {
             line.activeNs += pauseNs;
             line.order.excuse(pauseNs);
+        }
+    }
+
+    void dropFormerTenants() {
+        for (Line line : lines) {
+            if (line.peer.heard && tenancies.isFormer(line.peer.site, line.peer.said.tenancy())) {
+                loop.log("drops the link to " + line.peer.site + ": it is now a former tenant of that seat");
+                line.replace(null, 0);
+            }
         }
     }
 
@@ -172,7 +186,8 @@ final class PeerLinks {
                     .shard(shard)
                     .site((short) site.ordinal())
                     .lane((short) lane)
-                    .linkNonce(nonce);
+                    .linkNonce(nonce)
+                    .tenancy(tenancies.own());
             link.commit(length);
         }
 

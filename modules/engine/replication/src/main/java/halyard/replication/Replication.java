@@ -58,7 +58,9 @@ public final class Replication {
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
         peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
-        self = new Standing(site, loop.random().nextLong() | 1, journal, timeouts, new AgreedClock(loop, peers));
+        var tenancies = new Tenancies(venue, site, shard, journal.state(), loop);
+        self = new Standing(
+                site, loop.random().nextLong() | 1, journal, tenancies, timeouts, new AgreedClock(loop, peers));
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts, loop);
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));
@@ -72,7 +74,16 @@ public final class Replication {
         levels = new Levels(journal.state(), peers);
         divergence = new Divergence(self, peers, marks, journal, timeouts, loop, this::leavePeers);
         waiver = new Waiver(self, timeouts, loop);
-        var readers = new Inbox.Readers(intake, ballot, backing, leadership, marks, outbox, errands, divergence::stop);
+        var readers = new Inbox.Readers(
+                intake,
+                ballot,
+                backing,
+                leadership,
+                marks,
+                outbox,
+                errands,
+                divergence::stop,
+                this::fenceFormerTenants);
         links = new PeerLinks(venue, self, shard, loop, peers, new Inbox(self, peers, loop, timeouts, readers));
         startNs = loop.nanoTime();
         lastTurnNs = startNs;
@@ -157,9 +168,32 @@ public final class Replication {
         links.closeAll();
     }
 
-    /** Whether it rests or has diverged. */
+    /** Whether it is one of the shard's copies. */
+    public boolean counts() {
+        return self.isSound() && !standsAside();
+    }
+
+    public Tenancies tenancies() {
+        return self.tenancies;
+    }
+
+    /** Takes the tenancies of a changed venue file. */
+    public void follow(Venue changed) {
+        self.tenancies.follow(changed);
+        fenceFormerTenants();
+    }
+
+    private void fenceFormerTenants() {
+        if (self.tenancies.hasLostSeat()) {
+            leavePeers();
+        } else {
+            links.dropFormerTenants();
+        }
+    }
+
+    /** Whether it rests, has diverged or has been replaced. */
     public boolean standsAside() {
-        return resting || self.diverged;
+        return resting || self.diverged || self.tenancies.hasLostSeat();
     }
 
     /** Tells the peers too, so that the shard isn't moved out of the gateways' reach. */
@@ -360,6 +394,10 @@ public final class Replication {
     public String note(long nowNs) {
         if (self.diverged) {
             return divergence.alarm();
+        }
+        String ofSeats = self.tenancies.note();
+        if (!ofSeats.isEmpty()) {
+            return ofSeats;
         }
         if (self.isDisputed()) {
             return "its state differed from its only peer's, so it answers nobody until a peer's agrees with it";

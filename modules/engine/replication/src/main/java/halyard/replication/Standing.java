@@ -17,6 +17,7 @@ final class Standing {
     final long nonce;
     final Life life;
     final Runs runs;
+    final Tenancies tenancies;
     final Journal journal;
     /** A quarter of the journal's memory. Matching more than this takes longer than letting West lead. */
     final long farBehindBytes;
@@ -70,13 +71,19 @@ final class Standing {
     /** What it had promised when the operator's word came. */
     int promisedBeforeWaiver;
 
-    Standing(Site site, long nonce, Journal journal, Timeouts timeouts, AgreedClock clock) {
+    Standing(Site site, long nonce, Journal journal, Tenancies tenancies, Timeouts timeouts, AgreedClock clock) {
+        this.tenancies = tenancies;
         this.clock = clock;
         stamps = new StampClock(clock);
         this.site = site;
         this.nonce = nonce;
         this.journal = journal;
         life = new Life(journal.witness(), nonce);
+        if (tenancies.isNew()) {
+            // The former tenant may have gone on since this folder was its own.
+            life.giveUpClaim();
+            journal.state().setIncomplete(true);
+        }
         runs = new Runs(site, journal.state());
         capacities = new Capacities(site, journal.state());
         disk = new DiskPace(journal, timeouts);

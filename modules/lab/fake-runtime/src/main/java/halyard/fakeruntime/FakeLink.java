@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class FakeLink extends Inlet implements Link {
     private static final byte[] NOTHING = {};
 
+    final Address address;
     int readPerTurn;
 
     private final FakeNetwork network;
-    private final Address address;
     private final int maxFrameLength;
     private final Pipe out;
     private final ArrayDeque<UnsafeBuffer> queued = new ArrayDeque<>();

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ public final class FakeLoop implements Loop {
     private @Nullable Duty duty;
     private @Nullable Consumer<Throwable> failureHandler;
     private Activity activity = Activity.IDLE;
+    private UnaryOperator<Address> redirect = UnaryOperator.identity();
     private double slowness = 1;
     private long busyUntilNs;
     private boolean alive = true;
@@ -237,7 +239,15 @@ public final class FakeLoop implements Loop {
     @Override
     public Link connect(Address address, int maxFrameLength, LinkHandler handler) {
         requireOwnThread();
-        return FakeLink.dial(this, address, maxFrameLength, handler);
+        return FakeLink.dial(this, first.redirect.apply(address), maxFrameLength, handler);
+    }
+
+    /** Leads the process's dials elsewhere, as a roster does. Its links to an address that has moved are broken. */
+    public void setRedirect(UnaryOperator<Address> latest) {
+        redirect = latest;
+        allLinks()
+                .filter(link -> !latest.apply(link.address).equals(link.address))
+                .forEach(FakeLink::reset);
     }
 
     @Override

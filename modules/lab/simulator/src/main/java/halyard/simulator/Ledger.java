@@ -31,6 +31,9 @@ final class Ledger {
     /** The last batch that was synced in each life that a witness has vouched for. */
     private final Map<Long, Node> syncedByLife = new HashMap<>();
 
+    /** By site, the latest that has served. An earlier one's disk is no copy any more. */
+    private final int[] tenancies = new int[Site.COUNT];
+
     private final Tally tally;
     private boolean closed;
     private Node lastFinal = new Node(null, 0, 0);
@@ -42,8 +45,8 @@ final class Ledger {
     }
 
     /** The look to take at a replica after each of its turns. */
-    Runnable watch(Site site, ShardReplica replica, FakeWorld world) {
-        return closed ? () -> {} : new Watcher(site, replica, world);
+    Runnable watch(Site site, int tenancy, ShardReplica replica, FakeWorld world) {
+        return closed ? () -> {} : new Watcher(site, tenancy, replica, world);
     }
 
     /** Stops watching, because final batches are about to be lost on purpose. */
@@ -149,6 +152,7 @@ final class Ledger {
     private final class Watcher implements Runnable {
         private final FakeWorld world;
         private final Site site;
+        private final int tenancy;
         private final ShardReplica replica;
         private final Journal journal;
         private final JournalReader reader;
@@ -160,7 +164,8 @@ final class Ledger {
         private long calledFinal = -1;
         private long position;
 
-        Watcher(Site site, ShardReplica replica, FakeWorld world) {
+        Watcher(Site site, int tenancy, ShardReplica replica, FakeWorld world) {
+            this.tenancy = tenancy;
             this.world = world;
             this.site = site;
             this.replica = replica;
@@ -186,7 +191,9 @@ final class Ledger {
                 synced = journal.synced();
                 calledFinal = newFinal;
                 require(Math.max(synced, calledFinal) <= tip.end, site + " syncs or calls final what it holds back");
-                markSynced();
+                if (tenancy >= tenancies[site.ordinal()]) {
+                    markSynced();
+                }
                 if (journal.witness().life() != Witness.NO_LIFE) {
                     syncedByLife.put(journal.witness().life(), tip.back(synced));
                 }
@@ -199,6 +206,7 @@ final class Ledger {
             if (owed != null && replica.phase() != Phase.RECOVERING && replica.phase() != Phase.DIVERGED) {
                 require(tip.back(Math.min(synced, owed.end)) == owed, site + " serves again without the final " + owed);
                 owed = null;
+                tenancies[site.ordinal()] = Math.max(tenancies[site.ordinal()], tenancy);
             }
         }
 

@@ -29,6 +29,8 @@ public enum Milestone {
     OVERRIDE("operator's overrides", null),
     STAND_IN("sites that went on with only an empty stand-in", null),
     TWO_EMPTY_DISKS("halts on two empty disks", null),
+    NEW_TENANT("sites replaced while the former one ran on", null),
+    FORMER_TENANT("links to a former tenant refused or dropped", "former tenant"),
     SLOW_DISKS("spells of slow disks", null),
     LONG_FREEZE("long freezes", null),
     AIMED_FAULT("faults aimed at a step of the protocol", null),

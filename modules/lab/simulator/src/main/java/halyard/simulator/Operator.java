@@ -149,7 +149,7 @@ final class Operator implements LinkHandler {
 
     private FakeLoop dial(SimulatedVenue venue, SimulatedReplica at) {
         FakeLoop loop = venue.world.newLoop("operator", at.site.ordinal());
-        loop.connect(venue.venue.replicaAddress(at.shard, at.site), MAX_FRAME, this);
+        loop.connect(at.engine.node.addressOf(at.shard), MAX_FRAME, this);
         return loop;
     }
 

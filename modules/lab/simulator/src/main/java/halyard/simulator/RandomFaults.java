@@ -15,6 +15,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
 /** Strikes the venue at random. Each run draws its own mix, so that rare combinations get runs to themselves. */
 final class RandomFaults {
@@ -50,7 +51,9 @@ final class RandomFaults {
         ARCHIVE_AWAY,
         ARCHIVE_HUNG,
         ARCHIVE_LOST,
-        CRASH_MID_MOVE
+        CRASH_MID_MOVE,
+        REPLACE_SITE,
+        STALE_FILE
     }
 
     /** What replicas log at the steps where a fault does the most harm. */
@@ -93,6 +96,10 @@ final class RandomFaults {
             deck.addAll(Collections.nCopies(random.nextBoolean() ? 0 : random.nextInt(1, 5), fault));
         }
         deck.add(Fault.HEAL);
+        if (Math.floorMod(world.seed(), 19) / 5 == 2) {
+            deck.addAll(Collections.nCopies(random.nextInt(2, 10), Fault.REPLACE_SITE));
+            deck.addAll(Collections.nCopies(random.nextInt(2, 10), Fault.STALE_FILE));
+        }
         if (random.nextInt(3) > 0) {
             STEPS.stream().filter(step -> random.nextBoolean()).forEach(aimedSteps::add);
         }
@@ -166,7 +173,7 @@ final class RandomFaults {
             return;
         }
         aimed++;
-        SimulatedReplica actor = venue.replicas.stream()
+        SimulatedReplica actor = Stream.concat(venue.replicas.stream(), venue.seats.formerTenants.stream())
                 .filter(replica -> replica.wrote(line))
                 .findFirst()
                 .orElseThrow();
@@ -260,6 +267,37 @@ final class RandomFaults {
                         () -> loop.setWorkerLatency(50_000, 500_000));
             case ARCHIVE_LOST -> disks.emptyArchive(replica);
             case CRASH_MID_MOVE -> crashMidMove(replica);
+            case REPLACE_SITE -> replace(replica.site);
+            case STALE_FILE -> restartOnStaleFile(venue.replica(replica.site, replica.shard), gateway);
+        }
+    }
+
+    /** The former tenant runs on. The other nodes get the new file late, and some only when the faults end. */
+    private void replace(Site site) {
+        if (venue.replicasIn(site).stream().allMatch(disks::isAllowedAt)) {
+            venue.seats.replace(site);
+            venue.tally.add(Milestone.NEW_TENANT, 1);
+            venue.replicas.forEach(replica -> perhapsLater(
+                    () -> venue.replica(replica.site, replica.shard).engine.giveFile(venue.venue)));
+            venue.gateways.forEach(gateway -> perhapsLater(() -> gateway.giveFile(venue.venue)));
+        }
+    }
+
+    private void perhapsLater(Runnable step) {
+        if (random.nextInt(8) > 0) {
+            lasting(() -> {}, step);
+        }
+    }
+
+    private void restartOnStaleFile(SimulatedReplica replica, SimulatedGateway gateway) {
+        if (random.nextInt(4) == 0) {
+            gateway.loop().kill();
+            gateway.giveFile(venue.seats.earliestFileOf(replica.site));
+            gateway.startIfDown();
+        } else {
+            replica.kill();
+            replica.engine.giveFile(venue.seats.earliestFileOf(replica.site));
+            replica.startIfDown();
         }
     }
 

@@ -8,6 +8,7 @@ import halyard.journal.CommitLog;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.venue.EngineNode;
+import halyard.venue.Venue;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
@@ -21,12 +22,14 @@ final class SimulatedEngine {
     final List<SimulatedReplica> replicas;
 
     private final SimulatedVenue venue;
+    private Venue file;
     private @Nullable FakeLoop loop;
     private boolean mayFail;
 
     SimulatedEngine(SimulatedVenue venue, EngineNode node, List<Ledger> ledgersByShard) {
         this.venue = venue;
         this.node = node;
+        file = venue.venue;
         disk = venue.world.newDisk();
         replicas = node.shards().stream()
                 .map(shard -> new SimulatedReplica(venue, this, shard, ledgersByShard.get(shard)))
@@ -42,6 +45,28 @@ final class SimulatedEngine {
         return node.shards().size() > 1;
     }
 
+    Venue file() {
+        return file;
+    }
+
+    /** A running process follows it, unless it is an older one. */
+    void giveFile(Venue other) {
+        boolean isFollowed = loop != null && loop.isAlive() && !Seats.isOlder(other, file);
+        file = other;
+        if (isFollowed) {
+            Seats.redirect(loop(), other);
+            replicas.stream()
+                    .filter(SimulatedReplica::isUp)
+                    .forEach(each -> each.replica().follow(other));
+            loop().wake();
+        }
+    }
+
+    /** A later tenant's differs from the first's. */
+    String logName() {
+        return node.tenancy() == 0 ? node.name() : node.name() + "/" + node.tenancy();
+    }
+
     void expectDiskFailure() {
         mayFail = true;
     }
@@ -52,8 +77,9 @@ final class SimulatedEngine {
         }
         disk.disarmPowerCut();
         replicas.forEach(SimulatedReplica::onLaunch);
-        FakeLoop fresh = venue.world.newLoop(node.name(), node.site().ordinal());
+        FakeLoop fresh = venue.world.newLoop(logName(), node.site().ordinal());
         loop = fresh;
+        Seats.redirect(fresh, file);
         fresh.onFailure(failure -> {
             if (!mayFail || !(failure instanceof UncheckedIOException)) {
                 throw new IllegalStateException(replicas + " crashed", failure);
@@ -64,9 +90,9 @@ final class SimulatedEngine {
     }
 
     private Duty open(Loop self) {
-        var crew = new Crew(venue.venue, node.site(), self);
+        var crew = new Crew(file, node.site(), self);
         EngineProcess.prepareJournals(
-                venue.venue,
+                file,
                 node,
                 disk,
                 shard -> replicas.get(node.shards().indexOf(shard)).ownFolder(),

@@ -32,9 +32,9 @@ final class SimulatedGateway {
     final GatewayNode node;
 
     private final FakeWorld world;
-    private final Venue venue;
     private final Map<Service, Port> textPorts = new EnumMap<>(Service.class);
     private GatewaySettings settings = GatewaySettings.TINY;
+    private Venue venue;
     private FakeLoop loop;
     private Host host;
 
@@ -48,6 +48,18 @@ final class SimulatedGateway {
 
     FakeLoop loop() {
         return loop;
+    }
+
+    Venue file() {
+        return venue;
+    }
+
+    /** A running process follows it, unless it is an older one. */
+    void giveFile(Venue other) {
+        if (!Seats.isOlder(other, venue)) {
+            Seats.redirect(loop, other);
+        }
+        venue = other;
     }
 
     void restartWith(GatewaySettings other) {
@@ -94,6 +106,7 @@ final class SimulatedGateway {
 
     private FakeLoop launch() {
         FakeLoop fresh = world.newLoop(node.name(), node.site().ordinal());
+        Seats.redirect(fresh, venue);
         fresh.start(self -> nowNs -> Long.MAX_VALUE);
         FakeChannelLoop.spawn(fresh, thread -> GatewayProcess.listen(host, thread, node.address()));
         return fresh;

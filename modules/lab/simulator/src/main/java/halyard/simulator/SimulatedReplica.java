@@ -21,9 +21,9 @@ final class SimulatedReplica {
     final Site site;
     final int shard;
     final FakeDisk disk;
+    final SimulatedEngine engine;
 
     private final SimulatedVenue venue;
-    private final SimulatedEngine engine;
     private final Ledger ledger;
     private @Nullable ShardReplica running;
     /** A new folder is an empty one. */
@@ -78,7 +78,7 @@ final class SimulatedReplica {
     }
 
     boolean wrote(LogLine line) {
-        return line.loop().equals(engine.node.name() + " shard-" + shard);
+        return line.loop().equals(engine.logName() + " shard-" + shard);
     }
 
     /** Lets the present process stop serving with an alarm, which otherwise fails the run. */
@@ -166,12 +166,12 @@ final class SimulatedReplica {
     void open(Crew crew, CommitLog log, AtomicLong ordersOnDisk) {
 
         running = new ShardReplica(
-                venue.venue, site, shard, crew.loopOf(shard), ownFolder(), log, ordersOnDisk, venue.settings);
+                engine.file(), site, shard, crew.loopOf(shard), ownFolder(), log, ordersOnDisk, venue.settings);
     }
 
     /** What to do after each turn of the present process. */
     Runnable watch() {
-        Runnable look = ledger.watch(site, replica(), venue.world);
+        Runnable look = ledger.watch(site, engine.node.tenancy(), replica(), venue.world);
         return () -> {
             if (!mayDiverge) {
                 look.run();

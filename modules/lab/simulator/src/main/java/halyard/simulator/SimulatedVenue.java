@@ -49,13 +49,17 @@ final class SimulatedVenue {
     static final String KEY = "simulated";
 
     final FakeWorld world;
-    final Venue venue;
     final ReplicaSettings settings;
     final Tally tally = new Tally();
     final CallAudit calls = new CallAudit(this);
     final List<SimulatedReplica> replicas = new ArrayList<>();
     final List<SimulatedGateway> gateways = new ArrayList<>();
     final List<SimulatedClient> clients = new ArrayList<>();
+
+    final Seats seats = new Seats(this);
+
+    /** The latest venue file. */
+    Venue venue;
 
     /** Whether the checks must allow for terms, calls, risk limits and desk commands. */
     boolean hasMarket;
@@ -93,11 +97,15 @@ final class SimulatedVenue {
                 .toList();
         venue = describe(world.random().nextLong(), shardCount, shardsInAnEngine, gatewaysInASite);
         for (EngineNode node : venue.engines()) {
-            var engine = new SimulatedEngine(this, node, ledgers);
+            SimulatedEngine engine = newEngine(node);
             replicas.addAll(engine.replicas);
             engine.startIfDown();
         }
         venue.gateways().forEach(node -> gateways.add(new SimulatedGateway(world, venue, node)));
+    }
+
+    SimulatedEngine newEngine(EngineNode node) {
+        return new SimulatedEngine(this, node, ledgers);
     }
 
     void onLog(Consumer<LogLine> listener) {
@@ -209,6 +217,7 @@ final class SimulatedVenue {
     /** Ends every fault, and starts what is down. */
     void healEverything() {
         world.network().heal();
+        seats.giveLatestFileToAll();
         for (SimulatedReplica replica : replicas) {
             replica.disk.disarmPowerCut();
             replica.disk.disarmFailures();

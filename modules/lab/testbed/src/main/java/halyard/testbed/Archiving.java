@@ -77,14 +77,7 @@ final class Archiving implements Scenario.Script {
         Venue venue = trial.cluster.venue();
         Tuning usual = venue.tuning();
         List<EngineNode> engines = venue.engines().stream()
-                .map(node -> new EngineNode(
-                        node.name(),
-                        node.site(),
-                        node.address(),
-                        node.shards(),
-                        node.services(),
-                        archive,
-                        node.journal()))
+                .map(node -> node.withStorage(archive, node.journal()))
                 .toList();
         var capped = new Tuning(
                 usual.takeoverTimeoutMs(),

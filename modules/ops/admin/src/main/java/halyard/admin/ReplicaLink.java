@@ -77,6 +77,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator's short, blocking conversation with one replica. */
 public final class ReplicaLink implements AutoCloseable {
     static final String NOT_LISTENING = "not listening";
+    static final String OLD_FILE = "this venue file is old";
 
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
     /** Less than the silence after which a replica closes the link, so no ping is needed. */
@@ -468,7 +469,15 @@ public final class ReplicaLink implements AutoCloseable {
                 .shardCount(venue.shardCount())
                 .shard(shard)
                 .encodedLength());
-        return ReplicaState.decode(site, receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT));
+        DirectBuffer frame = receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT);
+        var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+        for (Site seat : Site.values()) {
+            // A command would take the new tenant for lost, or the former one's word for the shard's.
+            if (status.tenancies(seat.ordinal()) > venue.tenancyOf(shard, seat)) {
+                throw new IOException(OLD_FILE + ", since " + seat + " has been replaced; use the latest");
+            }
+        }
+        return ReplicaState.decode(site, frame);
     }
 
     private List<MarketStatus> askMarkets(List<Integer> instruments) throws IOException {

@@ -150,7 +150,9 @@ abstract class PeerCall implements LinkHandler {
             onMessage(templateId, frame);
         } else {
             var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, headerIn);
-            if (status.phase() == Phase.STUCK || !isServedBy(status)) {
+            boolean isFormerTenant =
+                    status.tenancy() < parts.tenancies().latest().get(peer.ordinal());
+            if (isFormerTenant || status.phase() == Phase.STUCK || !isServedBy(status)) {
                 end();
             }
         }

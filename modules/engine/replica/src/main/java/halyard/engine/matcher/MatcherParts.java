@@ -5,6 +5,7 @@ import halyard.engine.ReplicaSettings;
 import halyard.history.History;
 import halyard.orders.Site;
 import halyard.replication.StampClock;
+import halyard.replication.Tenancies;
 import halyard.replication.Timeouts;
 import halyard.runtime.Disk;
 import halyard.runtime.Loop;
@@ -22,7 +23,8 @@ public record MatcherParts(
         History history,
         ShardMatcher matcher,
         SequencerView sequencer,
-        StampClock stamps) {
+        StampClock stamps,
+        Tenancies tenancies) {
 
     public Timeouts timeouts() {
         return new Timeouts(venue.tuning().takeoverTimeoutNs());

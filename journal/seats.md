@@ -1,0 +1,71 @@
+# Seats and tenants
+
+A shard has three *seats*, North, South and West, for life. The machine in a seat is its *tenant*. Quorums never change, so a site is replaced in place, with no joint consensus.
+
+## The problem
+
+Until 0.4.0 only the venue file kept a replaced machine out, by no longer listing its credentials. A model of the replication lost an ack in five steps once one node had a stale file. Real processes of 0.4.0 did the same:
+
+1. South's engine was replaced as the manual said, and the old one ran on.
+2. West's engine was down for a moment, and North's restarted on the earlier venue file.
+3. The old South confirmed North's [witness](witness.md). The two acked `a-2` at position 4,824 of epoch 7, with sequence number 2.
+4. North was lost. West and the new South elected, and acked `b-1` with the very same position, epoch and number. Sent again, `a-2` was a new order.
+
+Run numbers don't help. They expose a *folder* that comes back as recovering, but a sound process goes on however outdated its number is. They must: it can't be told from one that was cut off.
+
+## The decision
+
+Each `[[engine]]` has a `tenancy`, which `halyard site replace` raises. `replication/Tenancies` has the rules:
+
+| rule | without it |
+| --- | --- |
+| A replica stores the highest tenancy of each seat that it has read or heard of. | A restart on a stale file lets the former tenant back. |
+| Every status carries all three. | A peer with a stale file and an empty disk recovers from the former tenant. |
+| A lower tenant's call is refused, its status is not read, and its link ends the moment that the news comes. Nothing is copied from it. | It is still sent batches, and works out for itself that they are final. Or its dials keep breaking its successor's link. |
+| A replica says nothing to a tenant until that tenancy is on its disk. | See below. |
+| The witness covers the tenancies. | A device's snapshot from just before the change passes for current on an idle shard. |
+| A tenant that starts on a former one's folder has no witness, and the folder is incomplete. | It counts on one peer's word, while the former tenant may have gone on. |
+
+A recovery already needs fresh word from both peers, so the fourth rule makes a new tenant count only once both have stored its tenancy. Every pair that the former one could join then has a member that refuses it.
+A former tenant that hears of its successor stores that too, and stands aside.
+
+**Gateways** need no rule. A former tenant can make nothing final and have no read confirmed, so to a gateway with a stale file it is a replica that is cut off. If the new tenant leads, that gateway sends its clients elsewhere.
+**Commands** do need one, because an operator with a stale file would take the new tenant for lost and `resume` without it. So a command refuses any replica that knows of a later tenancy than its file. A running node ignores a file with an earlier one.
+
+## The grid
+
+Tests are in `ReplacedSiteTest` unless named.
+
+| with | what must hold | test |
+| --- | --- | --- |
+| a takeover | A replaced primary is taken over from. The new tenant stands in for a lost one. | `aReplacedPrimaryIsTakenOverFrom…`, `aTenantFarBehind…` |
+| a handover | It is refused until the new tenant counts. | `aHandoverWaitsUntilTheNewTenantCounts` |
+| a peer's restart | On a stale file, it acks nothing with the former tenant, whichever dials. | `aPeerThatRestartsOnAStaleFile…`, `norDoesOneThatTheFormerTenantDials`, `theFileAlone…` |
+| a peer's crash before it has stored the tenancy | The former tenant may go on, and the new one gets those acks. | `aTenantDoesNotGoByTheWordOfAPeer…` |
+| a tenant's restart | The new one's witness counts, and the former one's doesn't. | `theNewTenantRestartsByItsWitness…`, `aFormerTenantThatWasTold…` |
+| an empty disk | A peer learns the tenancy again before it counts. | `aPeerWithAnEmptyDiskAndAStaleFile…` |
+| an old disk | A peer's is exposed, and the former tenant's vouches for nothing. | `aWitnessExposesADisk…`, `aTenantOnTheFormerOnesDisk…` |
+| a checkpoint copy | The new tenant takes one. No history comes from the former one. | `aTenantFarBehind…`, `noHistoryIsCopied…` |
+| `resume` | The new tenant counts with one peer, which has stored its tenancy. | `aResumeLetsTheNewTenantCount…` |
+| `recover` | Two former tenants may trade on together, but never reach the site that is left. | `twoFormerTenantsThatTradeOn…` |
+| a backup | Any site's seeds the new tenant, and vouches for nothing. | `BackupTest`, `halyard scenario replaced-site` |
+| TLS | A stale file lets the old credentials in, and the tenancy still refuses them. | `DeploymentTest` |
+| a gateway's stale file | Its answers are right, or it sends its clients elsewhere. | `aGatewayWithAStaleFile…` |
+| a command's stale file, or a second replacement | It is refused, and changes nothing. | `DeploymentTest`, `SuccessionTest` |
+
+The simulator has no credentials, so there the tenancy stands alone. Its ledger stops counting a former tenant's disk once the successor has served.
+
+## Other ways, and wrong guesses
+
+- **Leaning on run numbers for "both peers have stored it".** A run number is written with or after the tenancy, so this looked free. But the former tenant can restart and take the same number.
+- **A field that says "I have stored your tenancy",** checked at the end of the recovery. That is too late. The new tenant chooses its epoch at the start, and a peer that then crashes can forget, elect with the former tenant, and store the tenancy afterwards.
+  The new tenant would finish in the old epoch. Saying nothing until it is stored needs no field, and covers votes and overrides too.
+- **One tenancy for a whole site.** Replacing one machine has the same hole, and would have made the site's other engines new tenants too.
+- **Raising it with `halyard credentials`.** Renewing a certificate would then cost a recovery with both peers, and leave the folder incomplete meanwhile.
+- **Putting the tenancies under the state's first checksum.** Release 0.4.0 would have taken such a folder for damaged and overwritten it, where it now says that a later release wrote it.
+
+## What remains
+
+- Two former tenants that were replaced together never heard of it, and can trade with each other and their own gateways. Only stopping them ends that.
+- If the same site is replaced from two copies of the operator's folder before any node has read either, both tenants get one number. Only credentials then tell them apart.
+- A peer that has a stale file and loses its disk learns the tenancy from the third site. With that away too it halts, and a `resume` from a stale file would accept the former tenant.
