@@ -42,3 +42,4 @@ So it cancels in both. The client's heartbeats have never said `guarded` for tha
 ## Tests
 
 `PresentSessionTest` has the stories. `AbsenceSearchTest` moves a session among up to four overlapping faults, and requires a whole period after each moment of service of which word could have reached the primary.
+It passes 1,000 seeds. Two of them first failed, because the test took a connection for served after its gateway had closed it.

@@ -10,6 +10,7 @@ import halyard.orders.Site;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +38,7 @@ final class AbsenceSearchTest extends PlainScenario {
     private final List<Fault> faults = new ArrayList<>();
     private final List<Tick> ticks = new ArrayList<>();
     private final List<String> story = new ArrayList<>();
-    private @Nullable Site connectedAt;
+    private BooleanSupplier isServed = () -> false;
     private long startNs;
 
     static IntStream seeds() {
@@ -53,7 +54,7 @@ final class AbsenceSearchTest extends PlainScenario {
         PlainClient client = logOnWithOrder(first);
         client.cancelOnDisconnect(graceMs);
         run(random.nextBoolean() ? 200 : 3000);
-        connectedAt = first;
+        watch(client, first);
         for (int left = random.nextInt(1, 5); left > 0; left--) {
             faults.add(anyFault(random, graceMs));
         }
@@ -63,7 +64,6 @@ final class AbsenceSearchTest extends PlainScenario {
         for (int moves = random.nextInt(3); client != null; moves--) {
             run(random.nextInt(graceMs));
             client.close();
-            connectedAt = null;
             note("closes");
             run(random.nextInt(graceMs));
             client = moves > 0 ? tryToLogOn(anySite(random), graceMs) : null;
@@ -106,12 +106,17 @@ final class AbsenceSearchTest extends PlainScenario {
         try {
             PlainClient client = logOn(site);
             client.cancelOnDisconnect(graceMs);
-            connectedAt = site;
+            watch(client, site);
             note("logs on in " + site);
             return client;
         } catch (SimulationFailure refusedOrLate) {
             return null;
         }
+    }
+
+    /** A gateway closes a connection that logged on with no rank, once shard 0 is back. */
+    private void watch(PlainClient client, Site site) {
+        isServed = () -> client.isOpen() && !venue.gateway(site).loop().isPaused();
     }
 
     private Fault anyFault(SplittableRandom random, int graceMs) {
@@ -161,7 +166,7 @@ final class AbsenceSearchTest extends PlainScenario {
         }
         ticks.add(new Tick(
                 venue.replica(Site.NORTH, 0).loop().wallMicros(),
-                connectedAt != null && !venue.gateway(connectedAt).loop().isPaused(),
+                isServed.getAsBoolean(),
                 faults.stream().noneMatch(fault -> fault.isOnAt(ms)),
                 venue.replicas.stream().allMatch(replica -> replica.loop().isPaused())));
         return nowNs + TICK_MS * MS;
