@@ -95,7 +95,7 @@
     <field name="wallMicros" id="110" type="int64" sinceVersion="7" description="Its own machine's time of day."/>
     <field name="runStored" id="111" type="int32" sinceVersion="7" description="The receiver's highest run that is on its disk."/>
     <field name="copiedFrom" id="112" type="uint8" sinceVersion="7" description="One more than the site whose checkpoint it took, until the third has agreed with it. Otherwise 0."/>
-    <field name="epochDigest" id="113" type="int64" sinceVersion="7" description="Of its state after the last start record that it matched, or 0."/>
+    <field name="restDigest" id="113" type="int64" sinceVersion="7" description="Of its state at its last start record or quiet spell, or 0."/>
     <field name="agreedMicros" id="114" type="int64" description="The time of day that two sites last agreed on, run on to now, or 0."/>
     <field name="hearsThird" id="130" type="Bool" description="It has lately heard the third replica."/>
     <field name="tenancy" id="140" type="int32" description="Its own, by its venue file."/>

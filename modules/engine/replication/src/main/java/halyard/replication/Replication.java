@@ -321,9 +321,9 @@ public final class Replication {
         marks.add(position, digest);
     }
 
-    /** The same just after a start record, so that a dispute can end on a shard that is quiet. */
-    public void markEpochStart(long position, long digest) {
-        marks.setEpochStart(position, digest);
+    /** The same after a start record, and wherever the shard falls quiet, so that a dispute can end without trading. */
+    public void markRest(long position, long digest) {
+        marks.setRest(position, digest);
     }
 
     /** Passes the shard to a site, or with null to the best one. Returns why it can't, or null. */

@@ -15,8 +15,8 @@ final class StateMarks {
     private final boolean[] isGone = new boolean[Site.COUNT];
     private final long[] agreedPosition = new long[Site.COUNT];
     private int newest;
-    private long epochPosition;
-    private long epochDigest;
+    private long restPosition;
+    private long restDigest;
 
     long position() {
         return positions[newest];
@@ -26,19 +26,19 @@ final class StateMarks {
         return digests[newest];
     }
 
-    long epochDigest() {
-        return epochDigest;
+    long restDigest() {
+        return restDigest;
     }
 
-    /** A start record takes no position, so two of these digests can show agreement, but never a difference. */
-    void setEpochStart(long position, long digest) {
-        epochPosition = position;
-        epochDigest = digest;
+    /** Replicas rest at different places, so two of these digests can show agreement, but never a difference. */
+    void setRest(long position, long digest) {
+        restPosition = position;
+        restDigest = digest;
     }
 
     /** The furthest at which a peer could agree. */
     long lastComparable() {
-        return Math.max(position(), epochPosition);
+        return Math.max(position(), restPosition);
     }
 
     /** The last at which a peer had the same digest. */
@@ -70,8 +70,8 @@ final class StateMarks {
         }
         int site = peer.site.ordinal();
         isGone[site] = false;
-        if (epochDigest != 0 && peer.said.epochDigest() == epochDigest) {
-            agreedPosition[site] = Math.max(agreedPosition[site], epochPosition);
+        if (restDigest != 0 && peer.said.restDigest() == restDigest) {
+            agreedPosition[site] = Math.max(agreedPosition[site], restPosition);
         }
         long position = peer.said.markPosition();
         if (position > awaitedPosition[site] && awaitedPosition[site] <= position()) {

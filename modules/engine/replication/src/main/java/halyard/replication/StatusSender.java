@@ -100,7 +100,7 @@ final class StatusSender {
                 .parcelsTaken(peer.parcelsTaken)
                 .markPosition(marks.position())
                 .markDigest(marks.digest())
-                .epochDigest(marks.epochDigest());
+                .restDigest(marks.restDigest());
         self.capacities.describe(rest);
         write(link);
     }

@@ -135,7 +135,7 @@ public final class MatchingStage implements Duty {
         deadline = Math.min(deadline, matcher.queryScans().deadline(nowNs));
 
         deadline = Math.min(deadline, Math.min(sweeper.work(nowNs), trailRestorer.work(nowNs)));
-        deadline = Math.min(deadline, ticker.work(nowNs));
+        deadline = Math.min(deadline, Math.min(ticker.work(nowNs), matcher.markIfQuiet(nowNs)));
         if (!sequencer.standing().isDiskFull()) {
             deadline = Math.min(deadline, Math.min(checkpoints.work(nowNs), catchup.work(nowNs)));
             deadline = Math.min(deadline, parts.history().work(nowNs));

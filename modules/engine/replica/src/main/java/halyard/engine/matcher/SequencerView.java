@@ -116,9 +116,9 @@ public final class SequencerView {
         news.post(() -> replication.mark(position, digest));
     }
 
-    /** See {@link Replication#markEpochStart}. */
-    void markEpochStart(long position, long digest) {
-        news.post(() -> replication.markEpochStart(position, digest));
+    /** See {@link Replication#markRest}. */
+    void markRest(long position, long digest) {
+        news.post(() -> replication.markRest(position, digest));
     }
 
     /** See {@link Replication#passOver}. */

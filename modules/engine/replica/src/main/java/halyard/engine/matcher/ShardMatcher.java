@@ -25,6 +25,8 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     /** Where the first batch starts in its message. */
     private static final int BATCH = Long.BYTES;
 
+    private static final long QUIET_NS = 200_000_000;
+
     private final Mailbox.Receiver feed;
     private final History history;
     private final SequencerView sequencer;
@@ -40,6 +42,8 @@ public final class ShardMatcher implements BatchMatcher.Sink {
     private Runnable duringLongGroup = () -> {};
     private int blocksInGroup;
     private long venueWork;
+    private long restingOffset;
+    private long quietAtNs = Long.MAX_VALUE;
 
     public ShardMatcher(
             Loop loop,
@@ -142,11 +146,23 @@ public final class ShardMatcher implements BatchMatcher.Sink {
                 if (state.position / markEvery != before / markEvery) {
                     sequencer.mark(state.position, state.digest());
                 } else if (Batch.isStartRecord(run, batch)) {
-                    sequencer.markEpochStart(state.position, state.digest());
+                    sequencer.markRest(state.position, state.digest());
                 }
             }
         }
         census.publish(state);
+    }
+
+    /** A quiet shard reaches no further mark, and a replica that has copied a checkpoint has none. Returns a deadline. */
+    long markIfQuiet(long nowNs) {
+        if (offset() != restingOffset) {
+            restingOffset = offset();
+            quietAtNs = nowNs + QUIET_NS;
+        } else if (nowNs >= quietAtNs) {
+            sequencer.markRest(state.position, state.digest());
+            quietAtNs = Long.MAX_VALUE;
+        }
+        return quietAtNs;
     }
 
     /** Where it lies in the first message. A jump may have passed some of that message's batches, or all. */
