@@ -37,6 +37,8 @@ public record PresenceEntry(
     }
 
     /**
+     * A request for cancel-on-disconnect.
+     *
      * @param holder its own generation. A connection without one gives the holder that its gateway knew of when it asked.
      * @param disconnect the position of the last one that the connection heard of while it was present, or 0
      */
