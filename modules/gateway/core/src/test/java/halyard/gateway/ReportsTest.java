@@ -45,7 +45,7 @@ class ReportsTest {
 
     @Test
     void eachConnectionOfASessionGetsItsReportsAndPastTheLimitTheOldestGivesWay() {
-        List<RawClient> all = Stream.generate(() -> venue.logOn(1)).limit(65).toList();
+        List<RawClient> all = Stream.generate(() -> venue.logOn(1)).limit(33).toList();
 
         venue.restElsewhere(1, "a", 1);
         venue.run(20);
@@ -53,7 +53,7 @@ class ReportsTest {
         assertThat(all.get(0).answers).containsExactly("close UNAVAILABLE");
         assertThat(all)
                 .filteredOn(client -> client.reportNumbers.equals(List.of(1L)))
-                .hasSize(64);
+                .hasSize(32);
     }
 
     @Test

@@ -56,7 +56,9 @@ class LostAccountTest extends VenueTest {
         venue.edit("last_account = 299", "last_account = 250");
         TestVenue.await(() -> rival.get("/v1/orders?account=290").status() == 400);
 
-        rival.stream("'session':65535,'cancel_on_disconnect_ms':500").close();
+        try (Stream guarded = rival.stream("'session':65535,'cancel_on_disconnect_ms':500")) {
+            guarded.awaitHeartbeat(shard -> shard.path("guarded").asBoolean());
+        }
         TestVenue.await(() -> rival.get("/v1/orders").ok().get("orders").isEmpty());
 
         assertThat(rival.get("/v1/depth?instrument=I3").ok().get("bids")).hasSize(1);

@@ -7,7 +7,7 @@ import org.agrona.collections.Int2ObjectHashMap;
 /** A core's open connections, by their session's key. A session may have several, since only a shard can say which is over. */
 public final class NamedSessions {
     /** Each gets every report. */
-    private static final int MAX_CONNECTIONS = 64;
+    private static final int MAX_CONNECTIONS = 32;
 
     private final Int2ObjectHashMap<List<Session>> byKey = new Int2ObjectHashMap<>();
 
