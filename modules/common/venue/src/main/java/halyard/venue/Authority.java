@@ -63,15 +63,16 @@ public final class Authority {
      * venue that has none yet, it makes the authority too.
      */
     public static void renew(Path venueFile, List<String> members) {
-        VenueEdit.apply(venueFile, edit -> {
-            Venue venue = edit.venue();
-            members.forEach(member -> requireMember(venue, member));
-            VenueFolder folder = VenueFolder.beside(venueFile);
-            boolean isFirst = venue.credentials().isEmpty() && !Files.exists(folder.authorityKey());
-            Authority authority = isFirst ? create(folder, venue.id()) : open(folder);
-            members.forEach(member -> edit.guardSecret(folder.credentialsOf(member)));
-            authority.issue(venue, members, edit::listCredentials);
-        });
+        VenueEdit.apply(venueFile, edit -> renew(edit, VenueFolder.beside(venueFile), members));
+    }
+
+    static void renew(VenueEdit edit, VenueFolder folder, List<String> members) {
+        Venue venue = edit.venue();
+        members.forEach(member -> requireMember(venue, member));
+        boolean isFirst = venue.credentials().isEmpty() && !Files.exists(folder.authorityKey());
+        Authority authority = isFirst ? create(folder, venue.id()) : open(folder);
+        members.forEach(member -> edit.guardSecret(folder.credentialsOf(member)));
+        authority.issue(venue, members, edit::listCredentials);
     }
 
     /** The nodes that the venue file lists no credentials for, and the operator if it lists none. */

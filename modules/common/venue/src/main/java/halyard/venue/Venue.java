@@ -95,6 +95,23 @@ public record Venue(
                 source);
     }
 
+    public Venue withRoutes(Map<Site, Map<Address, Address>> others) {
+        return new Venue(
+                id,
+                shardCount,
+                engines,
+                gateways,
+                instruments,
+                firms,
+                others,
+                tuning,
+                operatorKeyDigests,
+                revokedKeys,
+                marketData,
+                credentials,
+                source);
+    }
+
     /** The gateways, then the feed nodes. */
     public List<ClientNode> clientNodes() {
         return Stream.<ClientNode>concat(gateways.stream(), marketData.nodes().stream())

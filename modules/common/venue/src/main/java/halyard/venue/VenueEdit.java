@@ -2,6 +2,7 @@ package halyard.venue;
 
 import halyard.orders.KeyRole;
 import halyard.orders.Revocation;
+import halyard.runtime.Address;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,20 +13,29 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Changes digests in a venue file, and leaves the rest as its owner wrote it, comments included. */
+/** Changes digests, hosts and tenancies in a venue file, and leaves the rest as its owner wrote it, comments included. */
 final class VenueEdit {
     private static final String LINE_START = "(?im)^[ \\t]*";
     private static final Pattern CREDENTIALS = Pattern.compile(LINE_START + "\\[[ \\t]*credentials[ \\t]*][^\\r\\n]*");
     private static final Pattern ANY_TABLE = Pattern.compile(LINE_START + "\\[");
     private static final Pattern FIRM = Pattern.compile(LINE_START + "\\[\\[[ \\t]*firm[ \\t]*]]");
+
+    private static final Pattern NODE = Pattern.compile(LINE_START + "\\[\\[[ \\t]*(?:engine|gateway|feed)[ \\t]*]]");
+    /** The groups are what comes before the host, and the host. */
+    private static final Pattern ADDRESS = Pattern.compile("(" + LINE_START
+            + "(?:address|http|fix|monitor|relay)[ \\t]*=[ \\t]*[\"'])([^\"'\\r\\n]+)(?=:[0-9]+[\"'])");
+
+    private static final Pattern TENANCY = Pattern.compile("(" + LINE_START + "tenancy[ \\t]*=[ \\t]*)[0-9_]+");
 
     private final Path file;
     private final String newline;
@@ -142,6 +152,57 @@ final class VenueEdit {
                     trading.end(), trading.end(), newline + VenueText.keyOf(role) + " = " + VenueText.literal(digests));
         }
         adopt(next, read -> read.firms().get(index).keyDigests(role).equals(digests));
+    }
+
+    /** All at once, since one may move to where another was. The hosts are in lower case. */
+    void moveHosts(List<String> nodes, Map<String, String> hosts) {
+        Venue before = venue;
+        String next = text;
+        for (String node : nodes) {
+            next = withTableOf(
+                    next,
+                    node,
+                    table -> ADDRESS.matcher(table).replaceAll(found -> {
+                        String host = hosts.getOrDefault(found.group(2).toLowerCase(Locale.ROOT), found.group(2));
+                        return Matcher.quoteReplacement(found.group(1) + host);
+                    }));
+        }
+        adopt(
+                next,
+                read -> nodes.stream()
+                        .allMatch(node -> Credentials.addressesOf(read, node)
+                                .equals(Credentials.addressesOf(before, node).stream()
+                                        .map(was -> new Address(hosts.getOrDefault(was.host(), was.host()), was.port()))
+                                        .toList())));
+    }
+
+    void setTenancy(String engine, int tenancy) {
+        String next = withTableOf(text, engine, table -> {
+            Matcher old = TENANCY.matcher(table);
+            return old.find()
+                    ? old.replaceFirst("$1" + tenancy)
+                    : nameLine(engine).matcher(table).replaceFirst("$0" + newline + "tenancy = " + tenancy);
+        });
+        adopt(
+                next,
+                read -> read.engines().stream()
+                        .anyMatch(node -> node.name().equals(engine) && node.tenancy() == tenancy));
+    }
+
+    private static String withTableOf(String whole, String node, UnaryOperator<String> change) {
+        for (Matcher heading = NODE.matcher(whole); heading.find(); ) {
+            Matcher nextTable = ANY_TABLE.matcher(whole);
+            int end = nextTable.find(heading.end()) ? nextTable.start() : whole.length();
+            String table = whole.substring(heading.end(), end);
+            if (nameLine(node).matcher(table).find()) {
+                return whole.substring(0, heading.end()) + change.apply(table) + whole.substring(end);
+            }
+        }
+        return whole;
+    }
+
+    private static Pattern nameLine(String node) {
+        return Pattern.compile(LINE_START + "name[ \\t]*=[ \\t]*[\"']" + Pattern.quote(node) + "[\"'][^\\r\\n]*");
     }
 
     void setOperatorKeys(List<String> digests) {

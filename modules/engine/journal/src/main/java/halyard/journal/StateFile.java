@@ -48,12 +48,12 @@ public final class StateFile {
     private static final int SOURCE_SHIFT = 6;
     private static final int SOURCE = 3 << SOURCE_SHIFT;
 
-    private final ReplicaIdentity identity;
     private final DiskFile file;
     private final ByteBuffer slot;
     private final int[] orderCapacities = new int[SITES];
     private final int[] tenancies = new int[SITES];
     private final int[] storedTenancies = new int[SITES];
+    private ReplicaIdentity identity;
     private long writes;
     private int format = FeatureLevel.RAISES;
     private int segmentSize;
@@ -271,6 +271,15 @@ public final class StateFile {
         if (stage()) {
             write();
             onWritten();
+        }
+    }
+
+    /** Blocks. Makes it another site's, in both slots. */
+    void giveTo(int site) {
+        identity = new ReplicaIdentity(identity.venueId(), identity.shardCount(), identity.shard(), site);
+        for (int slots = 0; slots < 2; slots++) {
+            touch();
+            writeNow();
         }
     }
 

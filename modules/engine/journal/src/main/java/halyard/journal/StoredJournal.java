@@ -161,6 +161,14 @@ public final class StoredJournal implements SegmentFiles {
         copied.close();
     }
 
+    /** Makes a copy another site's. Its state is then no second opinion on the first site's. */
+    public static void giveCopyTo(Disk copy, ReplicaIdentity owner, Site site) {
+        var copied = new StateFile(copy, owner, SETTINGS.segment());
+        copied.setSource(owner.site());
+        copied.giveTo(site.ordinal());
+        copied.close();
+    }
+
     @Override
     public @Nullable DiskFile fileFor(long offset) {
         String name = fileNameOf(offset);

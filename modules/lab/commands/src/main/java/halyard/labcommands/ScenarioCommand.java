@@ -53,7 +53,8 @@ public final class ScenarioCommand implements Callable<Integer> {
     @Option(
             names = "--site",
             paramLabel = "SITE",
-            description = "site-loss, crash-without-site, rebuild, crowd: the victim. Default: ${DEFAULT-VALUE}")
+            description =
+                    "site-loss, crash-without-site, replaced-site, rebuild, crowd: the victim. Default: ${DEFAULT-VALUE}")
     Site site = Site.NORTH;
 
     @Option(names = "--orders", paramLabel = "N", description = "rebuild: resting orders. Default: ${DEFAULT-VALUE}")

@@ -18,7 +18,8 @@ public enum ChaosFault {
     EMPTY_DISK,
     OLD_DISK,
     FLIPPED_BIT,
-    OLD_DISK_ALONE;
+    OLD_DISK_ALONE,
+    REPLACE_SITE;
 
     @Override
     public String toString() {

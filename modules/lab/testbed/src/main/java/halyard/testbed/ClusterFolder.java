@@ -22,7 +22,7 @@ import java.util.Properties;
 /** The folder that holds a local cluster's configuration, keys, data and logs. */
 public final class ClusterFolder {
     private final ClusterPaths paths;
-    private final Venue venue;
+    private volatile Venue venue;
 
     /** Opens a cluster that exists, or throws {@link ClusterException}. */
     public ClusterFolder(Path path) {
@@ -74,6 +74,10 @@ public final class ClusterFolder {
             throw new ClusterException(paths.secrets().firmKeys() + " has no key for " + firm.name());
         }
         return key;
+    }
+
+    void readVenueAgain() {
+        venue = VenueFile.read(paths.venueFile());
     }
 
     ClusterPaths paths() {

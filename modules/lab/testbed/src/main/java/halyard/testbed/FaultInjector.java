@@ -58,6 +58,7 @@ final class FaultInjector {
             case OLD_DISK -> restoreOldDisk(site, span);
             case FLIPPED_BIT -> flipBit(site, random.split());
             case OLD_DISK_ALONE -> leaveOldDiskAlone(span);
+            case REPLACE_SITE -> replaceBesideStaleFile(site, other, span);
         }
         mend();
     }
@@ -164,6 +165,23 @@ final class FaultInjector {
                 .ifPresent(shard -> {
                     throw new ClusterException("a shard went on from an old disk instead of waiting; " + shard);
                 });
+    }
+
+    private void replaceBesideStaleFile(Site site, Site stale, Duration span) {
+        narrator.accept("replace " + site + " while its engine runs on, then restart " + engine(stale)
+                + " on the stale venue file");
+        var former = new FormerTenant(cluster, site);
+        former.replace();
+        mend();
+        former.restartOnStaleFile(stale);
+        boolean isNoticed = former.isNoticedBy(stale);
+        Wait.sleep(span);
+        requireTrading("beside the stale file", othersThan(stale));
+        if (!isNoticed || former.serving() > 0) {
+            throw new ClusterException(stale + " did not keep " + site + "'s former engine out");
+        }
+        cluster.stop(engine(stale));
+        former.close();
     }
 
     private Path copyDiskAndTradeOn(Site site, Duration span, List<Site> trading) {

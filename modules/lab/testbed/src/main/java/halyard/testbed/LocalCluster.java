@@ -32,9 +32,9 @@ public final class LocalCluster {
     private final ClusterFolder folder;
     private final ClusterPaths paths;
     private final List<SiteLink> links;
-    private final List<Node> nodes;
     private final NodeProcesses processes;
     private final List<String> nodeArguments;
+    private volatile List<Node> nodes;
 
     /** The nodes that this starts outlive the caller. */
     public LocalCluster(ClusterFolder folder) {
@@ -140,6 +140,31 @@ public final class LocalCluster {
                 .filter(other -> !other.equals(name))
                 .toList();
         new Readiness(this, processes, startMissing(DEFAULT_PATIENCE, others)).awaitListening(DEFAULT_PATIENCE);
+    }
+
+    /** Starts a stopped engine, this once, on another venue file and data folder. */
+    void startOn(String name, Path venueFile, Path data) {
+        Node node = nodes.stream()
+                .filter(each -> each.name().equals(name))
+                .findAny()
+                .orElseThrow();
+        List<String> arguments = new ArrayList<>(nodeArguments);
+        arguments.addAll(List.of("--data", data.toString()));
+        paths.locked(() -> processes.start(node, Machine.here(), venueFile, arguments));
+    }
+
+    /** Lets a node run on under another name, as no part of the cluster. The changed venue file has its successor. */
+    void giveUp(String name, String alias) {
+        paths.locked(() -> processes.rename(name, alias));
+        folder.readVenueAgain();
+        nodes = Node.all(folder.venue(), links);
+    }
+
+    /** Returns whether it was running. */
+    boolean killGivenUp(String alias) {
+        boolean wasRunning = processes.running(alias).isPresent();
+        paths.locked(() -> processes.kill(List.of(alias)));
+        return wasRunning;
     }
 
     private List<Node> startMissing(Duration patience, List<String> leftOut) {
@@ -303,7 +328,7 @@ public final class LocalCluster {
     }
 
     private void start(Node node) {
-        processes.start(node, Machine.here(), nodeArguments);
+        processes.start(node, Machine.here(), paths.venueFile(), nodeArguments);
     }
 
     private boolean isRunning(Node node) {

@@ -81,7 +81,7 @@ final class NodeProcesses {
     }
 
     /** The node gets a session of its own, so that it outlives this command and its terminal. */
-    void start(Node node, Machine machine, List<String> extraArguments) {
+    void start(Node node, Machine machine, Path venueFile, List<String> extraArguments) {
         List<String> command = new ArrayList<>(List.of(
                 "setsid",
                 Path.of(System.getProperty("java.home"), "bin", "java").toString()));
@@ -95,7 +95,7 @@ final class NodeProcesses {
                 MAIN_CLASS,
                 "node",
                 "--venue",
-                paths.venueFile().toString(),
+                venueFile.toString(),
                 "--name",
                 node.name()));
         command.addAll(extraArguments);
@@ -115,6 +115,12 @@ final class NodeProcesses {
         } catch (IOException e) {
             throw new UncheckedIOException("can't start " + node.name(), e);
         }
+    }
+
+    /** Its log goes with it. */
+    void rename(String name, String other) {
+        Folders.replace(pidFile(other), pidFile(name));
+        Folders.replace(paths.log(other), paths.log(name));
     }
 
     void pause(List<String> names) {

@@ -18,6 +18,7 @@ public enum Scenario {
     CROWD(10, 1, Crowd::new),
     CRASH_WITHOUT_SITE(3, 5, CrashWithoutSite::new),
     TWO_SITES_LOST(30, 1, TwoSitesLost::new),
+    REPLACED_SITE(3, 2, ReplacedSite::new),
     HANDOVER(2, 20, Handovers::new),
     ROLLING_UPGRADE(3, 1, RollingUpgrade::new),
     REBUILD(90, 1, Rebuild::new),
@@ -65,7 +66,11 @@ public enum Scenario {
 
     /** Refuses a size at which this scenario's figures would mean nothing. */
     public void requireFits(ScenarioSize size) {
-        if (this == SITE_LOSS || this == CROWD || this == PARTITIONED_PRIMARY || this == LAGGING_STANDBY) {
+        if (this == SITE_LOSS
+                || this == REPLACED_SITE
+                || this == CROWD
+                || this == PARTITIONED_PRIMARY
+                || this == LAGGING_STANDBY) {
             ScenarioSize.requireWithin("--seconds", size.seconds(), Outages.TAKEOVER_NS / Trial.SECOND_NS + 1, 3_600);
         }
         if (fullRuns == 1 && this != REBUILD && size.runs() > 1) {

@@ -36,6 +36,14 @@ final class Scorecard {
         }
     }
 
+    /** For a limit that the venue promises. */
+    void requireAtMost(String figure, double value, double limit) {
+        atMost(figure, value, limit);
+        if (!(value <= limit)) {
+            failures.add(figure + ": " + number(value) + ", over " + number(limit));
+        }
+    }
+
     void atMost(String figure, double value, double target) {
         judge(figure, value, "<= " + number(target), value <= target);
     }

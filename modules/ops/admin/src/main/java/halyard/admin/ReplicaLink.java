@@ -77,7 +77,7 @@ import org.jspecify.annotations.Nullable;
 /** An operator's short, blocking conversation with one replica. */
 public final class ReplicaLink implements AutoCloseable {
     static final String NOT_LISTENING = "not listening";
-    static final String OLD_FILE = "this venue file is old";
+    private static final String OLD_FILE = "this venue file is old";
 
     private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
     /** Less than the silence after which a replica closes the link, so no ping is needed. */
@@ -103,6 +103,17 @@ public final class ReplicaLink implements AutoCloseable {
     /** Feature levels: the shard's, and the highest that the engine knows, and that all its gateways do, or 0 with none. */
     record Levels(int inForce, int engine, int gateways) {}
 
+    /** @param counts it is one of the copies, even if it doesn't serve yet */
+    record Seat(ReplicaState state, boolean counts) {
+        boolean answers() {
+            return state.phase() != ReplicaState.Standing.UNREACHABLE;
+        }
+
+        boolean isFileOld() {
+            return state.note().startsWith(OLD_FILE);
+        }
+    }
+
     record Reading(Rules rules, int lastRetiredInstrument) {}
 
     record Page(long offset, DirectBuffer blocks) {}
@@ -114,6 +125,8 @@ public final class ReplicaLink implements AutoCloseable {
     private final BlockingLink connection;
     private final ExpandableArrayBuffer out = new ExpandableArrayBuffer();
     private final MessageHeaderEncoder header = new MessageHeaderEncoder();
+    /** The first one, until the next request. */
+    private final ReplicaStatusDecoder status = new ReplicaStatusDecoder();
 
     private ReplicaLink(Venue venue, int shard, Site site) throws IOException {
         this(venue, venue.credentials().ofOperator(), shard, site);
@@ -157,6 +170,15 @@ public final class ReplicaLink implements AutoCloseable {
             return link.greet(venue, shard, site);
         } catch (IOException e) {
             return ReplicaState.unreachable(site, describe(e));
+        }
+    }
+
+    static Seat askSeat(Venue venue, int shard, Site site) {
+        try (ReplicaLink link = new ReplicaLink(venue, shard, site)) {
+            ReplicaState state = link.greet(venue, shard, site);
+            return new Seat(state, link.status.counts() == Bool.YES);
+        } catch (IOException e) {
+            return new Seat(ReplicaState.unreachable(site, describe(e)), false);
         }
     }
 
@@ -470,7 +492,7 @@ public final class ReplicaLink implements AutoCloseable {
                 .shard(shard)
                 .encodedLength());
         DirectBuffer frame = receive(ReplicaStatusDecoder.TEMPLATE_ID, STATUS_LIMIT);
-        var status = new ReplicaStatusDecoder().wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
+        status.wrapAndApplyHeader(frame, 0, new MessageHeaderDecoder());
         for (Site seat : Site.values()) {
             // A command would take the new tenant for lost, or the former one's word for the shard's.
             if (status.tenancies(seat.ordinal()) > venue.tenancyOf(shard, seat)) {

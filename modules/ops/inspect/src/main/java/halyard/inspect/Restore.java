@@ -1,5 +1,7 @@
 package halyard.inspect;
 
+import halyard.journal.StoredJournal;
+import halyard.orders.Site;
 import halyard.runtime.FileDisk;
 import halyard.runtime.FolderTree;
 import java.io.IOException;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts together the data folder that a backup stands for, from it and the earlier ones that it depends on. */
 public final class Restore {
@@ -44,6 +47,11 @@ public final class Restore {
 
     /** Makes a verified data folder. Only the index may be damaged, since a start rebuilds what is left out of that. */
     public List<Verifier.Report> into(Path target, Consumer<String> notes) throws IOException {
+        return into(target, null, notes);
+    }
+
+    /** The same for any site, since all have the same journal and events. */
+    public List<Verifier.Report> into(Path target, @Nullable Site site, Consumer<String> notes) throws IOException {
         try (var draft = DraftFolder.newOrEmpty(target, backupsById.values())) {
             List<Verifier.Report> reports = assemble(
                     draft.path,
@@ -57,6 +65,12 @@ public final class Restore {
                         }
                     },
                     flaw -> notes.accept(flaw + ". It is left out, and the engine will rebuild it."));
+            for (Manifest.Shard shard : manifest.shards()) {
+                if (site != null && site.ordinal() != shard.owner().site()) {
+                    Path journal = replicaIn(draft.path, shard).folder().resolve("journal");
+                    StoredJournal.giveCopyTo(new FileDisk(journal), shard.owner(), site);
+                }
+            }
             if (Files.exists(latest.resolve(DraftFolder.VENUE_FILE))) {
                 draft.addVenueFile(latest.resolve(DraftFolder.VENUE_FILE));
             }

@@ -106,6 +106,23 @@ class BackupTest {
     }
 
     @Test
+    void soDoesOneThatIsRestoredAsAnotherSitesWhichThenCopiesNoCheckpoint() throws IOException {
+        List<Action> flow = Flow.random(7, 600);
+        var shard = new TradingShard(root).trade(flow.subList(0, 300)).rest();
+        Backup.make(List.of(shard.replica(Site.WEST)), null, root.resolve("backup"));
+        Path south = shard.folder(Site.SOUTH);
+        IoUtil.delete(root.resolve("south").toFile(), false);
+
+        new Restore(root.resolve("backup"), List.of()).into(root.resolve("south"), Site.SOUTH, note -> {});
+
+        assertThat(Replica.at(south).site()).isEqualTo(Site.SOUTH);
+        assertThat(Replica.at(south).isIncomplete()).isTrue();
+        var restarted = new TradingShard(root).trade(flow.subList(300, 600)).rest();
+        assertThat(restarted.world.logs().toString()).doesNotContain("copies a checkpoint", "ALARM");
+        assertThat(Verifier.verify(restarted.replica(Site.SOUTH)).actions()).isEqualTo(600);
+    }
+
+    @Test
     @KnownBug("backup-from-before-resume-raises-alarm")
     void soDoesOneFromBeforeAResumeThatLostNothing() throws IOException {
         var shard = new TradingShard(root).trade(Flow.random(7, 50)).rest();

@@ -3,6 +3,7 @@ package halyard.admin.journal;
 import halyard.inspect.DamageException;
 import halyard.inspect.Restore;
 import halyard.inspect.Verifier;
+import halyard.orders.Site;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -15,6 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -40,6 +42,10 @@ final class JournalRestoreCommand implements Callable<Integer> {
             description = "An earlier backup, or a folder of them, if not beside it.")
     List<Path> elsewhere = new ArrayList<>();
 
+    @Option(names = "--as", paramLabel = "SITE", description = "The site that the folder is for. Default: the backup's")
+    @Nullable
+    Site site;
+
     @ArgGroup(multiplicity = "1")
     Outcome outcome = new Outcome();
 
@@ -51,16 +57,23 @@ final class JournalRestoreCommand implements Callable<Integer> {
         PrintWriter out = spec.commandLine().getOut();
         PrintWriter err = spec.commandLine().getErr();
         Path target = outcome.target;
+        if (target == null && site != null) {
+            throw new ParameterException(spec.commandLine(), "--as needs --to, since --verify-only makes no folder");
+        }
         try {
             var restore = new Restore(latest, elsewhere);
-            for (Verifier.Report report : target == null ? restore.verify() : restore.into(target, err::println)) {
+            for (Verifier.Report report :
+                    target == null ? restore.verify() : restore.into(target, site, err::println)) {
                 out.println(report.replica() + ": verified, through " + report.end());
             }
         } catch (DamageException e) {
             err.println("halyard: " + e.getMessage());
             return JournalSubcommand.UNSOUND;
         }
-        out.println(target == null ? "The backup can be restored." : "The data folder is " + target + ".");
+        out.println(
+                target == null
+                        ? "The backup can be restored."
+                        : "The data folder" + (site == null ? "" : " for " + site) + " is " + target + ".");
         return ExitCode.OK;
     }
 }
