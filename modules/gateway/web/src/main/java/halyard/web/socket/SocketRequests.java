@@ -1,7 +1,6 @@
 package halyard.web.socket;
 
 import halyard.gateway.core.GatewayCore;
-import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.queries.RiskRequests;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.Session;
@@ -26,7 +25,7 @@ final class SocketRequests {
     private final SocketServer server;
     private final SocketConnection connection;
     private final GatewayCore core;
-    private final Login login;
+
     private final Session session;
     private final SocketAnswers answers;
     private boolean askedForStatus;
@@ -36,13 +35,12 @@ final class SocketRequests {
             SocketServer server,
             SocketConnection connection,
             GatewayCore core,
-            Login login,
             Session session,
             SocketAnswers answers) {
         this.server = server;
         this.connection = connection;
         this.core = core;
-        this.login = login;
+
         this.session = session;
         this.answers = answers;
     }

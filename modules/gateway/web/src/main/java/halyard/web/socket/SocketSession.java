@@ -67,7 +67,7 @@ final class SocketSession implements Client {
         startsLate = logon.startsLate();
         logonCursors = logon.cursors();
         session = core.open(login, logon.session(), logon.cursors(), this);
-        requests = new SocketRequests(server, connection, core, login, session, answers);
+        requests = new SocketRequests(server, connection, core, session, answers);
         session.tenure.begin(logon.claim());
         String problem = logon.generation() == Generation.NONE ? null : session.tenure.take(logon.generation());
         if (problem != null) {
