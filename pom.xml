@@ -40,6 +40,7 @@
     <module>modules/lab/testbed</module>
     <module>modules/lab/simulator</module>
     <module>modules/lab/fuzz</module>
+    <module>modules/lab/costs</module>
     <module>modules/lab/commands</module>
     <module>modules/cli</module>
   </modules>

@@ -19,6 +19,7 @@ import halyard.admin.journal.JournalCommand;
 import halyard.labcommands.BenchCommand;
 import halyard.labcommands.ChaosCommand;
 import halyard.labcommands.CheckCommand;
+import halyard.labcommands.CostsCommand;
 import halyard.labcommands.DemoCommand;
 import halyard.labcommands.DownCommand;
 import halyard.labcommands.FaultCommand;
@@ -57,6 +58,7 @@ import picocli.CommandLine.TypeConversionException;
             ChaosCommand.class,
             ScenarioCommand.class,
             BenchCommand.class,
+            CostsCommand.class,
             InitCommand.class,
             LocalNodeCommand.class,
             CredentialsCommand.class,
