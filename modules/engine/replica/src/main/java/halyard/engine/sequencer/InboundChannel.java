@@ -35,6 +35,7 @@ import halyard.shardprotocol.sbe.SubmitsDecoder;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.agrona.DirectBuffer;
 
 /**
@@ -53,6 +54,7 @@ final class InboundChannel {
     private final Lease lease;
     private final FreshPositions fresh;
     private final IntPredicate knowsAccessOf;
+    private final Predicate<Role> senderHasRole;
     private final SubmitsDecoder submits = new SubmitsDecoder();
     /** What its requests were let in by. Operators and gateways of feature level 6 don't say. */
     private DirectoryMark heeded = new DirectoryMark(Integer.MAX_VALUE, Integer.MAX_VALUE);
@@ -66,6 +68,7 @@ final class InboundChannel {
         this.account = account;
         relayed = desk.matcher().open(link);
         replies = relayed.direct;
+        senderHasRole = link::isFrom;
         knowsAccessOf = firm -> desk.matcher().accessLosses.areKnownAt(heeded, firm);
         lease = new Lease(replies, transit);
         fresh = new FreshPositions(desk.replication(), desk.matcher(), replies);
@@ -99,7 +102,7 @@ final class InboundChannel {
      * that feed nodes of feature level 6 try in good faith.
      */
     boolean permits(Request request, int templateId) {
-        if (Rights.allow(link::isFrom, templateId)) {
+        if (Rights.allow(senderHasRole, templateId)) {
             return true;
         }
         if (!link.isFrom(Role.FEED)) {
