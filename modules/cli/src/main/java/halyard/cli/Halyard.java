@@ -12,6 +12,7 @@ import halyard.admin.KeyCommand;
 import halyard.admin.RecoverCommand;
 import halyard.admin.ResumeCommand;
 import halyard.admin.RiskCommand;
+import halyard.admin.SiteCommand;
 import halyard.admin.UnfinishedException;
 import halyard.admin.UpgradeCommand;
 import halyard.admin.VenueCommand;
@@ -64,6 +65,7 @@ import picocli.CommandLine.TypeConversionException;
             CredentialsCommand.class,
             KeyCommand.class,
             VenueCommand.class,
+            SiteCommand.class,
             HandoverCommand.class,
             ResumeCommand.class,
             RecoverCommand.class,
@@ -92,6 +94,7 @@ public final class Halyard {
             "credentials",
             "key",
             "venue",
+            "site",
             "handover",
             "resume",
             "instrument",

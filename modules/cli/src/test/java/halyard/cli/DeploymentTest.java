@@ -70,21 +70,52 @@ class DeploymentTest {
         tradeAndCheck("before");
 
         // The old machine is not even dead.
-        edit("old.test", "new.test");
-        Run.of("credentials", "north-engine-1", "--venue", admin.venueFile()).succeeds();
+        Path stale = Files.copy(admin.venueFile(), admin.root().resolve("stale.toml"));
+        assertRefused("is not lost, since its replica answers", admin.venueFile(), "north", "south", "--lost");
+        assertThat(replace(admin.venueFile(), "north", "--only=north-engine-1", "--host=old.test=new.test"))
+                .as(log("replace"))
+                .isZero();
         for (String node : OTHERS) {
             give(node, admin.venueFile());
         }
+        assertRefused("north is unreachable", admin.venueFile(), "south");
         startNode("north-engine-1", "new");
 
         awaitLog("new", "has caught up");
         awaitLog("south-engine-1", "its credentials are not in the venue file");
         awaitLog("old", "hears neither peer");
+        assertRefused("this venue file is old", stale, "north");
+
+        // South lets the old credentials in again, and the tenancy alone keeps that machine out.
+        Process south = processes.get(OTHERS.indexOf("south-engine-1") + 1);
+        south.destroyForcibly().waitFor();
+        Path southsFile =
+                Files.copy(stale, root.resolve("south-engine-1/venue.toml"), StandardCopyOption.REPLACE_EXISTING);
+        startNode("south-engine-1", "stale", southsFile);
+        awaitLog("stale", "a former tenant of north's seat called");
+        awaitLog("stale", "its venue file is old");
+        give("south-engine-1", admin.venueFile());
+        awaitLog("stale", "has read a change");
+
         give("old", admin.venueFile());
         assertThat(processes.get(0).waitFor()).isOne();
         processes.get(OTHERS.indexOf("west-engine-1") + 1).destroyForcibly().waitFor();
         tradeAndCheck("after");
         assertThat(log("north-gateway-1").split("has read a change", 2)[1]).contains("following north");
+    }
+
+    private int replace(Path venueFile, String... words) throws Exception {
+        var command = new ArrayList<>(List.of("site", "replace", "--venue=" + venueFile));
+        command.addAll(List.of(words));
+        return start("replace", command.toArray(String[]::new)).waitFor();
+    }
+
+    private void assertRefused(String reason, Path venueFile, String... words) throws Exception {
+        String before = Files.readString(venueFile) + Files.readString(admin.credentialsOf("south-engine-1"));
+        assertThat(replace(venueFile, words)).as(log("replace")).isOne();
+        assertThat(log("replace")).contains("nothing was changed", reason);
+        assertThat(Files.readString(venueFile) + Files.readString(admin.credentialsOf("south-engine-1")))
+                .isEqualTo(before);
     }
 
     private void tradeAndCheck(String name) throws Exception {
@@ -120,10 +151,14 @@ class DeploymentTest {
 
     private void startNode(String node, String machine) throws IOException {
         give(machine, admin.credentialsOf(node));
+        startNode(node, machine, give(machine, admin.venueFile()));
+    }
+
+    private void startNode(String node, String logName, Path venueFile) throws IOException {
         start(
-                machine,
+                logName,
                 "node",
-                "--venue=" + give(machine, admin.venueFile()),
+                "--venue=" + venueFile,
                 "--name=" + node,
                 "--exit-with=" + ProcessHandle.current().pid());
     }
