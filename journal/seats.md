@@ -32,6 +32,12 @@ A former tenant that hears of its successor stores that too, and stands aside.
 **Gateways** need no rule. A former tenant can make nothing final and have no read confirmed, so to a gateway with a stale file it is a replica that is cut off. If the new tenant leads, that gateway sends its clients elsewhere.
 **Commands** do need one, because an operator with a stale file would take the new tenant for lost and `resume` without it. So a command refuses any replica that knows of a later tenancy than its file. A running node ignores a file with an earlier one.
 
+## Near and far
+
+A new data center may be far from the seat's old place. `far_site` names the one seat that is far from the others, and `venue/Geography` derives homes, lanes, credit, precedence and each node's nearest peer from it, by swapping that seat with West.
+So the near seat that stays keeps its shards, and a file without the key means what it did. None of this bears on safety, so it is tuning, read at a node's start. Nodes that disagree hand a shard back and forth, with waits that double.
+The simulator leaves them disagreeing for whole runs, and `GeographyTest` plays the move. The client libraries know only the seats' names, so they keep their order of sites. That costs a client time, when its own site fails.
+
 ## The grid
 
 Tests are in `ReplacedSiteTest` unless named.
@@ -55,11 +61,16 @@ Tests are in `ReplacedSiteTest` unless named.
 
 The simulator has no credentials, so there the tenancy stands alone. Its ledger stops counting a former tenant's disk once the successor has served.
 
+## Measured
+
+`halyard scenario replaced-site --rate 5000 --shards 2`, on a 32-core machine with a load average of about 100: acks stopped for 183 and 135 ms when North was replaced while it led, and for 145 and 129 ms when South restarted on the stale file. It has not been run at the peak.
+
 ## Other ways, and wrong guesses
 
 - **Leaning on run numbers for "both peers have stored it".** A run number is written with or after the tenancy, so this looked free. But the former tenant can restart and take the same number.
 - **A field that says "I have stored your tenancy",** checked at the end of the recovery. That is too late. The new tenant chooses its epoch at the start, and a peer that then crashes can forget, elect with the former tenant, and store the tenancy afterwards.
   The new tenant would finish in the old epoch. Saying nothing until it is stored needs no field, and covers votes and overrides too.
+- **Only swapping the names for geography.** The earlier site dials, so West never did. A far North's lanes went through the one connection that an engine shares to each near crew, until `GeographyTest` counted them.
 - **One tenancy for a whole site.** Replacing one machine has the same hole, and would have made the site's other engines new tenants too.
 - **Raising it with `halyard credentials`.** Renewing a certificate would then cost a recovery with both peers, and leave the folder incomplete meanwhile.
 - **Putting the tenancies under the state's first checksum.** Release 0.4.0 would have taken such a folder for damaged and overwritten it, where it now says that a later release wrote it.

@@ -31,7 +31,7 @@ public enum Site {
         return ALL[epoch % COUNT];
     }
 
-    /** The other site with the shortest round trip. */
+    /** The other site with the shortest round trip, unless the venue file names another far site than West. */
     public Site nearest() {
         return this == SOUTH ? NORTH : SOUTH;
     }

@@ -16,6 +16,7 @@ import halyard.orders.Site;
  *     is off because each hop adds up to that much. Turn it on where packets bound the rate, as they did on 59 machines; see
  *     journal/machines.md
  * @param recentHistoryMb the cap on the events that each replica keeps outside its archive
+ * @param geography which site is far from the other two
  */
 public record Tuning(
         int takeoverTimeoutMs,
@@ -24,24 +25,38 @@ public record Tuning(
         int journalSegmentMb,
         int warmUpSeconds,
         int beatMicros,
-        int recentHistoryMb) {
+        int recentHistoryMb,
+        Geography geography) {
     public static final Tuning DEFAULT = new Tuning(120, 0, 1024, 32, 12);
 
     public Tuning(int takeoverTimeoutMs, int spinMicros, int idMemoryMb, int journalSegmentMb, int warmUpSeconds) {
-        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192);
+        this(takeoverTimeoutMs, spinMicros, idMemoryMb, journalSegmentMb, warmUpSeconds, 0, 8192, Geography.DEFAULT);
     }
 
     /** The least time between a busy loop's turns. West is 70 ms from any ack, so it can afford to save its cores. */
     public long beatNs(Site site) {
-        return Math.max(beatMicros * 1000L, site == Site.WEST ? 1_000_000 : 0);
+        return Math.max(beatMicros * 1000L, geography.isFar(site) ? 1_000_000 : 0);
     }
 
     public long spinNs(Site site) {
-        return site == Site.WEST ? 0 : spinMicros * 1000L;
+        return geography.isFar(site) ? 0 : spinMicros * 1000L;
     }
 
     public Tuning withJournalSegmentMb(int mb) {
-        return new Tuning(takeoverTimeoutMs, spinMicros, idMemoryMb, mb, warmUpSeconds, beatMicros, recentHistoryMb);
+        return new Tuning(
+                takeoverTimeoutMs, spinMicros, idMemoryMb, mb, warmUpSeconds, beatMicros, recentHistoryMb, geography);
+    }
+
+    public Tuning withGeography(Geography other) {
+        return new Tuning(
+                takeoverTimeoutMs,
+                spinMicros,
+                idMemoryMb,
+                journalSegmentMb,
+                warmUpSeconds,
+                beatMicros,
+                recentHistoryMb,
+                other);
     }
 
     public long takeoverTimeoutNs() {

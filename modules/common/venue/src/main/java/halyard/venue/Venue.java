@@ -136,9 +136,13 @@ public record Venue(
         return operatorKeyDigests.contains(Firm.digestOf(key));
     }
 
+    public Geography geography() {
+        return tuning.geography();
+    }
+
     /** Where a shard's primary belongs while all is well. */
     public Site homeOf(int shard) {
-        return shard % 2 == 0 ? Site.NORTH : Site.SOUTH;
+        return geography().near().get(shard % 2);
     }
 
     /**
@@ -186,12 +190,12 @@ public record Venue(
         return new Ways(this, from, Set.of(Site.values()), crew -> crew.get(0), 2 * tuning.takeoverTimeoutNs());
     }
 
-    /** An engine dials the last. Links to West stay apart, since a connection carries only so much in a long trip. */
+    /** An engine dials the last. Links to or from West stay apart, since a connection carries only so much in a long trip. */
     public Ways waysOfEngine(Site from) {
         return new Ways(
                 this,
                 from,
-                Set.of(Site.NORTH, Site.SOUTH),
+                geography().isFar(from) ? Set.of() : Set.copyOf(geography().near()),
                 crew -> crew.get(crew.size() - 1),
                 tuning.takeoverTimeoutNs() / 2);
     }

@@ -391,7 +391,8 @@ final class VenueParser {
                         "journal_segment_mb",
                         "warm_up_seconds",
                         "beat_micros",
-                        "recent_history_mb");
+                        "recent_history_mb",
+                        "far_site");
         Tuning defaults = Tuning.DEFAULT;
         return new Tuning(
                 table.integerOr(defaults.takeoverTimeoutMs(), "takeover_timeout_ms", 10, 60_000),
@@ -400,7 +401,10 @@ final class VenueParser {
                 table.integerOr(defaults.journalSegmentMb(), "journal_segment_mb", 1, 1024),
                 table.integerOr(defaults.warmUpSeconds(), "warm_up_seconds", 0, 600),
                 table.integerOr(defaults.beatMicros(), "beat_micros", 0, 2000),
-                table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 16, 1 << 30));
+                table.integerOr(defaults.recentHistoryMb(), "recent_history_mb", 16, 1 << 30),
+                table.keys().contains("far_site")
+                        ? new Geography(table.text("far_site", Site::named))
+                        : defaults.geography());
     }
 
     /** Host names have no letter case, and the keys of a routes table lose theirs. */

@@ -43,6 +43,9 @@ final class VenueText {
                 .put("warm_up_seconds", venue.tuning().warmUpSeconds())
                 .put("beat_micros", venue.tuning().beatMicros())
                 .put("recent_history_mb", venue.tuning().recentHistoryMb());
+        if (!venue.geography().equals(Geography.DEFAULT)) {
+            out.put("far_site", venue.geography().far());
+        }
         for (EngineNode engine : venue.engines()) {
             out.node("[[engine]]", engine.name(), engine.site(), engine.address(), engine.services())
                     .put("shards", engine.shards());

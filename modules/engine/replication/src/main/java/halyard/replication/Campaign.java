@@ -272,7 +272,7 @@ final class Campaign {
 
     /** Not after a long silence: behind a cut link the primary may be well, and would never hear of it. */
     private boolean mayPropose(Peer near, Peer far, long nowNs) {
-        return far.site == Site.WEST
+        return far.isFar
                 && !near.heardWithin(nowNs, timeouts.takeoverNs())
                 && nowNs - near.heardNs < timeouts.unansweredNs()
                 && self.isSound()

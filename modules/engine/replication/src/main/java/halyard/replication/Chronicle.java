@@ -60,7 +60,7 @@ final class Chronicle {
         }
         if (finalEpoch != self.epoch && lastPrimary != null) {
             loop.log("acks resume in epoch " + self.epoch + ", " + ms(nowNs - lastLedNs) + " after " + lastPrimary
-                    + " last led" + (waitsForWest(nowNs) ? "; they wait for west" : ""));
+                    + " last led" + (waitsForWest(nowNs) ? "; they wait for " + peers[1].site : ""));
         }
         finalEpoch = self.epoch;
         lastPrimary = self.site;
@@ -70,12 +70,12 @@ final class Chronicle {
     private void tellLoss(Peer peer, long nowNs) {
         String how = peer.heard ? "silent for " + ms(nowNs - peer.heardNs) : "the link closed";
         loop.log("has lost " + peer.site + (peer.site == lastPrimary ? ", the primary: " : ": ") + how
-                + (lastPrimary == self.site && waitsForWest(nowNs) ? "; acks now wait for west" : ""));
+                + (lastPrimary == self.site && waitsForWest(nowNs) ? "; acks now wait for " + peers[1].site : ""));
     }
 
     private boolean waitsForWest(long nowNs) {
         boolean nearCounts = peers[0].isSound() && peers[0].heardWithin(nowNs, timeouts.takeoverNs());
-        return !nearCounts && peers[1].site == Site.WEST && peers[1].heardWithin(nowNs, timeouts.takeoverNs());
+        return !nearCounts && peers[1].isFar && peers[1].heardWithin(nowNs, timeouts.takeoverNs());
     }
 
     private static String ms(long ns) {

@@ -104,7 +104,7 @@ final class Leadership {
 
     /** Whether finality is going on without West, which may then sync in larger batches. */
     boolean canSpare(Peer peer, long nowNs) {
-        return peer.site == Site.WEST && goesOnWithout(peer, nowNs);
+        return peer.isFar && goesOnWithout(peer, nowNs);
     }
 
     boolean goesOnWithout(Peer peer, long nowNs) {
@@ -227,7 +227,7 @@ final class Leadership {
     /** Each return that didn't last doubles the wait for the next, so a sick home site can't make the shard flap. */
     private @Nullable Peer betterPlaced(long nowNs) {
         Peer best = self.site == home || self.pinned ? null : fittest(nowNs);
-        if (best == null || best.isDiskLow() || !isReady(best) || (best.site != home && self.site != Site.WEST)) {
+        if (best == null || best.isDiskLow() || !isReady(best) || (best.site != home && !self.isFar)) {
             if (!isHomeAnswering(nowNs)) {
                 homeWellSinceNs = NEVER;
             }
@@ -247,7 +247,7 @@ final class Leadership {
 
     private boolean isHomeAnswering(long nowNs) {
         for (Peer peer : peers) {
-            if ((peer.site == home || self.site == Site.WEST)
+            if ((peer.site == home || self.isFar)
                     && isAnswering(peer, nowNs)
                     && peer.isFit()
                     && !peer.isDiskLow()

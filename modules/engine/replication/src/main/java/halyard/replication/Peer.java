@@ -7,6 +7,7 @@ import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.Role;
 import halyard.replication.sbe.StatusDecoder;
 import halyard.runtime.Link;
+import halyard.venue.Geography;
 import org.agrona.DirectBuffer;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** One of the other two replicas: the link to it, and the last thing that it said. */
 final class Peer {
     final Site site;
+    /** Whether it is the site that is far from both others. */
+    final boolean isFar;
     /** All zeros until it is heard on the present link. */
     final StatusDecoder said = new StatusDecoder();
 
@@ -46,7 +49,8 @@ final class Peer {
     private final UnsafeBuffer saidBytes = new UnsafeBuffer(new byte[StatusDecoder.BLOCK_LENGTH]);
     private long saidNs;
 
-    Peer(Site site) {
+    Peer(Site site, Geography geography) {
+        isFar = geography.isFar(site);
         this.site = site;
         said.wrap(saidBytes, 0, StatusDecoder.BLOCK_LENGTH, StatusDecoder.SCHEMA_VERSION);
     }

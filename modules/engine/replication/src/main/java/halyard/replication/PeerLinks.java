@@ -33,6 +33,7 @@ final class PeerLinks {
 
     private final Venue venue;
     private final Site site;
+    private final boolean isFar;
     private final int shard;
     private final Tenancies tenancies;
     private final Loop loop;
@@ -48,6 +49,7 @@ final class PeerLinks {
         this.loop = loop;
         this.listener = listener;
         site = self.site;
+        isFar = self.isFar;
         tenancies = self.tenancies;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
         parcels = self.parcels;
@@ -172,7 +174,7 @@ final class PeerLinks {
         private void onDialled(Link link) {
             dials.remove(link);
             replace(link, loop.random().nextLong());
-            for (int lane = 1; peer.site == Site.WEST && lane <= Lanes.COUNT; lane++) {
+            for (int lane = 1; (isFar || peer.isFar) && lane <= Lanes.COUNT; lane++) {
                 peer.lanes.add(lane, connect(new Connection(lane, peer.lanes)));
             }
         }

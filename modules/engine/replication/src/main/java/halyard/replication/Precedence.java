@@ -57,7 +57,7 @@ final class Precedence {
         if (isFarAheadOfAll(nowNs) || isOnlyOneToLead(nowNs)) {
             return 0;
         }
-        if (self.site == Site.WEST || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
+        if (self.isFar || (self.recovering && (peers[0].isSound() || peers[1].isSound()))) {
             return timeouts.lastResortNs();
         }
         if (holdsPeersBack(nowNs)) {

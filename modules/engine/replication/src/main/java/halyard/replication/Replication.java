@@ -14,6 +14,7 @@ import halyard.replication.sbe.Stream;
 import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.runtime.Loop;
+import halyard.venue.Geography;
 import halyard.venue.Venue;
 import org.agrona.DirectBuffer;
 import org.jspecify.annotations.Nullable;
@@ -57,10 +58,19 @@ public final class Replication {
         this.loop = loop;
         this.journal = journal;
         timeouts = new Timeouts(venue.tuning().takeoverTimeoutNs());
-        peers = new Peer[] {new Peer(site.nearest()), new Peer(site == Site.WEST ? Site.NORTH : Site.WEST)};
+        Geography geography = venue.geography();
+        peers = new Peer[] {
+            new Peer(geography.nearestTo(site), geography), new Peer(geography.furthestFrom(site), geography)
+        };
         var tenancies = new Tenancies(venue, site, shard, journal.state(), loop);
         self = new Standing(
-                site, loop.random().nextLong() | 1, journal, tenancies, timeouts, new AgreedClock(loop, peers));
+                site,
+                geography.isFar(site),
+                loop.random().nextLong() | 1,
+                journal,
+                tenancies,
+                timeouts,
+                new AgreedClock(loop, peers));
         intake = new Intake(self);
         ballot = new Ballot(self, timeouts, loop);
         campaign = new Campaign(self, peers, intake, timeouts, loop, venue.homeOf(shard));

@@ -3,7 +3,6 @@ package halyard.replication;
 import halyard.journal.Batch;
 import halyard.journal.Journal;
 import halyard.journal.JournalReader;
-import halyard.orders.Site;
 import halyard.replication.sbe.EntriesEncoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.Stream;
@@ -45,7 +44,7 @@ final class Shipper {
         this.self = self;
         journal = self.journal;
         parcels = self.parcels;
-        boolean hasLanes = self.site == Site.WEST || peer.site == Site.WEST;
+        boolean hasLanes = self.isFar || peer.isFar;
         bulkBytes = hasLanes ? Math.max(self.farBehindBytes / 16, 6L * journal.maxBatch()) : Long.MAX_VALUE;
         this.peer = peer;
         reader = journal.newReader();

@@ -14,6 +14,7 @@ final class Standing {
     static final int NO_SITE = 255;
 
     final Site site;
+    final boolean isFar;
     final long nonce;
     final Life life;
     final Runs runs;
@@ -71,11 +72,19 @@ final class Standing {
     /** What it had promised when the operator's word came. */
     int promisedBeforeWaiver;
 
-    Standing(Site site, long nonce, Journal journal, Tenancies tenancies, Timeouts timeouts, AgreedClock clock) {
+    Standing(
+            Site site,
+            boolean isFar,
+            long nonce,
+            Journal journal,
+            Tenancies tenancies,
+            Timeouts timeouts,
+            AgreedClock clock) {
         this.tenancies = tenancies;
         this.clock = clock;
         stamps = new StampClock(clock);
         this.site = site;
+        this.isFar = isFar;
         this.nonce = nonce;
         this.journal = journal;
         life = new Life(journal.witness(), nonce);

@@ -9,6 +9,7 @@ import halyard.orders.Site;
 import halyard.replication.sbe.MessageHeaderDecoder;
 import halyard.replication.sbe.MessageHeaderEncoder;
 import halyard.replication.sbe.StatusEncoder;
+import halyard.venue.Geography;
 import java.util.concurrent.TimeUnit;
 import org.agrona.concurrent.UnsafeBuffer;
 import org.junit.jupiter.api.Test;
@@ -22,8 +23,8 @@ class AgreedClockTest {
     private final FakeWorld world = new FakeWorld(1);
     private final FakeLoop rightClock = world.newLoop("right", 0);
     private final FakeLoop north = world.newLoop("north", 0);
-    private final Peer south = new Peer(Site.SOUTH);
-    private final Peer west = new Peer(Site.WEST);
+    private final Peer south = new Peer(Site.SOUTH, Geography.DEFAULT);
+    private final Peer west = new Peer(Site.WEST, Geography.DEFAULT);
     private final AgreedClock clock = new AgreedClock(north, new Peer[] {south, west});
 
     @Test

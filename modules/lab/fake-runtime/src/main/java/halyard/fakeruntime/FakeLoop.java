@@ -242,6 +242,13 @@ public final class FakeLoop implements Loop {
         return FakeLink.dial(this, first.redirect.apply(address), maxFrameLength, handler);
     }
 
+    /** How many of the process's open links lead to an address. */
+    public long linksTo(Address address) {
+        return allLinks()
+                .filter(link -> link.isOpen() && link.address.equals(address))
+                .count();
+    }
+
     /** Leads the process's dials elsewhere, as a roster does. Its links to an address that has moved are broken. */
     public void setRedirect(UnaryOperator<Address> latest) {
         redirect = latest;

@@ -275,6 +275,9 @@ final class RandomFaults {
     /** The former tenant runs on. The other nodes get the new file late, and some only when the faults end. */
     private void replace(Site site) {
         if (venue.replicasIn(site).stream().allMatch(disks::isAllowedAt)) {
+            if (world.seed() % 2 == 0) {
+                venue.seats.makeFar(venue.anySite());
+            }
             venue.seats.replace(site);
             venue.tally.add(Milestone.NEW_TENANT, 1);
             venue.replicas.forEach(replica -> perhapsLater(

@@ -4,6 +4,7 @@ import halyard.fakeruntime.FakeLoop;
 import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.EngineNode;
+import halyard.venue.Geography;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +19,7 @@ final class Seats {
 
     private final SimulatedVenue venue;
     private final List<Venue> earlierFiles = new ArrayList<>();
+    private boolean hasGeographyChanged;
 
     Seats(SimulatedVenue venue) {
         this.venue = venue;
@@ -35,6 +37,17 @@ final class Seats {
                 .flatMap(node -> venue.newEngine(node).replicas.stream())
                 .forEach(fresh -> venue.replicas.set(venue.replicas.indexOf(venue.replica(site, fresh.shard)), fresh));
         venue.replicasIn(site).forEach(SimulatedReplica::startIfDown);
+    }
+
+    /** In the latest file. A node takes it at its next start. */
+    void makeFar(Site site) {
+        venue.venue = venue.venue.withTuning(venue.venue.tuning().withGeography(new Geography(site)));
+        hasGeographyChanged = true;
+    }
+
+    /** Nodes may then disagree on each shard's home. */
+    boolean hasGeographyChanged() {
+        return hasGeographyChanged;
     }
 
     /** The most out of date on which the site's present tenant can start. */

@@ -159,7 +159,7 @@ final class Simulation {
             goOnWithTwoSoundSites();
         }
         world.runFor(random.nextLong(SECOND));
-        if (random.nextInt(16) == 0) {
+        if (random.nextInt(16) == 0 && !venue.seats.hasGeographyChanged()) {
             venue.await("each shard to return home", RETURN_LIMIT_NS, venue::isEachShardAtHome);
             world.runFor(100 * MS);
         }

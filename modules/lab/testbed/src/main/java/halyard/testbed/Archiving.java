@@ -86,7 +86,8 @@ final class Archiving implements Scenario.Script {
                 usual.journalSegmentMb(),
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
-                capMb);
+                capMb,
+                usual.geography());
         VenueFile.write(
                 venue.withTuning(capped).withEngines(engines),
                 trial.cluster.folder().paths().venueFile());

@@ -22,7 +22,8 @@ final class IdMemory {
                 usual.journalSegmentMb(),
                 usual.warmUpSeconds(),
                 usual.beatMicros(),
-                usual.recentHistoryMb());
+                usual.recentHistoryMb(),
+                usual.geography());
         VenueFile.write(venue.withTuning(capped), cluster.folder().paths().venueFile());
         return capMb;
     }

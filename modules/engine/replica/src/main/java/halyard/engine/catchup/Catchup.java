@@ -4,6 +4,7 @@ import halyard.engine.checkpoint.Checkpoints;
 import halyard.engine.matcher.MatcherParts;
 import halyard.history.History;
 import halyard.orders.Site;
+import halyard.venue.Geography;
 import org.jspecify.annotations.Nullable;
 
 /** Sees what stored data this replica needs from a peer, and runs one call at a time for each need. */
@@ -50,10 +51,9 @@ public final class Catchup {
     }
 
     /** The nearest first, and then each in turn. */
-    static Site peerInTurn(Site own, int turn) {
-        return turn % 2 == 0
-                ? own.nearest()
-                : Site.at(Site.COUNT - own.ordinal() - own.nearest().ordinal());
+    static Site peerInTurn(MatcherParts parts, int turn) {
+        Geography geography = parts.venue().geography();
+        return turn % 2 == 0 ? geography.nearestTo(parts.site()) : geography.furthestFrom(parts.site());
     }
 
     private long fetchOlderEvents(long nowNs) {
@@ -86,7 +86,7 @@ public final class Catchup {
         }
 
         Site nextPeer() {
-            return peerInTurn(parts.site(), calls++);
+            return peerInTurn(parts, calls++);
         }
 
         long work(long nowNs) {

@@ -57,7 +57,7 @@ final class IndexCopies {
         IndexWish wish = levels == null || (ranges != null && failures / 2 % 2 == 0) ? ranges : levels;
         return wish == null || parts.sequencer().standing().isDiskLow()
                 ? null
-                : new IndexCopy(parts, Catchup.peerInTurn(parts.site(), failures), wish);
+                : new IndexCopy(parts, Catchup.peerInTurn(parts, failures), wish);
     }
 
     private void onEnded(IndexCopy ended, long nowNs) {

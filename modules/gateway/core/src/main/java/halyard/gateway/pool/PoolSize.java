@@ -4,6 +4,7 @@ import halyard.orders.Site;
 import halyard.runtime.Address;
 import halyard.venue.ClientNode;
 import halyard.venue.Venue;
+import java.util.List;
 import java.util.function.BiPredicate;
 
 /** How many workers each of a gateway's pools has. */
@@ -20,7 +21,8 @@ public final class PoolSize {
 
     /** The engines and gateways on its host that still run when it is busiest: when a near site other than its own is lost. */
     private static int nodesBeside(Venue venue, ClientNode gateway) {
-        Site lost = gateway.site() == Site.NORTH ? Site.SOUTH : Site.NORTH;
+        List<Site> near = venue.geography().near();
+        Site lost = near.get(gateway.site() == near.get(0) ? 1 : 0);
         BiPredicate<Site, Address> isBeside = (site, address) -> site != lost
                 && address.host().equalsIgnoreCase(gateway.address().host());
         long engines = venue.engines().stream()

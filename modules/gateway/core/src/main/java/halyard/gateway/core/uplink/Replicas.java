@@ -6,6 +6,7 @@ import halyard.orders.DirectoryMark;
 import halyard.orders.RejectCause;
 import halyard.orders.Site;
 import halyard.shardprotocol.sbe.Phase;
+import halyard.venue.Geography;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class Replicas {
 
     private static final long TAKEOVER_NS = 1_000_000_000;
 
+    private final Geography geography;
     private final AwakeClock clock;
     private final EventFilter eventFilter;
     private final ReplicaListener listener;
@@ -45,10 +47,9 @@ public final class Replicas {
         this.eventFilter = eventFilter;
         this.listener = listener;
         logsChoices = context.uplink().isFirst;
-        var sites = EnumSet.allOf(Site.class);
-        sites.removeAll(List.of(context.site(), context.site().nearest()));
-        List<Site> byDistance = List.of(
-                context.site(), context.site().nearest(), sites.iterator().next());
+        geography = context.venue().geography();
+        List<Site> byDistance =
+                List.of(context.site(), geography.nearestTo(context.site()), geography.furthestFrom(context.site()));
         Arrays.setAll(
                 links,
                 i -> new ReplicaLink(context, shard, byDistance.get(i), eventFilter, knownDefinitions, listener));
@@ -88,10 +89,10 @@ public final class Replicas {
         return streamIsBehind;
     }
 
-    /** Whether the replica in North or South doesn't serve, as far as this gateway can tell. */
+    /** Whether the replica in either near site doesn't serve, as far as this gateway can tell. */
     public boolean lacksANearSite() {
         for (ReplicaLink link : links) {
-            if (link.site != Site.WEST && !link.isServing()) {
+            if (!geography.isFar(link.site) && !link.isServing()) {
                 return true;
             }
         }

@@ -6,6 +6,7 @@ import halyard.runtime.ChannelLoop;
 import halyard.runtime.Duty;
 import halyard.runtime.Loop;
 import halyard.runtime.Trunks;
+import halyard.venue.Geography;
 import halyard.venue.Venue;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,11 +85,12 @@ public final class Uplink {
 
     /** How many attempts of each kind the replica in a site may have taken from this gateway and not released. */
     int creditWith(Site replica) {
+        Geography geography = venue.geography();
         long near = venue.gateways().stream()
-                .filter(node -> node.site() != Site.WEST)
+                .filter(node -> !geography.isFar(node.site()))
                 .count();
         int parts = near <= MANY_GATEWAYS ? 1 : 2;
-        return settings.credit() / parts * ((replica == Site.WEST) == (site == Site.WEST) ? 1 : FAR_CREDIT_TIMES);
+        return settings.credit() / parts * (geography.isFar(replica) == geography.isFar(site) ? 1 : FAR_CREDIT_TIMES);
     }
 
     private void spawnThreads(Loop parent) {
