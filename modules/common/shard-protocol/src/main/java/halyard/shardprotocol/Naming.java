@@ -9,7 +9,7 @@ import halyard.orders.MalformedDataException;
 /** How a text client named an order. {@link NamingRule} says which order that is. Mutable and reused. */
 public final class Naming {
     /** Room that {@link #write} needs. */
-    public static final int MAX_ENCODED_LENGTH = 48 + 3 * ClientId.MAX_ENCODED_LENGTH;
+    public static final int MAX_ENCODED_LENGTH = 56 + 3 * ClientId.MAX_ENCODED_LENGTH;
 
     private static final int IS_FIRST_ID = 1;
     private static final int HAS_ROOT = 2;
@@ -32,6 +32,9 @@ public final class Naming {
     // Only with a root. The connection counts its requests in their attempt tags, from the oldest that is compared.
     public int session;
     public long generation;
+    /** The shard was at least here before the root was named. It is 0 unless the logon was answered with no rank. */
+    public long logonPosition;
+
     public int oldestTag;
     /** Of the request that named the root. */
     public int rootTag;
@@ -81,6 +84,7 @@ public final class Naming {
         rootIsReused = other.rootIsReused;
         session = other.session;
         generation = other.generation;
+        logonPosition = other.logonPosition;
         oldestTag = other.oldestTag;
         rootTag = other.rootTag;
         ownTag = other.ownTag;
@@ -100,6 +104,7 @@ public final class Naming {
             root.write(out);
             out.writeWord(session, Integer.BYTES);
             out.writeWord(generation, Long.BYTES);
+            out.writeWord(logonPosition, Long.BYTES);
             out.writeWord(oldestTag, Integer.BYTES);
             out.writeWord(rootTag, Integer.BYTES);
             out.writeWord(ownTag, Integer.BYTES);
@@ -122,6 +127,7 @@ public final class Naming {
             readValid(in, root);
             session = (int) in.readWord(Integer.BYTES);
             generation = in.readWord(Long.BYTES);
+            logonPosition = in.readWord(Long.BYTES);
             oldestTag = (int) in.readWord(Integer.BYTES);
             rootTag = (int) in.readWord(Integer.BYTES);
             ownTag = (int) in.readWord(Integer.BYTES);

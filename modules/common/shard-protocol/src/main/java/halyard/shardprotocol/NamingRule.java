@@ -62,10 +62,13 @@ public final class NamingRule {
         }
     }
 
-    /** A connection that has been passed can't tell its own actions from its successor's. */
+    /** Past its logon's position, a connection that has no rank or has been passed can't tell what is its successor's. */
     private static boolean wasSentBefore(Meaning action, int tag, Naming naming, Journal journal) {
         if (action.session != naming.session) {
             return false;
+        }
+        if (action.position <= naming.logonPosition) {
+            return true;
         }
         long holder = journal.generationOf(naming.session);
         if (naming.generation != holder) {

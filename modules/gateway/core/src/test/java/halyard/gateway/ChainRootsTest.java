@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.gateway.core.session.ChainRoots;
 import halyard.gateway.core.session.FairBudget;
+import halyard.gateway.core.session.LogonPositions;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
 import halyard.orders.ClientId;
@@ -172,7 +173,12 @@ class ChainRootsTest {
 
     private ChainRoots connectionOfFirm(int firm) {
         return new ChainRoots(
-                SessionKey.of(firm, 1), () -> generation, () -> isSharer, budget, new SplittableRandom(firm));
+                SessionKey.of(firm, 1),
+                () -> generation,
+                () -> LogonPositions.NONE,
+                () -> isSharer,
+                budget,
+                new SplittableRandom(firm));
     }
 
     private Naming ask(String id) {

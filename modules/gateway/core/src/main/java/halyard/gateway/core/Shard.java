@@ -120,6 +120,12 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         return streams.offset();
     }
 
+    /** The latest that this gateway has heard to be final. Its stream may be behind that. */
+    public long knownPosition() {
+        ReplicaLink primary = replicas.primary();
+        return Math.max(streams.position(), primary == null ? 0 : primary.position);
+    }
+
     /** If it is later than {@link #era}, what has been read may be lost, and this object must be replaced. */
     int latestEra() {
         return latestEra;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,10 +36,18 @@ public final class ChainRoots {
 
     /**
      * @param namedAt the count of the request that named it
+     * @param logon the positions that are known to lie before that request
      * @param usesBefore how often its ID had been given by then
      * @param isResent that request was first sent on an earlier connection, so no count tells it from a reuse
      */
-    private record Root(Name name, boolean isFirstId, long namedAt, Uses uses, long usesBefore, boolean isResent) {
+    private record Root(
+            Name name,
+            boolean isFirstId,
+            long namedAt,
+            LogonPositions logon,
+            Uses uses,
+            long usesBefore,
+            boolean isResent) {
         boolean isReused() {
             return uses.given != usesBefore;
         }
@@ -52,6 +61,7 @@ public final class ChainRoots {
 
     private final int session;
     private final LongSupplier generation;
+    private final Supplier<LogonPositions> logonPositions;
     private final BooleanSupplier sendsAsSharer;
     private final FairBudget budget;
     private final long seed;
@@ -70,11 +80,13 @@ public final class ChainRoots {
     public ChainRoots(
             int session,
             LongSupplier generation,
+            Supplier<LogonPositions> logonPositions,
             BooleanSupplier sendsAsSharer,
             FairBudget budget,
             RandomGenerator random) {
         this.session = session;
         this.generation = generation;
+        this.logonPositions = logonPositions;
         this.sendsAsSharer = sendsAsSharer;
         this.budget = budget;
         seed = random.nextLong();
@@ -103,7 +115,7 @@ public final class ChainRoots {
 
     /** For a question about the order that an ID means. */
     public Naming ask(Action scope, ClientId id, @Nullable ClientId firstId) {
-        return naming(id, firstId, rootOf(scope, id));
+        return naming(scope, id, firstId, rootOf(scope, id));
     }
 
     /** Whether a client's own tag would make this new use of a chain's ID pass for an earlier one. */
@@ -152,7 +164,7 @@ public final class ChainRoots {
     private @Nullable Naming note(Action action, @Nullable ClientId firstId, boolean isResent) {
         boolean isCounted = action.attemptTag == Action.NO_ATTEMPT;
         Root root = action.hasRef() ? rootOf(action, action.refId) : null;
-        Naming naming = action.hasRef() ? naming(action.refId, firstId, root) : null;
+        Naming naming = action.hasRef() ? naming(action, action.refId, firstId, root) : null;
         // A sharer's amendments never count as earlier, so a root would only refuse those that were sequenced.
         if (naming != null
                 && isCounted
@@ -168,7 +180,7 @@ public final class ChainRoots {
         return naming == null && isCounted ? ofNewOrder : naming;
     }
 
-    private Naming naming(ClientId reference, @Nullable ClientId firstId, @Nullable Root root) {
+    private Naming naming(Action scope, ClientId reference, @Nullable ClientId firstId, @Nullable Root root) {
         // With a link, the report may be of another session's use of the ID.
         Naming naming = Naming.of(firstId != null && root == null ? firstId : reference);
         naming.isFirstId = firstId != null && root == null;
@@ -178,6 +190,7 @@ public final class ChainRoots {
             naming.rootIsReused = root.isReused();
             naming.session = session;
             naming.generation = generation.getAsLong();
+            naming.logonPosition = root.logon.ofShardWith(scope.instrument);
             naming.oldestTag = tagOf(oldestCount());
             naming.rootTag = tagOf(Math.max(root.namedAt, oldestCount()));
             naming.ownTag = tagOf(count);
@@ -196,7 +209,7 @@ public final class ChainRoots {
     private Root newRoot(Action amendment, Naming naming, boolean isResent) {
         Name name = nameOf(amendment, naming.reference.copy());
         Uses uses = usesOfRoots.computeIfAbsent(name, absent -> new Uses());
-        return new Root(name, naming.isFirstId, count, uses, uses.given, isResent);
+        return new Root(name, naming.isFirstId, count, logonPositions.get(), uses, uses.given, isResent);
     }
 
     private void link(Action amendment, Root root) {

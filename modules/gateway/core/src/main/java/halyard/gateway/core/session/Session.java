@@ -106,6 +106,7 @@ public final class Session {
         chains = new ChainRoots(
                 key,
                 tenure::generation,
+                tenure::logonPositions,
                 () -> tenure.generation() == Generation.NONE && tenure.barTo(ActionKind.REPLACE) == null,
                 core.context.limits().chainLinks,
                 core.context.loop().random());

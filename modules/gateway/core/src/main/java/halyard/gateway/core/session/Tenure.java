@@ -50,6 +50,7 @@ public final class Tenure {
     private @Nullable RankSearch search;
     private long offer = Generation.NONE;
     private long generation = Generation.NONE;
+    private LogonPositions logonPositions = LogonPositions.NONE;
     private boolean isAnswered;
     private boolean hasSpokenSinceAnswer;
     private boolean isStated;
@@ -82,6 +83,9 @@ public final class Tenure {
     /** Call it just before the logon's answer is sent. */
     public void onAnswer() {
         isAnswered = true;
+        if (state == State.RANKING) {
+            logonPositions = LogonPositions.of(core.shards);
+        }
         if (state == State.OFFERED && claim == Claim.WANTS_OFFER) {
             session.client.onOffer(offer);
         }
@@ -104,6 +108,11 @@ public final class Tenure {
     /** What its requests carry from now on. Without one they are a sharer's. */
     public long generation() {
         return generation;
+    }
+
+    /** What tells earlier actions from the present request, if its logon was answered with no rank. */
+    LogonPositions logonPositions() {
+        return hasSpokenSinceAnswer ? logonPositions : LogonPositions.NONE;
     }
 
     public boolean isRanking() {
