@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Spec;
         sortOptions = false)
 public final class CostsCommand implements Callable<Integer> {
     private static final int MAX_ROUNDS = 5000;
+    private static final int LONG_ROUNDS = 200;
+    private static final int SHORT_ROUNDS = 50;
 
     @Option(
             names = "--only",
@@ -46,11 +49,10 @@ public final class CostsCommand implements Callable<Integer> {
     @Option(
             names = "--rounds",
             paramLabel = "N",
-            description = "Each build's measured turns, of up to 3,072 actions. Default: ${DEFAULT-VALUE}")
-    int rounds = 200;
-
-    @Option(names = "--warm-up", paramLabel = "N", description = "Rounds before those. Default: ${DEFAULT-VALUE}")
-    int warmUpRounds = 100;
+            description = "Each build's measured turns, of a few thousand actions. Default: " + LONG_ROUNDS + ", or "
+                    + SHORT_ROUNDS + " without the indexer and the helpers")
+    @Nullable
+    Integer rounds;
 
     @Option(names = "--seed", paramLabel = "N", description = "Of the flow. Default: a new one")
     long seed = Profile.freshSeed();
@@ -66,16 +68,17 @@ public final class CostsCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        if (rounds < 1 || rounds > MAX_ROUNDS || warmUpRounds < 0 || warmUpRounds > MAX_ROUNDS) {
-            throw new ParameterException(
-                    spec.commandLine(), "--rounds must be 1 to " + MAX_ROUNDS + ", and --warm-up 0 to as many");
+        List<Stage> chosen = stages.isEmpty() ? List.of(Stage.values()) : stages;
+        int usualRounds = chosen.stream().anyMatch(Stage::comesInLumps) ? LONG_ROUNDS : SHORT_ROUNDS;
+        int measured = rounds == null ? usualRounds : rounds;
+        if (measured < 1 || measured > MAX_ROUNDS) {
+            throw new ParameterException(spec.commandLine(), "--rounds must be 1 to " + MAX_ROUNDS);
         }
         PrintWriter out = spec.commandLine().getOut();
         Path root = Path.of(System.getProperty("halyard.root", ".")).toAbsolutePath();
         Build other = Baseline.find(baseline, root, out::println);
         out.println("Against " + baseline + ", on " + traffic + " with seed " + seed + ". Every answer is checked.");
-        List<Stage> chosen = stages.isEmpty() ? List.of(Stage.values()) : stages;
-        var settings = new Costs.Settings(Build.running(), other, chosen, traffic, seed, warmUpRounds, rounds);
+        var settings = new Costs.Settings(Build.running(), other, chosen, traffic, seed, measured);
         return ScratchOptions.conclude(Costs.run(settings, parent, out), out);
     }
 }

@@ -16,14 +16,11 @@ import java.util.stream.Collectors;
 /** Compares two builds' stages, and holds the ratios to their budgets. See journal/costs.md. */
 public final class Costs {
     /** @param rounds how many of each slice are measured */
-    public record Settings(
-            Build build,
-            Build baseline,
-            List<Stage> stages,
-            Traffic traffic,
-            long seed,
-            int warmUpRounds,
-            int rounds) {}
+    public record Settings(Build build, Build baseline, List<Stage> stages, Traffic traffic, long seed, int rounds) {
+        int warmUpRounds() {
+            return rounds / 2;
+        }
+    }
 
     private Costs() {}
 

@@ -28,7 +28,7 @@ public enum Stage {
     }
 
     /** Most slices have none of such a stage's work, so a median would miss it. */
-    boolean comesInLumps() {
+    public boolean comesInLumps() {
         return this == INDEXER || this == HELPERS;
     }
 

@@ -23,7 +23,7 @@ class CostsTest {
         Build build = Build.running();
 
         Costs.run(
-                new Costs.Settings(build, build, List.of(Stage.values()), Traffic.DEEP, 1, 1, 2),
+                new Costs.Settings(build, build, List.of(Stage.values()), Traffic.DEEP, 1, 2),
                 folder,
                 new PrintWriter(text));
 

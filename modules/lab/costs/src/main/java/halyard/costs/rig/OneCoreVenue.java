@@ -12,10 +12,10 @@ import org.agrona.DirectBuffer;
 /** The {@link Rig} of whichever build's classes this package is loaded with. */
 public final class OneCoreVenue implements Rig {
     private static final int MAX_FRAME_LENGTH = 1 << 20;
-    private static final long STEP_NS = 1_000_000;
+    private static final long STEP_NS = 5_000_000;
 
     /** For the elections, and for the gateways to seed the directory. */
-    private static final long START_NS = 3_000_000_000L;
+    private static final long START_NS = 500_000_000;
 
     private final MemoryWorld world;
     private final MemoryLoop clients;
