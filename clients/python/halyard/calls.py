@@ -57,6 +57,8 @@ class Call:
         self.names_order_by: Use | None = None
         self.heard_up_to = 0
         self.ack: Ack | None = None
+        # Its gateway has said that its only attempt was not the one that was sequenced.
+        self.is_said_used = False
         # A mass cancel's: an order that it covers has been sent behind it.
         self.is_overtaken = False
         self.outcome: Ack | Json | HalyardError | None = None

@@ -37,7 +37,7 @@ from .messages import (
 )
 from .risk import Risk
 from .session import Session
-from .streams import Feed
+from .streams import Feed, stop_at_a_bust
 from .websocket import Endpoint
 
 # A shard that is down must not hold up the rest.
@@ -80,6 +80,8 @@ class Client:
         reports = self._session.reports
         if on_report is not None:
             reports.on_report = checked("on_report", on_report, must_finish=on_save is not None)
+        if on_restatement is None and on_save is not None:
+            on_restatement = stop_at_a_bust
         if on_restatement is not None:
             reports.on_restatement = checked("on_restatement", on_restatement, must_finish=on_save is not None)
         if on_save is not None:

@@ -8,6 +8,11 @@ import uuid
 TAGS = (1 << 29) - 1
 
 
+def wide_tag() -> str:
+    """For a mass cancel or a risk change. By this the venue knows the call's own resend."""
+    return str(1 + secrets.randbelow((1 << 62) - 1))
+
+
 def new_id() -> str:
     """A version 7 UUID. It starts with the time, so a venue of any age knows it to be new without reading its disk."""
     millis, nanos = divmod(time.time_ns(), 1_000_000)

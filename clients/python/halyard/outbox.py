@@ -2,7 +2,8 @@
 
 The rule: an order leaves only while no later call on its shard is sequenced, or may be. After a move, a barrier shows
 which of those in doubt never will be. They leave again in order, and those that a later call has passed are rejected.
-Cancels take no part. A mass cancel passes every earlier call, and only what it would cancel passes it.
+Cancels take no part. A mass cancel passes every earlier call. Like a cancel, it may fall behind during a pause, but
+never behind what it would cancel.
 """
 
 import asyncio
@@ -105,6 +106,11 @@ class Outbox:
             call.ack, call.state = ack, State.ACKED
             self._judge_ack(call, ack)
 
+    def on_repeat(self, ack: Json) -> None:
+        """Comes before on_ack. A gateway sends only a cancel twice, so of any other attempt it knows."""
+        if (call := self._by_number.get(ack.get("request", ""))) and not ack.get("original"):
+            call.is_said_used = call.doubt is Doubt.NONE and not call.is_cancel
+
     def on_answer(self, answer: Json) -> None:
         """For all but acks."""
         call = self._by_number.pop(answer["request"], None)
@@ -168,6 +174,8 @@ class Outbox:
         return call
 
     def _attempt(self, call: Call) -> None:
+        if self._mass_cancels:
+            self._send_due_mass_cancels_before(call)
         covering = [each for each in self._mass_cancels if self._must_precede(each, call)]
         if any(each.state is State.WAITING or each.doubt is not Doubt.NONE for each in covering):
             return self._on_reject(call, "unreachable")
@@ -186,6 +194,13 @@ class Outbox:
         self._stalled.discard(call)
         for mass_cancel in covering:
             mass_cancel.is_overtaken = True
+
+    def _send_due_mass_cancels_before(self, call: Call) -> None:
+        """The call could otherwise meet the orders that they end."""
+        for each in list(self._mass_cancels):
+            is_due = each.state is State.WAITING and each.due_at <= time.monotonic()
+            if is_due and each.count < call.count and not each.is_overtaken:
+                self._attempt(each)
 
     def _must_precede(self, mass_cancel: Call, call: Call) -> bool:
         is_alive = mass_cancel.count < call.count and not mass_cancel.is_overtaken
@@ -216,7 +231,9 @@ class Outbox:
     def _judge_ack(self, call: Call, ack: Ack) -> None:
         """The tag is this call's alone, but for earlier programs, other sessions and the last time round."""
         is_own = call.was_sent and ack.attempt_tag == call.request["attempt_tag"] and ack.position > call.heard_up_to
-        if is_own and not call.is_sharers:
+        if call.is_sharers:
+            is_own = is_own and not call.is_said_used
+        elif is_own:
             program_position = self._barriers.program_position(ack.shard, era_of(ack.epoch))
             if not ack.shared and program_position is None:
                 if self._line.has_generation():
@@ -293,8 +310,8 @@ class Outbox:
         """Ends the call with what is true of it now."""
         if call.state is State.ENDED:
             return
-        if call.ack:  # Only an earlier program whose tags had the same random start could make this wrong.
-            self._end(call, replace(call.ack, repeat=False))
+        if call.ack:
+            self._end(call, Unanswered("its ID is sequenced, but no barrier has said whose it is", call.client_id))
         elif call.is_overtaken:
             reason = "it may have been sequenced, and sending it again could cancel later orders"
             self._end(call, Unanswered(reason, call.client_id))

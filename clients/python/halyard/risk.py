@@ -1,12 +1,11 @@
 """A firm's own risk limits, blocks and market-maker protection."""
 
-import secrets
 from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from .amounts import Amount, limits
 from .errors import Unanswered
-from .ids import TAGS, new_id
+from .ids import new_id, wide_tag
 from .messages import AccountRisk, Json, decode
 
 # Changes that undo each other have one control.
@@ -74,7 +73,7 @@ class Risk:
     ) -> bool:
         request = terms | {"type": "change_risk", "change": change, "account": account, "instrument": instrument}
         request["client_id"] = new_id() if client_id is None else client_id
-        request["attempt_tag"] = 1 + secrets.randbelow(TAGS)  # By this the venue knows the call's own resend.
+        request["attempt_tag"] = wide_tag()
         control = _CONTROLS.get(change, change), str(account), (instrument or "").upper()
         asked, followers, call = terms | {"change": change}, list[Json](), object()
         for other_control, others_followers in self._followers.values():

@@ -53,7 +53,7 @@ class Reports:
         """on_ack hears every action's ack once it has all its fills, and on_report what no call has asked for."""
         self.cursors = Cursors()
         self.on_report: Callable[[Ack | Fill], object] = lambda report: None
-        self.on_restatement: Callable[[Restated | Bust], object] = _warn_of_a_bust
+        self.on_restatement: Callable[[Restated | Bust], object] = warn_unheard
         self._shard_count: int | None = None
         # Where a shard with no cursor starts: the first logon as its gateway gave it.
         self._first_logon = ""
@@ -170,9 +170,15 @@ class Reports:
             self._on_ack(decode(Ack, ack))
 
 
-def _warn_of_a_bust(report: Restated | Bust) -> None:
+def warn_unheard(report: Restated | Bust) -> None:
+    logging.getLogger("halyard").warning("no on_restatement hears of %s", report)
+
+
+def stop_at_a_bust(report: Restated | Bust) -> None:
+    """Behind a save it would never come again, and the program's position would stay wrong."""
     if isinstance(report, Bust):
-        logging.getLogger("halyard").warning("no on_restatement hears of %s", report)
+        raise LookupError(f"there is none, and the cursors would be saved past {report}")
+    warn_unheard(report)
 
 
 class Feed:

@@ -72,6 +72,22 @@ class ListenersTest(unittest.IsolatedAsyncioTestCase):
 
                 self.assertEqual(json.loads(saved[-1])["cursors"][0]["report_number"], 0)
 
+    async def test_no_cursor_is_saved_past_a_bust_that_nobody_hears(self) -> None:
+        saved: list[str] = []
+        async with self.client(on_save=saved.append) as client:
+            self.gateway.report("bust")
+            with self.assertLogs("halyard", "ERROR"), self.assertRaisesRegex(Refused, "on_restatement"):
+                await asyncio.wait_for(client.wait_until_stopped(), 5)
+
+        self.assertEqual(json.loads(saved[-1])["cursors"][0]["report_number"], 0)
+
+    async def test_otherwise_what_nobody_hears_is_logged(self) -> None:
+        for kind, options in (("bust", {}), ("restated", {"on_save": len})):
+            async with self.client(**options) as client:
+                with self.assertLogs("halyard", "WARNING"):
+                    self.gateway.report(kind)
+                    await client.instruments()
+
     async def test_a_save_that_is_left_for_later_stops_it_before_any_order(self) -> None:
         for save in (wrapped(coroutine), in_a_task):
             with self.assertLogs("halyard", "ERROR"), self.assertRaisesRegex(Refused, "on_save"):

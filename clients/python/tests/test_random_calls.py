@@ -121,25 +121,19 @@ class Run:
 
     def _cannot_be_told(self, made: Made) -> bool:
         """Only the tags' random start, which this run has taken away, tells these from another program's."""
-        return (made.kind == "cancel" and made.client_id in self.sent_as_sharers) or made.client_id in self.unjudged
+        return made.kind == "cancel" and made.client_id in self.sent_as_sharers
 
     @contextlib.contextmanager
     def watching(self) -> Iterator[None]:
         self.sent_as_sharers: set[str] = set()
-        self.unjudged: set[str] = set()
-        give_up, judge_ack = Outbox._give_up, Outbox._judge_ack
-
-        def on_give_up(outbox: Outbox, call: Call) -> None:
-            if call.ack and call.outcome is None:
-                self.unjudged.add(call.client_id)
-            give_up(outbox, call)
+        judge_ack = Outbox._judge_ack
 
         def on_judge(outbox: Outbox, call: Call, ack: Ack) -> None:
             if call.is_sharers:
                 self.sent_as_sharers.add(call.client_id)
             judge_ack(outbox, call, ack)
 
-        with mock.patch.multiple(Outbox, _give_up=on_give_up, _judge_ack=on_judge):
+        with mock.patch.object(Outbox, "_judge_ack", on_judge):
             yield
 
 

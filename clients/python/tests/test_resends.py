@@ -1,6 +1,7 @@
 """How a doubt ends, and whose ack a call has. test_random_calls.py mixes these stories."""
 
 import asyncio
+import time
 from unittest import mock
 
 from halyard import Ack, Quote, Rejected, Unanswered
@@ -182,6 +183,19 @@ class ResendTest(CallingTest):
         await self.assert_end_as(ends, Unanswered, int, Unanswered, Ack)
         self.assertEqual(self.gateway.ids(), ["pull"])
 
+    async def test_a_mass_cancel_that_is_due_goes_ahead_of_an_order_that_it_does_not_cover(self) -> None:
+        ends = await self.send(self.client.mass_cancel("account", account=2, client_id="pull"))
+        self.answer(0, "reject", retry_after_ms=300)
+        await self.settle()
+        self.gateway.on_request = lambda request: request["type"] != "new" or self.gateway.ack("later")
+
+        time.sleep(0.3)  # Its pause ends, and no timer runs before the next call.
+        await self.new("later")
+
+        self.assertEqual(self.gateway.ids(), ["pull", "pull", "later"])
+        self.answer(1, "mass_cancelled", cancelled=0)
+        await ends
+
     async def test_a_new_order_is_rejected_while_its_mass_cancel_awaits_a_resend(self) -> None:
         ends = await self.send(self.client.mass_cancel("firm"))
         self.answer(0, "reject")
@@ -215,6 +229,29 @@ class RepeatTest(CallingTest):
         self.gateway.pass_barrier(barrier, program_position=5)
 
         self.assertEqual([ack.repeat for ack in await ends], [True, False])
+
+    async def test_it_stays_unknown_if_no_barrier_says_so_in_time(self) -> None:
+        self.gateway.on_barrier = lambda barrier: None
+        await self.connect(patience_s=1)
+
+        self.assertIsInstance(await self.acked(self.new("perhaps an earlier program's")), Unanswered)
+
+    async def test_a_sharers_only_attempt_is_a_repeat_if_its_gateway_says_so(self) -> None:
+        await self.connect(share_session=True)
+        ends = await self.send(self.new("used"), self.new("own copy"))
+        used, own = (request["request"] for request in self.gateway.requests)
+        self.gateway.ack("used", repeat=True, request=used)
+        self.gateway.ack("own copy", repeat=True, request=own, original=True)
+
+        self.assertEqual([ack.repeat for ack in await ends], [True, False])
+
+    async def test_a_risk_change_has_a_wide_tag(self) -> None:
+        self.enterContext(mock.patch("secrets.randbelow", lambda limit: limit - 1))
+        ends = await self.send(self.client.risk.block(1))
+        self.answer(0, "risk_changed", repeat=False)
+        await ends
+
+        self.assertEqual(self.gateway.requests[0]["attempt_tag"], str(2**62 - 1))
 
     async def test_it_asks_again_in_a_new_era(self) -> None:
         self.gateway.on_barrier = lambda barrier: self.gateway.pass_barrier(barrier, 50 * self.gateway.era)

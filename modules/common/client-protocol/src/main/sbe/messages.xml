@@ -281,7 +281,7 @@
     <field name="target" id="2" type="int32" description="The account, the session's number, or 0 for the firm."/>
     <field name="instrument" id="3" type="int32" description="0 means all."/>
     <field name="scope" id="4" type="ScopeCode"/>
-    <field name="attemptTag" id="6" type="int32" sinceVersion="5" description="Drawn at random, as in Submit. A resend with the same tag is no repeat."/>
+    <field name="attemptTag" id="6" type="int64" sinceVersion="5" description="Drawn at random, below 2^62. A resend with the same tag is no repeat."/>
     <data name="clientId" id="5" type="Id"/>
   </sbe:message>
   <sbe:message name="CancelOnDisconnect" id="9" description="Sent after each Logon, before any order. One that can't be honoured gets a Close.">
@@ -605,7 +605,7 @@
     <field name="account" id="8" type="int32" description="For a limit, 0 is the firm's default."/>
     <field name="instrument" id="9" type="int32" description="0 means all."/>
     <field name="change" id="10" type="RiskChangeCode"/>
-    <field name="attemptTag" id="12" type="int32" sinceVersion="5" description="Drawn at random, as in Submit. A resend with the same tag is no repeat."/>
+    <field name="attemptTag" id="12" type="int64" sinceVersion="5" description="Drawn at random, below 2^62. A resend with the same tag is no repeat."/>
     <data name="clientId" id="11" type="Id"/>
   </sbe:message>
   <sbe:message name="RiskChanged" id="141" sinceVersion="4" description="From the gateway. Final on every shard that it concerns.">

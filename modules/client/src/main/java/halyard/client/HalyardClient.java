@@ -71,8 +71,9 @@ public final class HalyardClient implements AutoCloseable {
         this.settings = settings;
         onFill = builder.onFill;
         onCancel = Objects.requireNonNullElse(builder.onCancel, cancellation -> {});
-        onRestated = Objects.requireNonNullElse(builder.onRestated, restatement -> {});
-        onBust = Objects.requireNonNullElse(builder.onBust, bust -> {});
+        onRestated =
+                Objects.requireNonNullElse(builder.onRestated, restatement -> warnUnheard("onRestated", restatement));
+        onBust = Objects.requireNonNullElse(builder.onBust, this::onUnheardBust);
         onNotice = builder.onNotice;
         onHistoryChanged = Objects.requireNonNullElse(builder.onHistoryChanged, change -> {});
         onSave = builder.onSave;
@@ -395,6 +396,20 @@ public final class HalyardClient implements AutoCloseable {
         }
         loop.close();
         failCalls();
+    }
+
+    /** Behind a save it would never come again, and the program's position would stay wrong. */
+    private void onUnheardBust(Bust bust) {
+        if (onSave != null) {
+            throw new IllegalStateException("there is no onBust, and the cursors would be saved past " + bust);
+        }
+        warnUnheard("onBust", bust);
+    }
+
+    private void warnUnheard(String listener, Object report) {
+        String line = "no " + listener + " hears of " + report;
+        System.getLogger("halyard").log(System.Logger.Level.WARNING, line);
+        onNotice.accept(line);
     }
 
     private void onCrash(Throwable cause) {

@@ -52,6 +52,11 @@ final class OwnAcks {
         }
     }
 
+    /** For the gateway's repeat of this request. It sends only a cancel twice, so of any other attempt it knows, whatever the tag. */
+    static boolean isSurelyRepeated(Submission call, long request) {
+        return call.lackedGeneration && call.request == request && !call.inDoubt && CallOrder.takesPart(call);
+    }
+
     /** {@code isSaidUsed} is the gateway's view, which takes an attempt of an earlier connection for another's. */
     Verdict judge(Submission call, Ack ack, boolean isSaidUsed) {
         if (ack.attemptTag == Action.NO_ATTEMPT) {

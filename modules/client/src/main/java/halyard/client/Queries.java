@@ -51,7 +51,6 @@ final class Queries {
 
     private final Overtaking overtaking;
     /** A resend has its first attempt's tag, so the venue calls it no repeat. */
-    private final AttemptTags attemptTags;
     /** Nothing is asked about an instrument whose ID may have gone to another. */
     private final IntPredicate isUnconfirmed;
 
@@ -71,7 +70,6 @@ final class Queries {
         this.settings = settings;
         this.patience = patience;
         this.requests = requests;
-        attemptTags = new AttemptTags(loop.random().nextLong());
     }
 
     void orderStatus(int account, int instrument, ClientId clientId, Reply<OrderState> reply) {
@@ -408,7 +406,7 @@ final class Queries {
     private final class RiskChangeQuery extends Query<Boolean> {
         final String clientId;
         final RiskChange change;
-        final int attemptTag = attemptTags.next();
+        final long attemptTag = AttemptTags.wide(loop.random());
         boolean overtaken;
 
         RiskChangeQuery(String clientId, RiskChange change, Reply<Boolean> reply) {
@@ -443,7 +441,7 @@ final class Queries {
 
     private final class MassCancelQuery extends Query<MassCancelResult> {
         final Overtaking.Sweep sweep;
-        final int attemptTag = attemptTags.next();
+        final long attemptTag = AttemptTags.wide(loop.random());
 
         MassCancelQuery(MassCancel cancel, Reply<MassCancelResult> reply) {
             super(0, cancel.instrument(), reply);

@@ -13,7 +13,7 @@ import halyard.orders.RiskChange;
 final class RiskFrames {
     private RiskFrames() {}
 
-    static void sendChange(Connection to, long request, String clientId, int attemptTag, RiskChange change) {
+    static void sendChange(Connection to, long request, String clientId, long attemptTag, RiskChange change) {
         to.commit(new RiskChangeRequestEncoder()
                 .wrapAndApplyHeader(to.claim(0), 0, to.header)
                 .request(request)

@@ -185,6 +185,7 @@ final class Submissions {
     /** One ack answers every submission with its ID, but for those that are sure of an answer of their own. */
     void onAck(Ack ack) {
         long lastSerial = overtaking.lastSerial();
+        boolean isGatewaysRepeat = ack.repeat;
         boolean isSaidUsed = ack.repeat || ack.isEarlier;
         OwnAcks ownAcks = laneOf(ack.instrument).ownAcks;
         ownAcks.onAnyAck(ack);
@@ -196,7 +197,9 @@ final class Submissions {
                     && answered.state == State.IN_FLIGHT
                     && (ack.reportNumber == 0 || ack.attemptTag != answered.action.attemptTag);
             if (!awaitsItsOwn && answered.state != State.HELD && !dropIfOverdue(answered)) {
-                OwnAcks.Verdict verdict = ownAcks.judge(answered, ack, isSaidUsed);
+                OwnAcks.Verdict verdict = isGatewaysRepeat && OwnAcks.isSurelyRepeated(answered, ack.request)
+                        ? OwnAcks.Verdict.REPEAT
+                        : ownAcks.judge(answered, ack, isSaidUsed);
                 if (verdict == OwnAcks.Verdict.UNDECIDED) {
                     hold(answered, ack);
                 } else {
@@ -499,12 +502,18 @@ final class Submissions {
         submission.become(State.HELD);
     }
 
-    /** If no barrier has passed in time, the tag is all that there is to go by. */
+    /** If no barrier has passed in time, the ack may be an earlier program's, so the call stays in doubt. */
     private void release(Submission held) {
         Ack ack = Objects.requireNonNull(held.heldAck);
         held.heldAck = null;
-        savePoints.onReport(); // A receipt waits for a save.
-        acknowledge(held, ack, held.lane.ownAcks.judge(held, ack, true) == OwnAcks.Verdict.REPEAT);
+        OwnAcks.Verdict verdict = held.lane.ownAcks.judge(held, ack, true);
+        if (verdict == OwnAcks.Verdict.UNDECIDED) {
+            doubt(held);
+            fail(held, Failure.IN_DOUBT);
+        } else {
+            savePoints.onReport(); // A receipt waits for a save.
+            acknowledge(held, ack, verdict == OwnAcks.Verdict.REPEAT);
+        }
     }
 
     private void doubt(Submission submission) {

@@ -155,6 +155,34 @@ class HalyardClientTest {
     }
 
     @Test
+    void noCursorIsSavedPastABustThatNobodyHears() {
+        loop.execute(() -> gateway.onAttempt = attempt -> {
+            gateway.bust();
+            gateway.ack(attempt);
+        });
+        var saved = new AtomicReference<>(Cursors.NONE);
+        try (HalyardClient client = builder.onSave(saved::set).connect()) {
+            assertThat(failureOf(client.submit(order("a-1"))).reason()).contains("onBust");
+        }
+
+        assertThat(saved).hasValueMatching(cursors -> cursors.shards().get(0).number() == 0);
+    }
+
+    @Test
+    void withoutSavesSuchABustIsToldAndTheClientGoesOn() {
+        loop.execute(() -> gateway.onAttempt = attempt -> {
+            gateway.bust();
+            gateway.ack(attempt);
+        });
+        var notices = new LinkedBlockingQueue<String>();
+        try (HalyardClient client = builder.onNotice(notices::add).connect()) {
+            client.submit(order("a-1")).join();
+        }
+
+        assertThat(notices).anyMatch(line -> line.contains("no onBust"));
+    }
+
+    @Test
     void aListenerThatCouldHearNothingIsRefused() {
         assertThatThrownBy(builder.session(0).onFill(fill -> {})::connect).hasMessageContaining("only a session");
     }

@@ -71,6 +71,19 @@ class OwnAcksTest {
     }
 
     @Test
+    void soIsTheGatewaysRepeatForASharersOnlyAttempt() {
+        scene.beforeStart = ClientCore::shareSession;
+        north.positions[0] = 5;
+        scene.start().order("used");
+        scene.run(1);
+        north.sequencedTag = north.last().tag();
+        north.ack(north.last(), 0, true);
+        scene.run(1);
+
+        assertThat(scene.answers).containsExactly("1 used repeat");
+    }
+
+    @Test
     @KnownBug("attempt-tags-collide")
     void soIsAnotherSharersThatCameDuringTheCall() {
         scene.beforeStart = ClientCore::shareSession;
@@ -103,7 +116,7 @@ class OwnAcksTest {
     }
 
     @Test
-    void anAckWhoseBarrierNeverPassesIsHandedOverAndSavedInTime() {
+    void anAckWhoseBarrierNeverPassesMayBeAnEarlierProgramsSoItsCallIsUnknown() {
         scene.runsAlone = true;
         north.passesBarriers = false;
         south.passesBarriers = false;
@@ -114,8 +127,7 @@ class OwnAcksTest {
         south.ack(north.last());
         scene.world.runUntil(() -> !scene.answers.isEmpty(), 1_900_000_000);
 
-        assertThat(scene.answers).containsExactly("1 a acked");
-        assertThat(scene.answersAtLastSave).as("a receipt waits for that save").isOne();
+        assertThat(scene.answers).containsExactly("1 a UNKNOWN");
     }
 
     @Test

@@ -264,7 +264,7 @@ class ResendOrderTest {
         assertThat(south.controlTags)
                 .hasSize(2)
                 .doesNotHaveDuplicates()
-                .doesNotContain(0)
+                .allMatch(tag -> tag > Action.MAX_ATTEMPT_TAG)
                 .isEqualTo(north.controlTags);
     }
 

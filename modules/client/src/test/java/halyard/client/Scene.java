@@ -31,7 +31,6 @@ final class Scene implements ClientListener {
     ClientCore client;
     String refusal;
     boolean runsAlone;
-    int answersAtLastSave;
 
     Runnable onAnswer = () -> {};
     Consumer<ClientCore> beforeStart = client -> {};
@@ -133,11 +132,6 @@ final class Scene implements ClientListener {
     @Override
     public void onReport(Ack ack) {
         reports.add(ack.clientId.toString());
-    }
-
-    @Override
-    public void onSavePoint() {
-        answersAtLastSave = answers.size();
     }
 
     @Override

@@ -102,7 +102,7 @@ final class ScriptedGateway implements Duty {
     boolean sharesSession;
     final boolean[] guarded = {false, false};
     /** Of each mass cancel and risk change. */
-    final List<Integer> controlTags = new ArrayList<>();
+    final List<Long> controlTags = new ArrayList<>();
 
     final List<Long> riskChanges = new ArrayList<>();
     /** The instrument of the latest request for open orders. */

@@ -133,7 +133,7 @@ final class ControlCodec {
                 case RISK_RECEIPT -> new RiskReceipt(readId(in));
                 case FIRM_REQUEST -> new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in));
                 case TAGGED_FIRM_REQUEST ->
-                    new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in), in.readVarInt());
+                    new FirmRequest(in.readVarInt(), readId(in), MarketControlCodec.read(in), in.readVarLong());
                 case COMMAND_STEP, STEP_WITH_FINGERPRINT ->
                     new CommandStep(
                             in.readWord(Long.BYTES),

@@ -4,9 +4,9 @@ package halyard.orders;
  * A market control that a firm asks for. Its event is that of its control. One that equals an earlier request changes nothing, and is its own
  * event, so a late copy can't undo what the firm has set since.
  *
- * @param attemptTag as in an {@link Action}, from feature level 8. It is no part of what makes two requests the same.
+ * @param attemptTag tells its caller's own resend, from feature level 8. It is no part of what makes two requests the same.
  */
-public record FirmRequest(int firm, ClientId id, MarketControl control, int attemptTag) implements Control {
+public record FirmRequest(int firm, ClientId id, MarketControl control, long attemptTag) implements Control {
     /** How many of each firm's the books remember. Earlier ones are known by their {@link RiskReceipt}s. */
     public static final int REMEMBERED = 4096;
 
@@ -24,7 +24,7 @@ public record FirmRequest(int firm, ClientId id, MarketControl control, int atte
         if (!id.hasValidText()) {
             throw new IllegalArgumentException("the client ID must be 1 to 36 printable ASCII characters");
         }
-        if ((attemptTag & ~Action.MAX_ATTEMPT_TAG) != 0) {
+        if (attemptTag < 0 || attemptTag >= AttemptTags.WIDE_LIMIT) {
             throw new IllegalArgumentException("the attempt tag is out of range");
         }
         accountOf(firm, control);

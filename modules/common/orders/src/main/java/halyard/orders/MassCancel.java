@@ -9,12 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param target the account, or the session's number within the firm; 0 for the whole firm
  * @param instrument 0 means all
  * @param firstAccount with {@code lastAccount}, the only accounts that it touches
- * @param mark a gateway's, by which it tells the sweep that this request started from an earlier one's with the same ID; or 0
+ * @param mark its client's tag or else its gateway's, which tells the sweep that this request started from an earlier one's with the same ID; or 0
  */
 public record MassCancel(
         Scope scope, int target, int instrument, ClientId id, int firstAccount, int lastAccount, long mark) {
-    /** Above every mark, so that one fits in a stand-in's quantity. */
-    public static final long MARK_LIMIT = Action.MAX_QUANTITY;
+    public static final long MARK_LIMIT = AttemptTags.WIDE_LIMIT;
 
     /** The order of the constants is stored and sent. */
     public enum Scope {

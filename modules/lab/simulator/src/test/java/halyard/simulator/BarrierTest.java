@@ -113,7 +113,7 @@ final class BarrierTest extends PlainScenario {
     @Test
     void aMassCancelIsARepeatOnlyUnderAnotherTag() {
         PlainClient client = logOnWithOrder(Site.NORTH);
-        for (int tag : new int[] {7, 7, 8}) {
+        for (long tag : new long[] {(1L << 61) + 7, (1L << 61) + 7, 7}) {
             client.attemptTag = tag;
             client.cancelAll("all");
             run(200);

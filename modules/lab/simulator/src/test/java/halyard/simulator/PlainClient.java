@@ -47,7 +47,7 @@ final class PlainClient implements LinkHandler {
     /** By its last heartbeat's first shard. */
     boolean guarded;
     /** For what it sends next. */
-    int attemptTag;
+    long attemptTag;
 
     int instrument = 1;
 
@@ -271,7 +271,7 @@ final class PlainClient implements LinkHandler {
                 .side(SideCode.BUY)
                 .timeInForce(TimeInForceCode.GTC)
                 .resubmission(Bool.NO)
-                .attemptTag(attemptTag)
+                .attemptTag((int) attemptTag)
                 .deadlineNs(deadlineNs)
                 .clientId(id)
                 .refId(order)

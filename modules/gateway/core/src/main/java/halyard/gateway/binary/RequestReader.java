@@ -29,6 +29,7 @@ import halyard.gateway.core.session.Tenure;
 import halyard.gateway.core.streams.Cursor;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.AttemptTags;
 import halyard.orders.ClientId;
 import halyard.orders.MassCancel;
 import halyard.orders.OrderTerms;
@@ -204,10 +205,10 @@ final class RequestReader {
     }
 
     /** A client of version 4 has none. */
-    private int tagAt(int offset) {
-        return header.blockLength() < offset + Integer.BYTES
+    private long tagAt(int offset) {
+        return header.blockLength() < offset + Long.BYTES
                 ? Action.NO_ATTEMPT
-                : frame.getInt(BLOCK_AT + offset, ByteOrder.LITTLE_ENDIAN);
+                : frame.getLong(BLOCK_AT + offset, ByteOrder.LITTLE_ENDIAN);
     }
 
     void dispatch(Session session, Connection connection) {
@@ -309,10 +310,10 @@ final class RequestReader {
 
     private void massCancel(Session session, Connection connection) {
         var message = new MassCancelDecoder().wrapAndApplyHeader(frame, 0, header);
-        int tag = tagAt(MassCancelDecoder.attemptTagEncodingOffset());
+        long tag = tagAt(MassCancelDecoder.attemptTagEncodingOffset());
         String problem = message.scopeRaw() >= SCOPES.length
                 ? "the scope must be 0 to " + (SCOPES.length - 1)
-                : problemOfTag(tag);
+                : problemOfWideTag(tag);
         if (problem != null) {
             connection.onInvalid(message.request(), problem);
             return;
@@ -333,6 +334,10 @@ final class RequestReader {
         String problem = TermsFields.read(frame, BLOCK_AT + SubmitWithTermsDecoder.stopPriceEncodingOffset(), terms);
         action.setTerms(terms);
         return problem;
+    }
+
+    static @Nullable String problemOfWideTag(long tag) {
+        return tag >= 0 && tag < AttemptTags.WIDE_LIMIT ? null : "the attempt tag must be 0 to 2^62 - 1";
     }
 
     static @Nullable String problemOfTag(int attemptTag) {

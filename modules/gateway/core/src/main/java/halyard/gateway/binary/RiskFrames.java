@@ -36,11 +36,11 @@ final class RiskFrames {
         this.link = link;
     }
 
-    void onChange(RiskChangeRequestDecoder in, int attemptTag, Deadline deadline) {
+    void onChange(RiskChangeRequestDecoder in, long attemptTag, Deadline deadline) {
         long request = in.request();
         String problem = in.changeRaw() >= KINDS.length
                 ? "the change must be 0 to " + (KINDS.length - 1)
-                : RequestReader.problemOfTag(attemptTag);
+                : RequestReader.problemOfWideTag(attemptTag);
         if (problem != null) {
             core.session().client.onInvalid(request, problem);
             return;

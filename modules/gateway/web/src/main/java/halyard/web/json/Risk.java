@@ -23,7 +23,7 @@ public final class Risk {
 
     private Risk() {}
 
-    public static Call change(Fields fields, int attemptTag, GatewayCore core) {
+    public static Call change(Fields fields, long attemptTag, GatewayCore core) {
         ClientId id = Requests.readId(fields, Field.CLIENT_ID, new ClientId());
         RiskChange.Kind kind = fields.choice(Field.CHANGE, RiskChange.Kind.class);
         Requests.Scope scope = Requests.scope(fields, core);

@@ -9,6 +9,7 @@ import halyard.gateway.core.streams.Cursor;
 import halyard.orders.AccountRanges;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
+import halyard.orders.AttemptTags;
 import halyard.orders.Generation;
 import halyard.orders.MassCancel;
 import halyard.shardprotocol.Naming;
@@ -76,14 +77,14 @@ final class SocketRequests {
             case "reduce" -> submit(ActionKind.REDUCE, request, fields, deadline);
             case "replace" -> submit(ActionKind.REPLACE, request, fields, deadline);
             case "mass_cancel" -> {
-                MassCancel cancel = Requests.massCancel(fields, core).marked(attemptTag(fields));
+                MassCancel cancel = Requests.massCancel(fields, core).marked(wideTag(fields));
                 fields.requireAllRead();
                 session.massCancel(request, cancel, deadline);
             }
             case "mass_quote" ->
                 answers.quotes.start(
                         session, fields, withOwnExpiry(deadline, ownExpiryNs(fields)), answers.replyTo(request));
-            case "change_risk" -> callRisk(Risk.change(fields, attemptTag(fields), core), request, deadline);
+            case "change_risk" -> callRisk(Risk.change(fields, wideTag(fields), core), request, deadline);
             case "risk" -> callRisk(Risk.question(fields, core), request, deadline);
             case "order_status" -> {
                 Requests.OrderName name = Requests.orderName(fields, core);
@@ -176,6 +177,10 @@ final class SocketRequests {
 
     private static int attemptTag(Fields fields) {
         return (int) fields.number(Field.ATTEMPT_TAG, 1, Action.MAX_ATTEMPT_TAG, Action.NO_ATTEMPT);
+    }
+
+    private static long wideTag(Fields fields) {
+        return fields.number(Field.ATTEMPT_TAG, 1, AttemptTags.WIDE_LIMIT - 1, Action.NO_ATTEMPT);
     }
 
     private static long ownExpiryNs(Fields fields) {

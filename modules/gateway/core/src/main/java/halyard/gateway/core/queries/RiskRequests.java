@@ -26,7 +26,7 @@ public record RiskRequests(GatewayCore core, Session session) {
 
     /** Sending it again with the same ID is always safe. With the same tag, that is no repeat. Session 0 may send it too. */
     public void change(
-            long request, ClientId id, int attemptTag, RiskChange change, Deadline deadline, Confirmation listener) {
+            long request, ClientId id, long attemptTag, RiskChange change, Deadline deadline, Confirmation listener) {
         String problem = problemOf(id, change);
         if (problem != null) {
             session.client.onInvalid(request, problem);
