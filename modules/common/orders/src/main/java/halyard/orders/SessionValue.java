@@ -29,8 +29,7 @@ public record SessionValue(int session, Slot slot, long version, String text) {
 
     public static final int MAX_KEPT = 128;
 
-    public static final int MAX_TEXT_LENGTH =
-            255; // Release 0.3.0 reads 96, so gateways write more only from feature level 7.
+    public static final int MAX_TEXT_LENGTH = 255;
     private static final int MAX_LENGTH_WITHOUT_TEXT = 16;
     // Level 7's text of a generation: a start in milliseconds, above these bits of a later rank that had been compared
     // with it.

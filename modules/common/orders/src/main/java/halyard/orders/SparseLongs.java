@@ -35,10 +35,6 @@ public final class SparseLongs {
         return (table[home] == nameOf(key) ? home : findOrAdd(key)) + within(key);
     }
 
-    public long getAt(int slot) {
-        return table[slot];
-    }
-
     public void setAt(int slot, long value) {
         table[slot] = value;
     }

@@ -98,9 +98,9 @@ final class Peer {
         return said.agreedMicros() - saidNs / 1000;
     }
 
-    /** This replica's latest run on its disk. An earlier release says only what it is about to write. */
+    /** This replica's latest run on its disk. */
     int runStored() {
-        return level < StatusDecoder.runStoredSinceVersion() ? said.runHeard() : said.runStored();
+        return said.runStored();
     }
 
     boolean isSound() {

@@ -59,7 +59,6 @@ public final class FixServer implements Duty {
     private final FairPlaces places;
     private final FairPlaces connections;
     private final ArrayDeque<Runnable> stirred = new ArrayDeque<>();
-    private final ArrayDeque<Runnable> awaitingTick = new ArrayDeque<>();
     private final ArrayDeque<Outbox> unflushed = new ArrayDeque<>();
     private boolean withdrawn;
     private long reachedNs;
@@ -114,11 +113,6 @@ public final class FixServer implements Duty {
         stirred.add(step);
     }
 
-    /** The same for one that is in no hurry. */
-    public void atNextTick(Runnable step) {
-        awaitingTick.add(step);
-    }
-
     public void flushSoon(Outbox outbox) {
         unflushed.add(outbox);
     }
@@ -143,8 +137,6 @@ public final class FixServer implements Duty {
         if (nowNs >= nextTickNs) {
             nextTickNs = nowNs + TICK_NS;
             tick(nowNs);
-            stirred.addAll(awaitingTick);
-            awaitingTick.clear();
         }
         for (int due = stirred.size(); due > 0; due--) {
             stirred.remove().run();
@@ -152,7 +144,7 @@ public final class FixServer implements Duty {
         while (!unflushed.isEmpty()) {
             unflushed.remove().flush();
         }
-        boolean idle = strangers.isEmpty() && members.isEmpty() && awaitingTick.isEmpty() && !withdrawn;
+        boolean idle = strangers.isEmpty() && members.isEmpty() && !withdrawn;
         return Math.min(dueNs, stirred.isEmpty() ? (idle ? dueNs : nextTickNs) : nowNs + POLL_NS);
     }
 

@@ -6,6 +6,8 @@ import static halyard.web.Caller.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.orders.Site;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import org.junit.jupiter.api.Test;
 
@@ -50,10 +52,13 @@ class LateOrdersTest extends VenueTest {
         assertHas(north.get("/v1/orders?account=103").ok().at("/orders/0"), "{'open_quantity':'100000'}");
     }
 
+    /** Loopback's huge segments would give it megabytes. The sizes themselves depend on the kernel. */
     @Test
-    void aClientsSendBufferStartsAsSmallAsOnEthernet() throws Exception {
-        try (var socket = new Socket(north.address().host(), north.address().port())) {
-            assertThat(socket.getSendBufferSize()).isLessThan(256 << 10);
+    void aClientsSendBufferStartsFarSmallerThanLoopbacks() throws Exception {
+        try (var socket = new Socket(north.address().host(), north.address().port());
+                var plainServer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var plain = new Socket(plainServer.getInetAddress(), plainServer.getLocalPort())) {
+            assertThat(socket.getSendBufferSize()).isLessThan(plain.getSendBufferSize() / 5);
         }
     }
 
