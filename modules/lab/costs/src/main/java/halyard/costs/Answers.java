@@ -33,7 +33,7 @@ final class Answers {
     long expect(Call call) {
         requests.add(call);
         unanswered++;
-        return requests.size() - 1;
+        return requests.size() - 1L;
     }
 
     int unanswered() {

@@ -14,7 +14,7 @@ public final class Baseline {
 
     private Baseline() {}
 
-    /** @param name a checkout's folder, or a commit in the history of the checkout at {@code root} */
+    /** The name is a checkout's folder, or a commit in the history of the checkout at {@code root}. */
     public static Build find(String name, Path root, Consumer<String> narrator) throws IOException {
         Path checkout =
                 Files.isDirectory(Path.of(name)) ? Path.of(name).toAbsolutePath() : export(name, root, narrator);

@@ -41,11 +41,11 @@ final class Contest {
     }
 
     Finding findingOf(Stage stage) {
-        double[] costs = own.costs(stage.slice, stage.parts);
-        double[] others = baseline.costs(stage.slice, stage.parts);
+        double[] costs = own.costs(stage.slice, stage.parts());
+        double[] others = baseline.costs(stage.slice, stage.parts());
         Ratio ratio = stage.comesInLumps() ? Ratio.ofTotals(costs, others) : Ratio.ofBlocks(costs, others);
         Ratio judged =
-                stage == Stage.REPEAT ? Ratio.ofBlocks(costs, own.costs(Slice.ENGINE_BATCHES, stage.parts)) : ratio;
+                stage == Stage.REPEAT ? Ratio.ofBlocks(costs, own.costs(Slice.ENGINE_BATCHES, stage.parts())) : ratio;
         return new Finding(stage, ratio, judged.value());
     }
 
@@ -84,7 +84,7 @@ final class Contest {
             Shape shape = slices.get(0).shape;
             var threads = ManagementFactory.getThreadMXBean();
             Rig rig = build.start(
-                    new Rig.Plan(shape.shards(), shape.instruments(), folder, threads::getCurrentThreadCpuTime));
+                    new Rig.Plan(shape.shards, shape.instruments, folder, threads::getCurrentThreadCpuTime));
             long rows = (long) (settings.warmUpRounds() + settings.rounds())
                     * slices.stream().mapToInt(Slice::actions).sum();
             var warm = new Trader(rig, shape, settings.traffic(), settings.seed(), rows);

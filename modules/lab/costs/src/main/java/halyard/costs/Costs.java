@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Compares two builds' stages, and holds the ratios to their budgets. See journal/costs.md. */
 public final class Costs {
-    /** @param rounds how many of each slice are measured */
+    /** A round has one of each {@link Slice}. */
     public record Settings(Build build, Build baseline, List<Stage> stages, Traffic traffic, long seed, int rounds) {
         int warmUpRounds() {
             return rounds / 2;
@@ -41,9 +41,9 @@ public final class Costs {
         Path folder = Files.createTempDirectory(Files.createDirectories(parent), "costs-");
         Map<Shape, CompletableFuture<Contest>> running = new HashMap<>();
         try {
-            for (Shape shape : List.of(Shape.GATEWAYS, Shape.ENGINE)) {
-                if (settings.stages().stream().anyMatch(stage -> stage.slice.shape.equals(shape))) {
-                    Path own = folder.resolve("shards-" + shape.shards());
+            for (Shape shape : Shape.values()) {
+                if (settings.stages().stream().anyMatch(stage -> stage.slice.shape == shape)) {
+                    Path own = folder.resolve("shards-" + shape.shards);
                     running.put(shape, Contest.onOwnThread(() -> new Contest(settings, Slice.of(shape), own)));
                 }
             }

@@ -14,7 +14,7 @@ public interface Rig {
     /** One in North, and one in South. */
     int GATEWAYS = 2;
 
-    /** @param gauge a count of the calling thread's that only rises, such as its CPU time */
+    /** The gauge is a count of the calling thread's that only rises, such as its CPU time. */
     record Plan(int shards, int instruments, Path folder, LongSupplier gauge) {}
 
     interface Reader {

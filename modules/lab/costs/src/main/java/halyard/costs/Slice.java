@@ -5,10 +5,10 @@ import java.util.List;
 
 /** A few milliseconds' work, which the two builds do one after the other. */
 enum Slice {
-    GATEWAY_BATCHES(Shape.GATEWAYS, 8, Shape.GATEWAYS.batch()),
+    GATEWAY_BATCHES(Shape.GATEWAYS, 8, Shape.GATEWAYS.batch),
     LONE_ACTIONS(Shape.GATEWAYS, 64, 1),
-    ENGINE_BATCHES(Shape.ENGINE, 48, Shape.ENGINE.batch()),
-    REPEATS(Shape.ENGINE, 8, Shape.ENGINE.batch());
+    ENGINE_BATCHES(Shape.ENGINE, 48, Shape.ENGINE.batch),
+    REPEATS(Shape.ENGINE, 8, Shape.ENGINE.batch);
 
     final Shape shape;
     private final int batches;
@@ -21,7 +21,7 @@ enum Slice {
     }
 
     static List<Slice> of(Shape shape) {
-        return Arrays.stream(values()).filter(each -> each.shape.equals(shape)).toList();
+        return Arrays.stream(values()).filter(each -> each.shape == shape).toList();
     }
 
     int actions() {

@@ -5,26 +5,36 @@ import java.util.Locale;
 
 /** What is measured, and the most that it may cost as a share of its cost in {@link Baseline#RELEASE}. */
 public enum Stage {
-    GATEWAY(260.0 / 723, Slice.GATEWAY_BATCHES, Part.GATEWAYS),
+    GATEWAY(260.0 / 723, Slice.GATEWAY_BATCHES),
     /** All the turns that a lone action takes, in and out. */
-    TURN(260.0 / 723, Slice.LONE_ACTIONS, Part.GATEWAYS),
-    SEQUENCER(400.0 / 682, Slice.ENGINE_BATCHES, Part.SEQUENCER),
-    STANDBY(100.0 / 157, Slice.ENGINE_BATCHES, Part.STANDBY),
-    MATCHER(500.0 / 781, Slice.ENGINE_BATCHES, Part.MATCHER),
+    TURN(260.0 / 723, Slice.LONE_ACTIONS),
+    SEQUENCER(400.0 / 682, Slice.ENGINE_BATCHES),
+    STANDBY(100.0 / 157, Slice.ENGINE_BATCHES),
+    MATCHER(500.0 / 781, Slice.ENGINE_BATCHES),
     /** Its budget is a share of what a new action costs the same threads of the same build. */
-    REPEAT(1, Slice.REPEATS, Part.SEQUENCER, Part.MATCHER),
-    INDEXER(300.0 / 699, Slice.ENGINE_BATCHES, Part.INDEXER),
+    REPEAT(1, Slice.REPEATS),
+    INDEXER(300.0 / 699, Slice.ENGINE_BATCHES),
     /** It has no budget, and shows work that was only moved. */
-    HELPERS(Double.POSITIVE_INFINITY, Slice.ENGINE_BATCHES, Part.HELPERS);
+    HELPERS(Double.POSITIVE_INFINITY, Slice.ENGINE_BATCHES);
 
     final double budget;
     final Slice slice;
-    final List<Part> parts;
 
-    Stage(double budget, Slice slice, Part... parts) {
+    Stage(double budget, Slice slice) {
         this.budget = budget;
         this.slice = slice;
-        this.parts = List.of(parts);
+    }
+
+    List<Part> parts() {
+        return switch (this) {
+            case GATEWAY, TURN -> List.of(Part.GATEWAYS);
+            case SEQUENCER -> List.of(Part.SEQUENCER);
+            case STANDBY -> List.of(Part.STANDBY);
+            case MATCHER -> List.of(Part.MATCHER);
+            case REPEAT -> List.of(Part.SEQUENCER, Part.MATCHER);
+            case INDEXER -> List.of(Part.INDEXER);
+            case HELPERS -> List.of(Part.HELPERS);
+        };
     }
 
     /** Most slices have none of such a stage's work, so a median would miss it. */

@@ -30,14 +30,14 @@ final class Trader {
     Trader(Rig rig, Shape shape, Traffic traffic, long seed, long rows) {
         this.rig = rig;
         this.shape = shape;
-        clients = new Clients(rig, shape.sessions(), answers);
+        clients = new Clients(rig, shape.sessions, answers);
         random = new SplittableRandom(seed);
         // A profile rounds its length to milliseconds.
-        flow = traffic.source(shape, seed, rows + shape.rate() / 1000);
+        flow = traffic.source(shape, seed, rows + shape.rate / 1000);
         FlowSource fill = traffic.fill(shape, seed, rows);
         while (fill.next(row)) {
             clients.send(newCall());
-            if (answers.unanswered() == shape.batch()) {
+            if (answers.unanswered() == shape.batch) {
                 finish();
             }
         }
@@ -74,7 +74,7 @@ final class Trader {
             for (int sent = 0; sent < batch; sent++) {
                 clients.send(next.get());
             }
-            clients.advance(batch * 1_000_000_000L / shape.rate());
+            clients.advance(batch * 1_000_000_000L / shape.rate);
         }
         finish();
         for (Part part : Part.values()) {
@@ -87,7 +87,7 @@ final class Trader {
         var call = new Call();
         call.action.set(row.action);
         recent[(int) (calls++ % RECENT_CALLS)] = call;
-        if (oldest.size() < shape.batch()) {
+        if (oldest.size() < shape.batch) {
             oldest.add(call);
         }
         return call;

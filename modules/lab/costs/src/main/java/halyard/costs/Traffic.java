@@ -26,11 +26,11 @@ public enum Traffic {
     FlowSource source(Shape shape, long seed, long rows) {
         Profile usual = profile.profile(seed);
         // One shard's instruments keep the rates that they have in the whole venue.
-        double others = (1 - usual.hotShare()) * shape.instruments() / Shape.GATEWAYS.instruments();
+        double others = (1 - usual.hotShare()) * shape.instruments / Shape.GATEWAYS.instruments;
         return usual.withScope(scopeOf(shape))
                 .withHotShare(usual.hotShare() / (usual.hotShare() + others))
                 .withUuidShare(this == UUIDS ? 1 : usual.uuidShare())
-                .withRate(shape.rate())
+                .withRate(shape.rate)
                 .withRows(rows)
                 .source();
     }
@@ -43,7 +43,7 @@ public enum Traffic {
     }
 
     private static FlowScope scopeOf(Shape shape) {
-        return FlowScope.DEFAULT.withInstruments(FlowScope.DEFAULT.instruments().subList(0, shape.instruments()));
+        return FlowScope.DEFAULT.withInstruments(FlowScope.DEFAULT.instruments().subList(0, shape.instruments));
     }
 
     @Override

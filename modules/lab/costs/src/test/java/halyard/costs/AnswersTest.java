@@ -23,9 +23,9 @@ class AnswersTest {
 
     @BeforeEach
     void trade(@TempDir Path folder) {
-        var venue = new OneCoreVenue(new Rig.Plan(SHAPE.shards(), SHAPE.instruments(), folder, () -> 0));
+        var venue = new OneCoreVenue(new Rig.Plan(SHAPE.shards, SHAPE.instruments, folder, () -> 0));
         trader = new Trader(new Spoiler(venue), SHAPE, Traffic.TRADES, 1, 10_000);
-        trader.sendNew(10, SHAPE.batch());
+        trader.sendNew(10, SHAPE.batch);
     }
 
     @Test
@@ -49,7 +49,7 @@ class AnswersTest {
                 FillReportDecoder.TEMPLATE_ID,
                 MessageHeaderDecoder.ENCODED_LENGTH + FillReportDecoder.priceEncodingOffset());
 
-        assertThatThrownBy(() -> trader.sendNew(1, SHAPE.batch())).hasMessageEndingWith("is missing");
+        assertThatThrownBy(() -> trader.sendNew(1, SHAPE.batch)).hasMessageEndingWith("is missing");
     }
 
     @Test

@@ -31,13 +31,13 @@ class OrderPathGarbageTest {
                 .contains("-XX:TieredStopAtLevel=1");
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         var rig = new OneCoreVenue(
-                new Rig.Plan(SHAPE.shards(), SHAPE.instruments(), folder, threads::getCurrentThreadAllocatedBytes));
-        var trader = new Trader(rig, SHAPE, traffic, 1, (WARM_UP_BATCHES + BATCHES) * SHAPE.batch() + LONE_ORDERS);
-        long[] warmUp = trader.sendNew(WARM_UP_BATCHES, SHAPE.batch());
+                new Rig.Plan(SHAPE.shards, SHAPE.instruments, folder, threads::getCurrentThreadAllocatedBytes));
+        var trader = new Trader(rig, SHAPE, traffic, 1, (WARM_UP_BATCHES + BATCHES) * SHAPE.batch + LONE_ORDERS);
+        long[] warmUp = trader.sendNew(WARM_UP_BATCHES, SHAPE.batch);
 
         List<long[]> lone =
                 Stream.generate(() -> trader.sendNew(1, 1)).limit(LONE_ORDERS).toList();
-        List<long[]> batches = Stream.generate(() -> trader.sendNew(1, SHAPE.batch()))
+        List<long[]> batches = Stream.generate(() -> trader.sendNew(1, SHAPE.batch))
                 .limit(BATCHES)
                 .toList();
 
