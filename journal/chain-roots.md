@@ -39,9 +39,21 @@ The rule was first searched in a model, with two connections, five requests, she
 
 At first the ring kept no sender for a new order, since a root is needed only behind a failed replace. With stock QuickFIX/J, a rate limit and a primary in West, each such request held its session's later orders for a round trip, and 552 of 684 cancels passed their own order. The answers were right, but an overload is just when replaces fail. With the sender in the ring, and a lower rate, none of 219 did.
 
-A connection that logs on while shard 0 is away has no generation, and at first kept no links. Its replaces are all rejected, so a cancel behind one missed its order. It now keeps them. It can prove nothing earlier, so it reaches a root that its reports have shown, and is otherwise told to give the first ID.
+A connection that logs on while shard 0 is away has no generation, and at first kept no links. Its replaces are all rejected, so a cancel behind one missed its order. It now keeps them.
+That was not enough: it could prove nothing earlier, so a cancel was ambiguous unless a FIX report had shown the root, just when cancelling was all that it could do.
+Its gateway now notes each shard's position as it answers the logon (`session/LogonPositions`). What the session had there was sent before any root that is named after the answer. Like a rank, this takes what is read after the answer to have been sent after it.
+
+| position, in the model with such connections | result |
+| --- | --- |
+| None. | A cancel behind one rejected replace misses its order. |
+| The latest when the chain is read. | A wrong order: the chain is held up, and its client moves on and gives the failed root to another order. |
+| That of the logon's answer. | No wrong order in 740,000 states with reused IDs. A FIX 4.4 client reaches its order in all of 540,000, if the gateway had heard of that order by then. |
+
+If it hadn't, the venue sees the same as in the second row, so only a further word of the client's can decide. The answer asks for the first ID.
 
 We also meant to drop links for requests with a wrong symbol. A gateway that has yet to hear of a listing rejects those retryably, so they stayed. They first counted under any account, and the audit met one that stood in for another account's ID. They now keep their account, if that was right.
+
+FIX answers a failed ID of an earlier connection with an OrderCancelReject for an unknown order, as FIX 4.4 prescribes. For a replace or a second cancel, its text said "the order is finished, or was never made". Each now says that the order may still be open.
 
 ## How it is checked
 

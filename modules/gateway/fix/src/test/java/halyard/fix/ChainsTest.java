@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,8 +325,12 @@ public class ChainsTest extends SharedVenue {
 
             sendTogether(other, order("b", 1, symbol, "buy", "1", "5"), cancel("c", "b", symbol));
 
-            other.next().has("150=5|97=Y|11=b");
-            other.next().has("150=4|11=c|20010=a");
+            // A repeat comes from the primary's lookup, and has no place among the reports.
+            var answers =
+                    Stream.of(other.next(), other.next()).collect(Collectors.toMap(each -> each.get(11), each -> each));
+            assertThat(answers).containsOnlyKeys("b", "c");
+            answers.get("b").has("150=5|97=Y");
+            answers.get("c").has("150=4|20010=a");
         }
     }
 

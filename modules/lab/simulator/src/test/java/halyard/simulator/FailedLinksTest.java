@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import halyard.fakeruntime.FakeDisk;
 import halyard.orders.Site;
 import halyard.venue.Service;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -111,7 +112,13 @@ final class FailedLinksTest extends FixScenario {
         client = logOnByFix(Site.WEST, 1);
 
         assertThat(ask(client, "F", "11=miss|41=r2|1=1|55=I1"))
-                .contains("|35=9|", "|37=NONE|", "|102=1|", "none was cancelled");
+                .contains("|35=9|", "|37=NONE|", "|102=1|", "no order was cancelled", "may still be open");
+        for (String again :
+                List.of(ask(client, "F", "11=again|41=r2|1=1|55=I1"), ask(client, "G", "11=r3|41=r1" + TERMS))) {
+            assertThat(again)
+                    .contains("|35=9|", "|37=NONE|", "|102=1|", "may still be open")
+                    .doesNotContain("finished");
+        }
         assertCancelsX("r2|20010=x");
     }
 

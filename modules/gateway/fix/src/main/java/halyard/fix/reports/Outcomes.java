@@ -19,14 +19,20 @@ public final class Outcomes {
         };
     }
 
+    /** The ID may be that of a failed replace, so this must not say that its sender's order has ended. */
+    static String explainUnknownOrder(Outcome outcome) {
+        return outcome == Outcome.RESERVED || outcome == Outcome.REFUSED_NO_OPEN_ORDER
+                ? "no order was cancelled or changed; yours may still be open"
+                : explain(outcome);
+    }
+
     static String explain(Outcome outcome) {
         return switch (outcome) {
             case CANCELLED_UNFILLED -> "the rest could not fill at once";
             case CANCELLED_SELF_TRADE -> "it reached an order of its own account";
             case CANCELLED_ON_ARRIVAL -> "a cancel had named its ClOrdID";
-            case RESERVED -> "no such order, so none was cancelled; a later one never trades";
             case REFUSED_WOULD_CROSS -> "a post-only order would have crossed";
-            case REFUSED_NO_OPEN_ORDER -> "the order is finished, or was never made";
+            case REFUSED_NO_OPEN_ORDER -> "the order is finished";
             case REFUSED_HALTED -> "the instrument is halted";
             case REFUSED_CANCEL_ONLY -> "the instrument takes only cancels";
             case REFUSED_BLOCKED -> "the firm is blocked, or the account is";

@@ -204,6 +204,9 @@ public final class ReportWriter {
         int reason = !stays
                 ? (order == null ? UNKNOWN_ORDER : TOO_LATE_TO_CANCEL)
                 : result.outcome == Outcome.REFUSED_RISK ? BY_A_RULE : OTHER;
+        String text = reason == UNKNOWN_ORDER
+                ? Outcomes.explainUnknownOrder(result.outcome)
+                : Outcomes.explain(result.outcome);
         Instrument instrument = context.instrument(action.instrument);
         Draft out = begin(MsgType.CANCEL_REJECT)
                 .put(Tag.ORDER_ID, orderId(action.instrument, id))
@@ -214,7 +217,7 @@ public final class ReportWriter {
                 .put(Tag.ORDER_SYMBOL, instrument.symbol())
                 .put(Tag.CXL_REJ_RESPONSE_TO, action.kind == ActionKind.REPLACE ? 2 : 1)
                 .put(Tag.CXL_REJ_REASON, reason)
-                .put(Tag.TEXT, Outcomes.explain(result.outcome))
+                .put(Tag.TEXT, text)
                 .put(Tag.FIRST_CL_ORD_ID, action.refId);
         if (stays) {
             out.put(Tag.ORDER_LEAVES_QTY, instrument.lot(), event.result.openQuantity)
