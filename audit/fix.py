@@ -49,7 +49,6 @@ def request_for(action: Submit, naming: Naming) -> tuple[str, Fields]:
     terms = {38: quantity_text(action.quantity)}
     terms |= {40: "2", 44: price_text(action.price)} if action.price else {40: "1"}
     if action.kind == Kind.NEW:
-        naming.on_new(action)
         return "D", fields | {54: str(action.side + 1)} | terms | _TIMES_IN_FORCE[action.tif]
     fields[41], first_id = naming.of(action)
     fields |= {20010: first_id} if first_id else {}

@@ -1,6 +1,6 @@
 """How a text client names an order. The record has the first ID, which is where each name must lead."""
 
-from .wire import Key, Submit, key_of
+from .wire import Key, Submit
 
 # It begins the ID of an amendment that was made after its order's ack, and so is never sequenced ahead of the order.
 LATE_PREFIX = "late-"
@@ -13,21 +13,12 @@ class Naming:
         # By order: its latest amendment, and whether this connection can find the order by that alone.
         self._latest: dict[Key, tuple[str, bool]] = {}
         self._count = 0
-        # Only a connection with a generation supplies roots, and only an order of its own shows that it has one.
-        self._first_attempts: set[Key] = set()
-        self._has_generation = False
-
-    def on_new(self, order: Submit) -> None:
-        if not order.resubmission:
-            self._first_attempts.add(key_of(order))
 
     def on_own_order(self, order: Key) -> None:
         """The session's own attempt made it, so a connection may supply the root of its chain."""
-        self._has_generation |= order in self._first_attempts and order not in self._own_orders
         self._own_orders.add(order)
 
     def on_new_connection(self) -> None:
-        self._first_attempts, self._has_generation = set(), False
         self._latest = {order: (client_id, False) for order, (client_id, _) in self._latest.items()}
 
     def of(self, amendment: Submit) -> tuple[str, str]:
@@ -35,7 +26,7 @@ class Naming:
         order, first_id = (amendment.account, amendment.instrument, amendment.ref_id), amendment.ref_id
         latest, is_noted = self._latest.get(order, (first_id, False))
         is_late = amendment.client_id.startswith(LATE_PREFIX)
-        self._latest[order] = amendment.client_id, self._has_generation and order in self._own_orders and is_late
+        self._latest[order] = amendment.client_id, order in self._own_orders and is_late
         self._count += 1
         if amendment.client_id == first_id:  # Its resend would reuse its own root, which is ambiguous.
             return first_id, first_id

@@ -29,7 +29,6 @@ def fields_of(action: Submit, naming: Naming) -> dict[str, object]:
     if action.kind != Kind.NEW:
         ref_id, first_id = naming.of(action)
         return body | {"ref_id": ref_id} | ({"first_id": first_id} if first_id else {})
-    naming.on_new(action)
     return body | {"side": Side(action.side).name.lower(), "time_in_force": Tif(action.tif).name.lower()}
 
 

@@ -71,19 +71,19 @@ class ClientsTest(unittest.TestCase):
 
     def test_only_its_own_connection_may_supply_the_root_of_a_chain(self) -> None:
         naming, replace = Naming(), SELL._replace(kind=Kind.REPLACE, client_id="r", ref_id="s")
-        naming.on_new(SELL)
         naming.on_own_order(key_of(SELL))
         names = [naming.of(replace._replace(client_id=name)) for name in ("late-1", "late-2")]
         naming.on_new_connection()
 
         self.assertEqual([*names, naming.of(replace)], [("s", ""), ("late-1", ""), ("late-2", "s")])
 
-    def test_and_only_once_an_order_has_shown_that_it_has_a_generation(self) -> None:
+    def test_it_does_so_for_an_order_of_an_earlier_connection_too(self) -> None:
         naming, replace = Naming(), SELL._replace(kind=Kind.REPLACE, client_id="late-1", ref_id="s")
         naming.on_own_order(key_of(SELL))
+        naming.on_new_connection()
         naming.of(replace)
 
-        self.assertEqual(naming.of(replace._replace(client_id="late-2")), ("late-1", "s"))
+        self.assertEqual(naming.of(replace._replace(client_id="late-2")), ("late-1", ""))
 
     def test_fix_tells_of_an_unknown_order_in_one_way(self) -> None:
         told = {35: "9", 1: "8", 20013: "AUDIT1", 20010: "b", **dict.fromkeys((20001, 20002, 20003, 20005), "1")}
