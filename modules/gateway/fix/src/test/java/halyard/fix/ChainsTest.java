@@ -11,6 +11,7 @@ import halyard.orders.Setting;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -326,11 +327,11 @@ public class ChainsTest extends SharedVenue {
             sendTogether(other, order("b", 1, symbol, "buy", "1", "5"), cancel("c", "b", symbol));
 
             // A repeat comes from the primary's lookup, and has no place among the reports.
-            var answers =
-                    Stream.of(other.next(), other.next()).collect(Collectors.toMap(each -> each.get(11), each -> each));
-            assertThat(answers).containsOnlyKeys("b", "c");
-            answers.get("b").has("150=5|97=Y");
-            answers.get("c").has("150=4|20010=a");
+            List<Received> answers = Stream.of(other.next(), other.next())
+                    .sorted(Comparator.comparing(answer -> answer.get(11)))
+                    .toList();
+            answers.get(0).has("150=5|97=Y|11=b");
+            answers.get(1).has("150=4|11=c|20010=a");
         }
     }
 
