@@ -167,7 +167,8 @@ class ChangedVenueFileTest {
 
         order("ZINC", "hits", 1, "sell", "3.0");
         run("risk block " + last).succeeds();
-        assertThat(run("desk bust ZINC --sequence 2 --fill 1").succeeds()).contains("no session for account " + last);
+        assertThat(run("desk bust ZINC --sequence 2 --fill 1").succeeds())
+                .contains("reported to session 65535 of firm-1, and to session 65535 of firm-1");
 
         Run.of("venue", "apply", Files.writeString(file, original)).succeeds();
     }

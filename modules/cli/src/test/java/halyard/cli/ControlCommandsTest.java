@@ -573,10 +573,8 @@ class ControlCommandsTest {
         ClientBuilder builder = HalyardClient.builder();
         venue.gateways()
                 .forEach(node -> builder.gateway(node.site(), node.address().toString()));
-        return builder.home(Site.NORTH)
-                .key(cluster.keyOf(venue.firms().get(firm - 1)))
-                .session(session)
-                .onCancel(cancellations::add);
+        builder.home(Site.NORTH).key(cluster.keyOf(venue.firms().get(firm - 1)));
+        return session == 0 ? builder : builder.session(session).onCancel(cancellations::add);
     }
 
     private static Outcome buy(HalyardClient client, String symbol, String id, long lots, long ticks) {

@@ -66,7 +66,7 @@ class JournalCommandTest {
         Path north = cluster.resolve("data/north-engine");
         assertThat(journal("book", north, "--instrument", "i0001", "--sequence", 1)
                         .succeeds())
-                .endsWith("\nsell,100.50,300,0,1,1,firm-1,17,'=1+1\n");
+                .endsWith("\nsell,100.50,300,0,1,1,firm-1,17,'=1+1,\n");
         assertThat(journal("trace", north, "--instrument", "I0001", "--account", 17, "--id", "=1+1")
                         .succeeds())
                 .hasLineCount(3)

@@ -107,7 +107,7 @@ public final class DeskCommand {
                     .formatted(hearerOf(trade.buyer(), firms), hearerOf(trade.seller(), firms)));
             if (trade.replacer() != MarketControl.Bust.NO_REPLACER) {
                 out.println("The trade came of a replace by " + nameOf(trade.replacer(), firms)
-                        + ", which hears only of busts made since 'halyard upgrade --finish' or on a new venue.");
+                        + ", which hears of it too.");
             }
         }
 
