@@ -243,6 +243,7 @@
     <field name="tenancy" id="190" type="int32" description="Its own, by its venue file."/>
     <field name="tenancies" id="191" type="BySite" description="The highest that it knows each seat to have had."/>
     <field name="counts" id="192" type="Bool" description="It has recovered, so it is one of the copies, even if it doesn't serve yet."/>
+    <field name="trailsWholeFrom" id="230" type="int64" description="MatchedState.trailsWholeFrom."/>
     <data name="note" id="7" type="Text" description="For operators: what the replica is waiting for, if anything."/>
   </sbe:message>
   <sbe:message name="Events" id="22" description="Whole blocks of final events, or an excerpt of each. Each message starts where the last one ended.">

@@ -5,7 +5,7 @@ import org.agrona.MutableDirectBuffer;
 
 /** How far the matcher has come, as it tells the sequencer. Mutable and reused. */
 public final class Progress {
-    public static final int ENCODED_LENGTH = 16 * Long.BYTES;
+    public static final int ENCODED_LENGTH = 17 * Long.BYTES;
 
     /** The end of the last batch that was matched. */
     public long journalOffset;
@@ -39,6 +39,7 @@ public final class Progress {
     public long venueWork;
 
     public long missedCloses;
+    public long trailsWholeFrom = Long.MAX_VALUE;
 
     public void write(MutableDirectBuffer out) {
         out.putLong(0, journalOffset);
@@ -57,6 +58,7 @@ public final class Progress {
         out.putLong(104, diskLookups);
         out.putLong(112, venueWork);
         out.putLong(120, missedCloses);
+        out.putLong(128, trailsWholeFrom);
     }
 
     public void read(DirectBuffer in) {
@@ -76,5 +78,6 @@ public final class Progress {
         diskLookups = in.getLong(104);
         venueWork = in.getLong(112);
         missedCloses = in.getLong(120);
+        trailsWholeFrom = in.getLong(128);
     }
 }

@@ -236,6 +236,7 @@ public final class Replies {
                 .unorderedIds(state.unorderedIds)
                 .diskLookups(state.diskLookups)
                 .missedCloses(state.missedCloses)
+                .trailsWholeFrom(state.trailsWholeFrom)
                 .lacksIndex(state.hasWholeIndex ? Bool.NO : Bool.YES)
                 .counts(replication.counts() ? Bool.YES : Bool.NO)
                 .tenancy(replication.tenancies().own());

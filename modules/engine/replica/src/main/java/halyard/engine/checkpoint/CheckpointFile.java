@@ -50,6 +50,7 @@ public final class CheckpointFile {
     private static final int SESSION = 24;
     private static final int FEATURE_LEVEL = 22;
     private static final int HAS_ALL_TRAILS = 29;
+    private static final int TRAILS_WHOLE_FROM = 30;
     private static final int TIME = 40;
     private static final int CLOCK_GAIN = 41;
     private static final int MARKETS = 44;
@@ -65,6 +66,7 @@ public final class CheckpointFile {
     private long shardMark;
     private long journalMicros;
     private boolean hasAllTrails;
+    private long trailsWholeFrom = Long.MAX_VALUE;
     private int featureLevel = FeatureLevel.FIRST;
 
     /** Whether it forgets each order and position once that is loaded, all but for its part of the hash. */
@@ -96,8 +98,9 @@ public final class CheckpointFile {
         out.writeVarLong(state.featureLevel());
         out.writeByte(TIME);
         out.writeWord(state.journalMicros, Long.BYTES);
-        if (state.hasAllTrails) {
-            out.writeByte(HAS_ALL_TRAILS);
+        if (state.hasAllTrails()) {
+            out.writeByte(TRAILS_WHOLE_FROM);
+            out.writeVarLong(state.trailsWholeFrom);
         }
         state.books.forEachSequence((instrument, sequence) -> writePair(out, SEQUENCE, instrument, sequence));
         if (state.featureLevel() >= FeatureLevel.MARKETS) {
@@ -205,6 +208,7 @@ public final class CheckpointFile {
                 case TIME -> journalMicros = in.readWord(Long.BYTES);
                 case KEEPS_TRAILS -> featureLevel = FeatureLevel.TRAILS;
                 case HAS_ALL_TRAILS -> hasAllTrails = true;
+                case TRAILS_WHOLE_FROM -> trailsWholeFrom = in.readVarLong();
                 case FEATURE_LEVEL -> featureLevel = in.readVarInt();
                 case SEQUENCE -> books.sequence(in.readVarInt(), in.readVarLong());
                 case REPORTS -> setReportNumber(in.readVarInt(), in.readVarLong());
@@ -257,8 +261,10 @@ public final class CheckpointFile {
         var state = new MatchedState(books.finish(), sessions);
         settings.forEach(state.books.rules()::apply);
         sweeps.forEach(state.sweeps::add);
-        state.hasAllTrails = hasAllTrails;
         state.raiseFeatureLevel(featureLevel);
+        // An earlier format doesn't say since when.
+        state.trailsWholeFrom =
+                Math.min(trailsWholeFrom, hasAllTrails || state.hasAllTrails() ? position + 1 : Long.MAX_VALUE);
         if (state.books.stateHash() + state.controlsHash() + forgottenHash != booksHash) {
             throw new MalformedDataException("the checkpoint's books are not the ones that it was made from");
         }

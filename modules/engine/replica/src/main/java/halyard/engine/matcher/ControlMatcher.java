@@ -139,7 +139,7 @@ final class ControlMatcher {
         } else if (control instanceof Control.NotesCopied done) {
             state.sessions.onNotesCopied(done.firm());
         } else if (control instanceof Control.TrailsRestored) {
-            state.hasAllTrails = true;
+            state.onAllTrails();
         } else if (control instanceof Setting.DayEnd end) {
             if (rules.lastDayEnd().finished() && end.equals(rules.lastDayEnd().next())) {
                 rules.apply(end);

@@ -37,8 +37,11 @@ public final class MatchedState {
     /** Covers every event so far. */
     public long eventDigest;
 
-    /** Spares a primary the work of {@link TrailRestorer}. It changes no event, so replicas need not agree on it. */
-    public boolean hasAllTrails;
+    /**
+     * From this position on, an event without a latest ID is of an order that has had no amendment. It is out of reach until
+     * the {@link TrailRestorer} has finished. It changes no event, and a later one is true too, so replicas need not agree on it.
+     */
+    public long trailsWholeFrom = Long.MAX_VALUE;
 
     /** The {@link MarketControl.ByPrimary} entries that this replica has asked for and not yet matched. It changes no event. */
     int ticksInFlight;
@@ -61,6 +64,16 @@ public final class MatchedState {
         return featureLevel;
     }
 
+    public boolean hasAllTrails() {
+        return trailsWholeFrom != Long.MAX_VALUE;
+    }
+
+    void onAllTrails() {
+        if (featureLevel >= FeatureLevel.TRAILS) {
+            trailsWholeFrom = Math.min(trailsWholeFrom, position + 1);
+        }
+    }
+
     /** It never falls. */
     public void raiseFeatureLevel(int level) {
         FeatureLevel.requireKnown(level);
@@ -73,7 +86,9 @@ public final class MatchedState {
         books.rules().setFeatureLevel(featureLevel);
         if (level >= FeatureLevel.TRAILS) {
             books.keepTrails();
-            hasAllTrails |= books.openOrderCount() == 0;
+            if (books.openOrderCount() == 0) {
+                onAllTrails();
+            }
         }
         if (level >= FeatureLevel.DESCRIBED_ORDERS) {
             books.describeOrders();

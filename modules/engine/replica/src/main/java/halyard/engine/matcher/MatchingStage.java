@@ -228,6 +228,7 @@ public final class MatchingStage implements Duty {
         }
         progress.instrumentLimit = state.books.instrumentLimit();
         progress.missedCloses = state.books.missedCloses();
+        progress.trailsWholeFrom = state.trailsWholeFrom;
         progress.questionsSeen = lookups.seen();
         progress.questionsEnded = lookups.ended();
         sequencer.report(progress);

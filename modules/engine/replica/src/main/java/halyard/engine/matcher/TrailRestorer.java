@@ -38,7 +38,7 @@ final class TrailRestorer {
     void lead(int ledEpoch) {
         epoch = ledEpoch;
         search = null;
-        if (epoch != 0 && !parts.matcher().state().hasAllTrails) {
+        if (epoch != 0 && !parts.matcher().state().hasAllTrails()) {
             beginPass(parts.loop().nanoTime());
         }
     }
@@ -50,7 +50,7 @@ final class TrailRestorer {
             return Long.MAX_VALUE;
         }
         MatchedState state = parts.matcher().state();
-        if (state.hasAllTrails) {
+        if (state.hasAllTrails()) {
             search = null;
             return Long.MAX_VALUE;
         }

@@ -67,6 +67,7 @@ public final class Shard implements ReplicaListener, Scan.Observer {
     private final EventBlock blocks = new EventBlock();
     private long lastStampMicros;
     private int era;
+    private long trailsWholeFrom = Long.MAX_VALUE;
     private int latestEra;
 
     /** Replicas in an era before {@code era} are not believed. */
@@ -103,6 +104,11 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         sequences = new LatestSequences(context, index, queries);
         streams = new Streams(context, queries, records, eventFilter, rules, this, acks::onLateAck);
         cursors = new CursorCheck(context, this, queries);
+    }
+
+    /** Events before this position may lack the latest ID of an order that was amended under 0.1.0. */
+    public long trailsWholeFrom() {
+        return trailsWholeFrom;
     }
 
     @Override
@@ -161,6 +167,9 @@ public final class Shard implements ReplicaListener, Scan.Observer {
         }
         if (replica.isServing() && replica.position >= streams.position()) {
             lastStampMicros = replica.booksMicros;
+        }
+        if (replica.isServing() && Era.of(replica.epoch) == era) {
+            trailsWholeFrom = Math.min(trailsWholeFrom, replica.trailsWholeFrom);
         }
         if (replica.hasHandedOver) {
             router.onHandover(replica.epoch);

@@ -126,7 +126,7 @@ public final class HeldReports {
         if (Reports.isRefusedAmendment(event)) {
             return !context.logon().dropCopy() && offerRefusal(event, delivery);
         }
-        Lack lack = PastOrder.lackOf(event, own);
+        Lack lack = PastOrder.lackOf(event, own, mayLackAnId(event));
         if (lack == Lack.NOTHING) {
             return pass(event, own, null, delivery);
         }
@@ -163,7 +163,7 @@ public final class HeldReports {
      * what the client has heard since.
      */
     private boolean offerRefusalOfOpenOrder(EventReader event, Delivery delivery) {
-        Lack lack = PastOrder.lackOf(event, null);
+        Lack lack = PastOrder.lackOf(event, null, mayLackAnId(event));
         if (delivery == Delivery.FIRST && lack == Lack.NOTHING) {
             return pass(event, null, null, delivery);
         }
@@ -182,7 +182,7 @@ public final class HeldReports {
 
     private boolean offerBust(EventReader event, OwnFill own, Delivery delivery) {
         OpenOrder open = event.bustedOrders == null ? null : event.bustedOrders.of(own.side);
-        if (open != null && open.trail.value.isKnown()) {
+        if (open != null && open.trail.value.isKnown() && !(mayLackAnId(event) && open.trail.latestId.isEmpty())) {
             return pass(event, own, null, delivery);
         }
         boolean mayHaveBeenOpen = open != null || event.bustedOrders == null;
@@ -200,7 +200,12 @@ public final class HeldReports {
 
     private void takeOrder(Held held, Name name, Side side, OrderStatus status, OpenOrder queried, boolean isInDoubt) {
         if (!isInDoubt) {
-            held.order = Order.asQueried(name, side, status, queried);
+            Order ended = Order.asQueried(name, side, status, queried);
+            held.order = ended;
+            // It may have ended before its trail was restored.
+            if (queried.trail.latestId.isEmpty() && pastOrders.trailsWholeFrom(name.instrument) > 1) {
+                held.recall(name, ended.id, Lack.PERHAPS_AN_ID, past -> ended.takeLatestId(past.state.trail));
+            }
             return;
         }
         held.recall(name, queried.orderId, Lack.MORE, past -> {
@@ -212,6 +217,10 @@ public final class HeldReports {
                 held.order = Order.asQueried(name, side, status, queried);
             }
         });
+    }
+
+    private boolean mayLackAnId(EventReader event) {
+        return event.position < pastOrders.trailsWholeFrom(event.action.instrument);
     }
 
     private void complete(Held held, EventReader event, Lack lack) {

@@ -105,6 +105,10 @@ public final class Order {
 
     void follow(Trail trail) {
         value.set(trail.value);
+        takeLatestId(trail);
+    }
+
+    void takeLatestId(Trail trail) {
         if (!trail.latestId.isEmpty()) {
             latestId = trail.latestId.copy();
         }

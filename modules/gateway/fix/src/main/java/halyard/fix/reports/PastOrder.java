@@ -21,7 +21,7 @@ final class PastOrder {
     /** What an event leaves out. */
     enum Lack {
         NOTHING,
-        /** It has no latest ID, which before trails didn't mean that the order had no amendment. */
+        /** It has no latest ID, which until all trails were restored didn't mean that the order had no amendment. */
         PERHAPS_AN_ID,
         MORE
     }
@@ -35,26 +35,24 @@ final class PastOrder {
     }
 
     /** For an ack, a cut or a fill. A taker's later fills go on from its first, and orders with terms are newer than trails. */
-    static Lack lackOf(EventReader event, @Nullable OwnFill own) {
+    static Lack lackOf(EventReader event, @Nullable OwnFill own, boolean mayLackAnId) {
         if (event.kind == EventKind.CUT) {
-            return lackOf(event, event.cut.order.trail, event.cut.order.details);
+            return lackOf(mayLackAnId, event.cut.order.trail, event.cut.order.details);
         }
         if (own != null && own.maker) {
-            return lackOf(event, event.fill.makerTrail, event.fill.makerDetails);
+            return lackOf(mayLackAnId, event.fill.makerTrail, event.fill.makerDetails);
         }
         if (!event.action.hasRef() || event.result.orderId == 0 || (own != null && own.index > 0)) {
             return Lack.NOTHING;
         }
-        return lacksPrice(event) ? Lack.MORE : lackOf(event, event.result.trail, event.result.details);
+        return lacksPrice(event) ? Lack.MORE : lackOf(mayLackAnId, event.result.trail, event.result.details);
     }
 
-    private static Lack lackOf(EventReader event, Trail trail, OrderDetails details) {
+    private static Lack lackOf(boolean mayLackAnId, Trail trail, OrderDetails details) {
         if (!trail.value.isKnown()) {
             return Lack.MORE;
         }
-        return event.predatesLevel7 && trail.latestId.isEmpty() && details.terms.isPlain()
-                ? Lack.PERHAPS_AN_ID
-                : Lack.NOTHING;
+        return mayLackAnId && trail.latestId.isEmpty() && details.terms.isPlain() ? Lack.PERHAPS_AN_ID : Lack.NOTHING;
     }
 
     private static boolean lacksPrice(EventReader event) {

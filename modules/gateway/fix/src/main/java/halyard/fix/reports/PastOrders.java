@@ -73,11 +73,16 @@ public final class PastOrders extends QuietClient {
         context.stir().run();
     }
 
+    long trailsWholeFrom(int instrument) {
+        return context.core().shardOf(instrument).trailsWholeFrom();
+    }
+
     /** Returns whether a lookup is still to be made. */
     public boolean advance() {
         while (!unplaced.isEmpty() && lookups < MAX_LOOKUPS && context.core().awakeNs() >= retryNs) {
             unplaced.remove().lookUpNew();
         }
+        waiting.removeIf(Question::answerIfTooNew);
         Session copy = pass;
         if (copy != null) {
             answerIf(question -> copy.reportPosition(question.shard) >= question.position);
@@ -194,7 +199,9 @@ public final class PastOrders extends QuietClient {
         private final Name name;
         private final long orderId;
         private final int shard;
+        /** Where reading may end. */
         private final long position;
+
         private final long sequence;
         private final Lack lack;
         private final Consumer<PastOrder> listener;
@@ -207,9 +214,20 @@ public final class PastOrders extends QuietClient {
             this.lack = lack;
             this.listener = listener;
             shard = context.shardOf(name.instrument);
-            position = event.position;
+            position = lack == Lack.PERHAPS_AN_ID
+                    ? Math.min(event.position, trailsWholeFrom(name.instrument))
+                    : event.position;
             sequence = event.result.sequence;
-            firstPosition = event.kind == EventKind.BUST ? event.bust().position() : position;
+            firstPosition = event.kind == EventKind.BUST ? event.bust().position() : event.position;
+        }
+
+        /** An order that came once all trails were whole lacks nothing. */
+        boolean answerIfTooNew() {
+            boolean isTooNew = firstPosition > position;
+            if (isTooNew) {
+                listener.accept(new PastOrder(orderId));
+            }
+            return isTooNew;
         }
 
         void lookUpNew() {

@@ -44,6 +44,8 @@ public final class ReplicaLink {
     public long historyOffset;
     public long booksMicros;
 
+    public long trailsWholeFrom;
+
     long statusNs;
     public int directoryVersion;
     /** Of the {@link EventFilter} that its events now obey. */
@@ -236,6 +238,7 @@ public final class ReplicaLink {
         position = status.position();
         historyOffset = status.historyOffset();
         booksMicros = status.booksMicros();
+        trailsWholeFrom = status.trailsWholeFrom();
         statusNs = clock.nowNs();
         isUnheard = status.silenceNs() > 2 * SharedLink.pingIntervalNs(clock);
         answeredNs = isUnheard ? answeredNs : statusNs;
