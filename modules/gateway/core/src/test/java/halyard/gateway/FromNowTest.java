@@ -246,7 +246,10 @@ class FromNowTest {
     }
 
     private RawClient logOn(int session) {
-        return awaitAnswer(venue.logOn(session));
+        RawClient client = venue.logOn(session);
+        assertThat(venue.world.runUntil(() -> client.accepted, 250 * TestVenue.MS))
+                .isTrue();
+        return client;
     }
 
     private RawClient logOnToStartLate() {

@@ -77,6 +77,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     private final Retries retries;
     private final CallerNotes notes;
     private final SendOrderAudit sendOrder;
+    private final ResendAudit resends = new ResendAudit();
     private final int session;
     private final boolean sharesSession;
     private final ClientCore core;
@@ -129,6 +130,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     }
 
     private void send(long tag, Call call) {
+        resends.onSubmit(tag, call.action);
         call.latest = venue.calls.onCall(this, session, call.action);
         if (!(call.idWasUsed ? core.resubmit(call.action, tag) : core.submit(call.action, tag))) {
             throw new SimulationFailure("a client's window is full");
@@ -251,6 +253,9 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onAttempt(long tag, Action action, int attempt, boolean resubmission) {
         sendOrder.onAttempt(tag, action);
+        if (sharesSession) {
+            resends.onAttempt(tag, action);
+        }
         Objects.requireNonNull(calls.get(tag)).latest.onAttempt(action);
     }
 
@@ -268,6 +273,7 @@ final class SimulatedClient implements ClientListener, AttemptObserver, FeedList
     @Override
     public void onReject(long tag, Action action, int attempt, RejectCause cause) {
         sendOrder.onReject(tag);
+        resends.onReject(tag);
         rejects++;
         venue.tally.add(Milestone.OVERLOAD_REJECT, cause == RejectCause.OVERLOAD ? 1 : 0);
         venue.tally.add(Milestone.DISK_FULL_REJECT, cause == RejectCause.DISK_FULL ? 1 : 0);

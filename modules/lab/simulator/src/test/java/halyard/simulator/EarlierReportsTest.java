@@ -8,6 +8,7 @@ import static halyard.simulator.MarketScenario.with;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.client.Cursors;
+import halyard.events.EventKind;
 import halyard.fix.session.Logon;
 import halyard.orders.Action;
 import halyard.orders.ActionKind;
@@ -19,6 +20,7 @@ import halyard.orders.SelfTradeMode;
 import halyard.orders.Site;
 import halyard.orders.TradingState;
 import halyard.venue.Service;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -164,7 +166,10 @@ final class EarlierReportsTest {
 
     /** A venue of its own, which begins at a level. */
     private static final class Day extends MarketScenario {
+        private final int level;
+
         Day(int level) {
+            this.level = level;
             venue.replicas.forEach(each -> each.replica().writeAtLevel(level));
             open();
             venue.gateway(Site.NORTH).serveText();
@@ -183,6 +188,13 @@ final class EarlierReportsTest {
         }
 
         String replay(String target) {
+            var areOld = new ArrayList<Boolean>();
+            HistoryReader.read(venue, 0, event -> {
+                if (event.kind == EventKind.ACTION) {
+                    areOld.add(event.predatesLevel7);
+                }
+            });
+            assertThat(areOld).startsWith(level < FeatureLevel.UNTRADED_ENDINGS);
             command(new LevelRaise(FeatureLevel.CURRENT));
             var caller = new TextCaller(venue, Site.NORTH, Service.FIX);
             caller.fixTarget = target;

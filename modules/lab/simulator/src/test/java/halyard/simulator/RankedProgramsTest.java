@@ -213,6 +213,22 @@ final class RankedProgramsTest extends PlainScenario {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soItDoesIfOneHadNoOfferInACut(boolean otherActsInTheCut) {
+        Program one = startInCutOffWest();
+        var other = new Program(Site.NORTH, 0);
+        if (otherActsInTheCut) {
+            assertThat(other.buys(1)).isTrue();
+        }
+        heal();
+        one.buys(1);
+        other.buys(1);
+
+        assertThat(List.of(one.buys(2), other.buys(2))).containsExactlyInAnyOrder(true, false);
+        assertThat(one.refusals.size() + other.refusals.size()).isOne();
+    }
+
+    @ParameterizedTest
     @CsvSource({"WEST, NORTH", "NORTH, WEST"})
     void oneThatStartsJustAfterAnothersOfferOutranksIt(Site oldersSite, Site newersSite) {
         PlainClient older = plainClient(oldersSite);

@@ -64,9 +64,10 @@ final class StandbyConnectionTest extends PlainScenario {
     }
 
     /** Its rank is the highest, though its client has long moved on. */
-    @Test
-    void aLogonThatIsReadLateStopsNobodyWithWhatCameBehindIt() {
-        PlainClient live = logOnWithOrder(Site.SOUTH);
+    @ParameterizedTest
+    @EnumSource(names = {"NORTH", "SOUTH"})
+    void aLogonThatIsReadLateStopsNobodyWithWhatCameBehindIt(Site successorsSite) {
+        PlainClient live = logOnWithOrder(successorsSite);
         PlainClient stale = new PlainClient(venue, Site.NORTH, Site.COUNT + 5, 1, OptionalLong.empty(), client -> {
             client.cancelOnDisconnect(500);
             client.buy("early");
