@@ -94,5 +94,6 @@ Each page gives a problem, what was tried or only considered, and why the code i
 | [load-profiles](load-profiles.md) | Making generated flow as uneven as real flow. |
 | [load-generator](load-generator.md) | Keeping the generator out of the latency. |
 | [stage-costs](stage-costs.md) | Each thread's cost, and where an ack's time goes. |
+| [costs](costs.md) | Comparing two builds on one core of a busy machine, and finding garbage on an order's path. |
 | [link-relay](link-relay.md) | Delay and partitions between local processes. |
 | [test-bed](test-bed.md) | Twelve processes on two cores. |
