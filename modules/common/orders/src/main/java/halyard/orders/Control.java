@@ -1,8 +1,6 @@
 package halyard.orders;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 
 /**
  * A journal entry that is not an action, or the event of one: a {@link Setting}, or a step of a sweep. A sweep cancels
@@ -59,19 +57,6 @@ public sealed interface Control
     /** Sets each value that is its slot's next. Its event has none of them, since nobody reads it. */
     record SetSessionValues(List<SessionValue> values) implements Control {
         public static final int MAX_ENCODED_LENGTH = 384;
-
-        /** Takes as many as fit one entry, up to a generation, which the primary must judge. */
-        public static SetSessionValues takeFrom(Queue<SessionValue> waiting) {
-            var taken = new ArrayList<SessionValue>();
-            int room = MAX_ENCODED_LENGTH - 2;
-            while (!waiting.isEmpty()
-                    && waiting.element().maxEncodedLength() <= room
-                    && (taken.isEmpty() || waiting.element().slot() != SessionValue.Slot.GENERATION)) {
-                room -= waiting.element().maxEncodedLength();
-                taken.add(waiting.remove());
-            }
-            return new SetSessionValues(taken);
-        }
     }
 
     /**

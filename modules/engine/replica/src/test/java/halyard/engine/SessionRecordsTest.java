@@ -9,6 +9,7 @@ import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.orders.Site;
+import halyard.shardprotocol.SessionWrite;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -26,6 +27,19 @@ class SessionRecordsTest {
         assertThat(textsIn(link.set(List.of(mark(1, 1, "late"), mark(1, 3, "early")))))
                 .containsOnly("first");
         assertThat(textsIn(link.set(List.of(mark(1, 2, "second"))))).containsExactly("second");
+    }
+
+    @Test
+    void aLowerGenerationsMarkIsRefusedFromTheEntryThatPassesIt() {
+        ShardLink link = shard.connect(shard.primary());
+        SessionValue before = mark(1, 1, "before");
+        List<SessionRecord> records = link.write(List.of(
+                new SessionWrite(before, 5),
+                SessionWrite.ofAnyone(SessionValue.generation(before.session(), 6)),
+                new SessionWrite(mark(1, 2, "passed"), 5),
+                new SessionWrite(mark(1, 2, "holder's"), 6)));
+
+        assertThat(records.get(0).values()).map(SessionRecord.Stored::value).contains(mark(1, 2, "holder's"));
     }
 
     @Test

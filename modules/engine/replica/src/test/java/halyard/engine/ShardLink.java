@@ -27,6 +27,7 @@ import halyard.runtime.Link;
 import halyard.runtime.LinkHandler;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
+import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AmbiguousDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -342,8 +343,12 @@ public final class ShardLink implements LinkHandler {
 
     /** Returns each value's record, once they are matched. */
     List<SessionRecord> set(List<SessionValue> values) {
+        return write(values.stream().map(SessionWrite::ofAnyone).toList());
+    }
+
+    List<SessionRecord> write(List<SessionWrite> writes) {
         answered = false;
-        byte[] bytes = EncodedLists.encode(values, SessionValue::write);
+        byte[] bytes = EncodedLists.encode(writes, SessionWrite::write);
         send(frame -> new ChangeSessionsEncoder()
                 .wrapAndApplyHeader(frame, 0, out)
                 .request(0)

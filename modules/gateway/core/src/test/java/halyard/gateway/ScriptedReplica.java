@@ -13,7 +13,6 @@ import halyard.orders.OpenOrder;
 import halyard.orders.OrderStatus;
 import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
-import halyard.orders.SessionValue;
 import halyard.orders.Setting;
 import halyard.orders.Site;
 import halyard.runtime.Address;
@@ -25,6 +24,7 @@ import halyard.shardprotocol.EventFanOut;
 import halyard.shardprotocol.LinkFilter;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.SubmitEntry;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
@@ -316,7 +316,7 @@ final class ScriptedReplica implements Duty {
                         sendRecords(
                                 change.request(),
                                 bytesAt(frame, change.limit()),
-                                values -> shard.claim(SessionValue.read(values)));
+                                values -> shard.claim(SessionWrite.read(values).value()));
                     }
                 }
                 default -> {}

@@ -46,6 +46,7 @@ class ReceiptsTest extends SharedVenue {
     void aReplacedConnectionThatIsIdleIsLoggedOut() {
         try (var old = venue().trader(NORTH);
                 var next = logOn(SOUTH, old.session, "HALYARD")) {
+            next.send("35=0");
             old.next().has("35=5").says("a later connection");
             next.ask(order("a", 1, venue().newSymbol(), "buy", "1", "5")).has("150=0");
         }

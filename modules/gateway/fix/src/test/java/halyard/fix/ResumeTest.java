@@ -344,12 +344,12 @@ class ResumeTest extends SharedVenue {
                 1L << 40,
                 1L << 40,
                 true,
-                1L << 52,
-                new Writer(1L << 52, new Writer.Start(Long.MAX_VALUE / 4, 2_000_000_000, true), 2_000_000_000),
+                1L << 56,
+                new Writer(1L << 56, new Writer.Start(Long.MAX_VALUE / 4, 2_000_000_000, true), 2_000_000_000),
                 new Answered(1L << 40, 1L << 48),
                 rejected);
 
-        var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text());
+        var value = new SessionValue(1, SessionValue.Slot.FIX_MARK, 1, mark.text(Long.MAX_VALUE));
         assertThat(Mark.parse(value.text())).isEqualTo(mark);
         assertThat(Mark.parse("~1.2s.a.5"))
                 .as("as 0.1.0 stored it")

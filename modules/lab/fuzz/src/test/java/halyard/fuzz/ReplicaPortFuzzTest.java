@@ -106,7 +106,7 @@ class ReplicaPortFuzzTest {
                         .wrapAndApplyHeader(frame, 0, new MessageHeaderEncoder())
                         .request(1)
                         .epoch(3)
-                        .putValues(new byte[] {1, 1, 1, 1, 'a'}, 0, 5)
+                        .putValues(new byte[] {1, 1, 1, 1, 'a', 1}, 0, 6)
                         .limit()),
                 Frames.encode(frame -> new ReadExcerptsEncoder()
                         .wrapAndApplyHeader(frame, 0, header)

@@ -4,13 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.clientprotocol.sbe.CloseCode;
 import halyard.events.EventKind;
+import halyard.fakeruntime.FakeDisk;
 import halyard.orders.ActionKind;
 import halyard.orders.Site;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -24,6 +29,11 @@ final class HolderStoriesTest extends PlainScenario {
     private static final int MAX_CONNECTIONS = 8;
 
     private final List<PlainClient> connections = new ArrayList<>();
+    private final List<FixReader> readers = new ArrayList<>();
+    /** What each reader had had by the time that its successor's Logon was answered. */
+    private final Set<String> delivered = new HashSet<>();
+
+    private @Nullable FixReader holder;
     private int orders;
 
     @Override
@@ -58,6 +68,63 @@ final class HolderStoriesTest extends PlainScenario {
         }
     }
 
+    /** Each reader confirms all that it gets, for as long as it is let. Some never speak. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void noFixConnectionConfirmsWhatIsOwedToALaterOne(int seed) {
+        var random = new SplittableRandom(seed);
+        Stream.of(Site.values()).forEach(site -> venue.gateway(site).serveText());
+        run(500);
+        Stream.of(Site.values()).forEach(site -> connections.add(share(site)));
+        read(Site.NORTH);
+        for (int step = 0; step < STEPS; step++) {
+            Site site = Site.at(random.nextInt(Site.COUNT));
+            switch (random.nextInt(10)) {
+                case 0, 1 -> read(site);
+                case 2, 3, 4 -> disturb(random, site, 5 + random.nextInt(5));
+                default -> buy(site.ordinal(), random.nextInt(shardCount()));
+            }
+            confirmFor(random.nextInt(700));
+        }
+        venue.healEverything();
+        confirmFor(5000);
+        FixReader last = read(Site.SOUTH);
+        confirmFor(5000);
+
+        assertThat(last.heard()).contains("|35=A|").doesNotContain("|35=5|");
+        delivered.addAll(last.clientIds());
+        for (int shard = 0; shard < shardCount(); shard++) {
+            assertThat(delivered).containsAll(idsOn(shard));
+        }
+    }
+
+    @Test
+    void aProgramOutranksAHolderWhoseRankShard0HasLost() {
+        SimulatedReplica west = venue.replica(Site.WEST, 0);
+        FakeDisk backup = west.disk.copy();
+        for (int lost = 0; lost < 3; lost++) {
+            assertThat(connect(Site.NORTH).awaitAnswer(buy(lost, 1))).endsWith("RESTED");
+        }
+        venue.acceptLoss();
+        venue.gateways.forEach(gateway -> gateway.loop().kill());
+        venue.replicas.forEach(SimulatedReplica::kill);
+        west.tamper(disk -> disk.restore(backup));
+        Stream.of(Site.NORTH, Site.SOUTH).forEach(site -> venue.replica(site, 0).tamper(FakeDisk::wipe));
+        List<SimulatedReplica> resumed = List.of(venue.replica(Site.NORTH, 0), west);
+        resumed.forEach(SimulatedReplica::startIfDown);
+        run(2000);
+        resumed.forEach(
+                each -> assertThat(Operator.resume(venue, each, Site.SOUTH)).isEmpty());
+        venue.gateways.forEach(SimulatedGateway::startIfDown);
+        run(4000);
+        assertThat(connect(Site.NORTH).awaitAnswer(buy(3, 0))).endsWith("RESTED");
+
+        venue.healEverything();
+        run(4000);
+
+        assertThat(latest().awaitAnswer(buy(3, 1))).endsWith("RESTED");
+    }
+
     @Test
     void aBackupRelaysARankAcrossACutLink() {
         network.cut(NORTH, WEST);
@@ -72,13 +139,22 @@ final class HolderStoriesTest extends PlainScenario {
         Site site = Site.at(random.nextInt(Site.COUNT));
         int number = Math.max(0, connections.size() - 1 - random.nextInt(3));
         PlainClient client = connections.get(number);
-        switch (random.nextInt(16)) {
+        int draw = random.nextInt(16);
+        switch (draw) {
             case 0, 1, 2 -> {
                 if (connections.size() < MAX_CONNECTIONS) {
                     connect(site);
                 }
             }
             case 3, 4 -> network.isolate(client.zone);
+            case 5, 6, 7, 8, 9 -> disturb(random, site, draw);
+            case 10 -> client.cancelOnDisconnect(60_000);
+            default -> buy(number, random.nextInt(shardCount()));
+        }
+    }
+
+    private void disturb(SplittableRandom random, Site site, int draw) {
+        switch (draw) {
             case 5 -> network.cut(site.ordinal(), site.nearest().ordinal());
             case 6, 7 -> network.heal();
             case 8 -> {
@@ -87,9 +163,30 @@ final class HolderStoriesTest extends PlainScenario {
                 run(random.nextInt(500));
                 replica.startIfDown();
             }
-            case 9 -> venue.replica(site, 0).loop().jumpWallClock(random.nextLong(-10_000_000, 10_000_000));
-            case 10 -> client.cancelOnDisconnect(60_000);
-            default -> buy(number, random.nextInt(shardCount()));
+            default -> venue.replica(site, 0).loop().jumpWallClock(random.nextLong(-10_000_000, 10_000_000));
+        }
+    }
+
+    /** Returns once its Logon has been answered, or never will be. */
+    private FixReader read(Site site) {
+        var reader = new FixReader(venue, site, site.ordinal(), "");
+        for (int waitedMs = 0; waitedMs < 5000 && !reader.isAnswered() && !reader.isLoggedOut(); waitedMs += 10) {
+            confirmFor(10);
+        }
+        if (reader.isAnswered()) {
+            delivered.addAll(holder == null ? List.of() : holder.clientIds());
+            holder = reader;
+        }
+        if (readers.isEmpty() || orders % 2 == 0) {
+            readers.add(reader);
+        }
+        return reader;
+    }
+
+    private void confirmFor(int ms) {
+        for (int left = ms; left > 0; left -= 10) {
+            readers.forEach(FixReader::answerTestRequests);
+            run(10);
         }
     }
 
@@ -109,14 +206,19 @@ final class HolderStoriesTest extends PlainScenario {
     }
 
     private List<Integer> sendersOn(int shard) {
-        var senders = new ArrayList<Integer>();
+        return idsOn(shard).stream()
+                .map(id -> Integer.valueOf(id.substring(0, id.indexOf('-'))))
+                .toList();
+    }
+
+    private List<String> idsOn(int shard) {
+        var ids = new ArrayList<String>();
         HistoryReader.read(venue, shard, event -> {
             if (event.kind == EventKind.ACTION && event.action.kind == ActionKind.NEW) {
-                String id = event.action.clientId.toString();
-                senders.add(Integer.parseInt(id.substring(0, id.indexOf('-'))));
+                ids.add(event.action.clientId.toString());
             }
         });
-        return senders;
+        return ids;
     }
 
     private PlainClient latest() {

@@ -32,16 +32,22 @@ final class Holders {
     /** A session as the entry at {@code position} left it. {@code since} and {@code disconnect} are positions too. */
     private record Holding(int session, long position, long generation, long since, long disconnect, long rank) {}
 
+    /** A resume may have lost this many of a session's logons, and its next program still outranks them. */
+    private static final long RANKS_PER_ERA = 1 << 18;
+
     private final Members members;
     private final Int2ObjectHashMap<Holding> unmatched = new Int2ObjectHashMap<>();
     private final ArrayDeque<Holding> inOrder = new ArrayDeque<>();
     private @Nullable SessionRows matched;
+    /** The journal has each rank without this, so a new era lifts it however many there have been. */
+    private long liftOfEra;
 
     Holders(Members members) {
         this.members = members;
     }
 
-    void reset(SessionRows rows) {
+    void reset(SessionRows rows, int era) {
+        liftOfEra = era * RANKS_PER_ERA;
         matched = rows;
         unmatched.clear();
         inOrder.clear();
@@ -92,10 +98,15 @@ final class Holders {
                         : List.of(value, SessionValue.program(session, generation)));
     }
 
-    /** For a new program: above every rank that this shard has given or has seen act. */
+    /** For a new program: above every rank that this shard has given, in lost history too, or has seen act. */
     long nextRankOf(int session) {
         Holding holding = holdingOf(session);
-        return Math.max(holding.rank, Generation.rankOf(holding.generation)) + 1;
+        return Math.max(holding.rank + liftOfEra, Generation.rankOf(holding.generation)) + 1;
+    }
+
+    /** The entry that gives a rank, which must be at least the {@linkplain #nextRankOf next}. */
+    Control ranking(int session, long rank) {
+        return new Control.SetSessionValues(List.of(SessionValue.rank(session, rank - liftOfEra)));
     }
 
     /** Hears each control that follows the matched ones. While those are being inherited, the matcher may be ahead. */

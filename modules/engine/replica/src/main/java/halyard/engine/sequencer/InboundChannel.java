@@ -12,13 +12,13 @@ import halyard.orders.MalformedDataException;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
-import halyard.orders.SessionValue;
 import halyard.orders.TripLog;
 import halyard.runtime.AckStage;
 import halyard.runtime.Link;
 import halyard.runtime.Role;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.sbe.AskRanksDecoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsDecoder;
@@ -157,10 +157,12 @@ final class InboundChannel {
                 onRanksAsked(request.as(new AskRanksDecoder()).request(), request.rest());
             case ChangeSessionsDecoder.TEMPLATE_ID -> {
                 ChangeSessionsDecoder change = request.as(new ChangeSessionsDecoder());
-                List<SessionValue> values =
-                        EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionValue::read);
-                if (values.stream().allMatch(value -> knowsAccessOf.test(SessionKey.firm(value.session())))) {
-                    desk.sessionWrites().onMessage(change.request(), change.epoch(), values, replies);
+                List<SessionWrite> writes =
+                        EncodedLists.readAll(request.rest(), SessionRecord.MAX_IN_A_MESSAGE, SessionWrite::read);
+                if (writes.stream()
+                        .allMatch(write ->
+                                knowsAccessOf.test(SessionKey.firm(write.value().session())))) {
+                    desk.sessionWrites().onMessage(change.request(), change.epoch(), writes, replies);
                 } else {
                     replies.queryFailed(change.request());
                 }

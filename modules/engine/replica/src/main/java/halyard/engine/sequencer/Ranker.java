@@ -1,8 +1,6 @@
 package halyard.engine.sequencer;
 
-import halyard.orders.Control;
 import halyard.orders.SessionKey;
-import halyard.orders.SessionValue;
 import halyard.shardprotocol.Ranking;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +25,7 @@ final class Ranker {
             long rank = Math.max(least.rank(), sequencer.holders().nextRankOf(session));
             boolean isGiven = sequencer.hasRoom(true) && admitsFirm.test(SessionKey.firm(session));
             if (isGiven) {
-                sequencer.append(new Control.SetSessionValues(List.of(SessionValue.rank(session, rank))));
+                sequencer.append(sequencer.holders().ranking(session, rank));
             }
             given.add(new Ranking(session, isGiven ? rank : Ranking.NONE));
         }

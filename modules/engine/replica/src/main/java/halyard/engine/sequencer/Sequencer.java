@@ -8,6 +8,7 @@ import halyard.orders.ActionKind;
 import halyard.orders.ByteReader;
 import halyard.orders.ByteWriter;
 import halyard.orders.Control;
+import halyard.orders.Era;
 import halyard.orders.MarketControl;
 import halyard.orders.MassCancel;
 import halyard.orders.Setting;
@@ -157,7 +158,7 @@ public final class Sequencer {
             ids.restart(start.historyOffset());
             unmatched.restart(ids.nextNumber());
             guards.reset(start.guards());
-            holders.reset(room.census().sessions());
+            holders.reset(room.census().sessions(), Era.of(epoch));
             oldBands.reset(start.oldBands());
             sweepRoom.clear();
             room.restart();

@@ -4,7 +4,9 @@ import halyard.engine.Replies;
 import halyard.orders.Control;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionValue;
+import halyard.shardprotocol.SessionWrite;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,17 +22,17 @@ public final class SessionWrites {
         final long request;
         final int epoch;
         final List<Integer> sessions;
-        final ArrayDeque<SessionValue> left;
+        final ArrayDeque<SessionWrite> left;
         final Replies replies;
         /** Once the matcher is here, it has all that the values were judged by. */
         long journalEnd;
 
-        Message(long request, int epoch, List<SessionValue> values, Replies replies) {
+        Message(long request, int epoch, List<SessionWrite> writes, Replies replies) {
             this.request = request;
             this.epoch = epoch;
             this.replies = replies;
-            sessions = values.stream().map(SessionValue::session).toList();
-            left = new ArrayDeque<>(values);
+            sessions = writes.stream().map(write -> write.value().session()).toList();
+            left = new ArrayDeque<>(writes);
         }
     }
 
@@ -48,13 +50,14 @@ public final class SessionWrites {
     }
 
     /** A value that the disks have no room for is left out, which its writer can tell from the record. */
-    void onMessage(long request, int epoch, List<SessionValue> values, Replies replies) {
+    void onMessage(long request, int epoch, List<SessionWrite> writes, Replies replies) {
         if (!isOpenIn(epoch) || messages.size() == MAX_MESSAGES) {
             replies.queryFailed(request);
             return;
         }
-        var message = new Message(request, epoch, values, replies);
-        message.left.removeIf(value -> !room.admitsSessionValue(SessionKey.firm(value.session())));
+        var message = new Message(request, epoch, writes, replies);
+        message.left.removeIf(
+                write -> !room.admitsSessionValue(SessionKey.firm(write.value().session())));
         messages.add(message);
     }
 
@@ -105,16 +108,38 @@ public final class SessionWrites {
         return count;
     }
 
-    /** Null for a generation that is not a successor's. */
-    private @Nullable Control takeEntry(ArrayDeque<SessionValue> left) {
-        if (left.getFirst().slot() != SessionValue.Slot.GENERATION) {
-            return Control.SetSessionValues.takeFrom(left);
+    /** Null for a generation that is not a successor's, and for values that only passed connections want. */
+    private @Nullable Control takeEntry(ArrayDeque<SessionWrite> left) {
+        if (!isClaim(left.getFirst())) {
+            List<SessionValue> values = takeValues(left);
+            return values.isEmpty() ? null : new Control.SetSessionValues(values);
         }
-        SessionValue claim = left.removeFirst();
+        SessionValue claim = left.removeFirst().value();
         Holders holders = sequencer.holders();
         return holders.standingOf(claim.session(), claim.version()) == Holders.Standing.SUCCESSOR
                 ? holders.succession(claim.session(), claim.version())
                 : null;
+    }
+
+    /** As many as fit one entry, up to a generation, which changes how the rest are judged. */
+    private List<SessionValue> takeValues(ArrayDeque<SessionWrite> left) {
+        var taken = new ArrayList<SessionValue>();
+        int space = Control.SetSessionValues.MAX_ENCODED_LENGTH - 2;
+        while (!left.isEmpty()
+                && !isClaim(left.getFirst())
+                && left.getFirst().value().maxEncodedLength() <= space) {
+            SessionWrite write = left.removeFirst();
+            SessionValue value = write.value();
+            if (sequencer.holders().standingOf(value.session(), write.generation()) != Holders.Standing.PASSED) {
+                space -= value.maxEncodedLength();
+                taken.add(value);
+            }
+        }
+        return taken;
+    }
+
+    private static boolean isClaim(SessionWrite write) {
+        return write.value().slot() == SessionValue.Slot.GENERATION;
     }
 
     private void answer(Message message) {

@@ -360,7 +360,7 @@ final class Connection extends EncodingClient implements LinkHandler {
     private void accept(Session opened) {
         opened.tenure.onAnswer();
         if (moved == null) {
-            server.sessions.accept(link, server.core.venueMicros(opened), Objects.requireNonNull(logon), opened);
+            server.sessions.accept(link, server.core.wallMicros(), Objects.requireNonNull(logon), opened);
         } else {
             onListed(server.core.instruments().all());
         }

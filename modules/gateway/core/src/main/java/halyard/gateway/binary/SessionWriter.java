@@ -62,7 +62,7 @@ final class SessionWriter {
         this.instruments = instruments;
     }
 
-    void accept(Link link, long venueMicros, RequestReader.Logon logon, Session session) {
+    void accept(Link link, long wallMicros, RequestReader.Logon logon, Session session) {
         Login login = session.login;
         Firm firm = login.firm();
         listing = encoded(listing, instruments.all());
@@ -79,7 +79,7 @@ final class SessionWriter {
                 .shardCount(venue.shardCount())
                 .site(Frames.site(site))
                 .clockNs(loop.nanoTime())
-                .timeMicros(venueMicros);
+                .timeMicros(wallMicros);
         link.commit(accepted.firstLogon(firstLogon).limit());
     }
 

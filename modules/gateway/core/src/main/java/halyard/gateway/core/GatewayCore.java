@@ -237,21 +237,6 @@ public final class GatewayCore implements Duty {
         return context.loop().wallMicros();
     }
 
-    /**
-     * A time of day that none of the session's later reports is stamped before, as far as this gateway has heard the
-     * engines' clocks. On a shard where its reports have yet to start, any replica may stamp them.
-     */
-    public long venueMicros(Session session) {
-        long nowNs = context.loop().nanoTime();
-        long earliest = Arrays.stream(shards)
-                .mapToLong(shard -> session.reportPosition(shard.index) == Session.NO_POSITION
-                        ? shard.replicas.earliestMicrosAt(nowNs)
-                        : shard.replicas.primaryMicrosAt(nowNs))
-                .min()
-                .orElseThrow();
-        return Math.min(earliest, context.loop().wallMicros());
-    }
-
     /** Whether this gateway can send to the shard's primary. */
     public boolean canReach(int shard) {
         return shards[shard].replicas.primary() != null;

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstUnanswered the client has confirmed the answers to all its messages before this MsgSeqNum
  * @param ceiling no gateway has given a message of the session this MsgSeqNum, or a higher one; a multiple of 1,024
  * @param changeUntold a resume may have lost reports, and the client has yet to confirm a Logon that said so
- * @param replays rises at each logon with ReplayAll, so that a shard which was away at one can tell
+ * @param replays the {@link Turn} of the last logon with ReplayAll, so that a shard which was away at one can tell
  * @param rejected the exceptions to {@code position}
  */
 public record Mark(
@@ -22,6 +22,8 @@ public record Mark(
         Writer writer,
         Answered answered,
         RejectedReports rejected) {
+    static final long LAST_STEP = Integer.MAX_VALUE;
+
     private static final String PLAIN = "~1";
     private static final String CHANGE_UNTOLD = "~2";
     private static final int RADIX = Character.MAX_RADIX;
@@ -96,21 +98,27 @@ public record Mark(
                 ceiling,
                 changeUntold || start.changeUntold(),
                 replays,
-                new Writer(writer.logonMicros(), start, 0),
+                new Writer(writer.turn(), start, 0),
                 new Answered(Math.min(answered.beforeNumber(), start.firstUnanswered()), answered.beforeMillis()),
                 rejected);
     }
 
-    public String text() {
+    /** What {@link #text} was given. */
+    static long stepIn(String text) {
+        return Long.parseLong(text.split("\\.", 4)[2], RADIX);
+    }
+
+    /** {@code step} counts its writer's marks on all shards. */
+    public String text(long step) {
         return String.join(
                         ".",
                         changeUntold ? CHANGE_UNTOLD : PLAIN,
                         Long.toString(position, RADIX),
-                        "0", // Earlier releases read the reports from so many positions further back.
+                        Long.toString(Math.min(step, LAST_STEP), RADIX),
                         Long.toString(Math.min(firstUnanswered, MAX_NUMBER), RADIX),
                         Long.toString(ceiling / CEILING_STEP, RADIX),
                         Long.toString(replays, RADIX),
-                        Long.toString(writer.logonMicros(), RADIX),
+                        Long.toString(writer.turn(), RADIX),
                         Long.toString(writer.start().position(), RADIX),
                         Long.toString(Math.min(answered.beforeNumber(), MAX_NUMBER), RADIX),
                         Long.toString(answered.beforeMillis(), RADIX),

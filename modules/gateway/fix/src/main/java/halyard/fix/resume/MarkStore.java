@@ -4,44 +4,56 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.session.RecordSlot;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Era;
+import halyard.orders.Generation;
 import halyard.orders.SessionKey;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import java.util.HashSet;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One session's mark on one shard. It is in the session's record. */
 final class MarkStore {
-    /** A mark, with its own entry's position, era and time. */
-    record Stored(Mark mark, long at, int era, long timeMicros) {
-        static Stored of(String text, long at, int epoch, long timeMicros) {
-            return new Stored(
-                    Objects.requireNonNullElse(Mark.parse(text), Mark.first(0)), at, Era.of(epoch), timeMicros);
+    /** A mark, with its {@linkplain Mark#text step}, and its own entry's position and era. */
+    record Stored(Mark mark, long step, long at, int era) {
+        long turn() {
+            return mark.writer().turn();
         }
     }
 
     private final SessionContext context;
+    private final Session session;
+    private final LongSupplier nextStep;
     private final int shard;
     private final RecordSlot slot;
 
     // The last mark that was sent, which need not be parsed when it comes back.
     private @Nullable Mark written;
+    private long writtenStep;
     private String writtenText = "";
     /** The slot's version when it was last seen to hold a mark of this connection's. */
     private long ownVersion;
+
+    private @Nullable Mark own;
     /** Sent for {@link #sentVersion}. One whose write has failed may be taken all the same. */
     private final Set<String> sentTexts = new HashSet<>();
 
     private long sentVersion;
 
-    MarkStore(SessionContext context, Session session, int shard) {
+    MarkStore(SessionContext context, Session session, int shard, LongSupplier nextStep) {
+        this.session = session;
+        this.nextStep = nextStep;
         this.context = context;
         this.shard = shard;
-        int key = SessionKey.of(session.firmId(), context.logon().session());
         var kind = context.logon().dropCopy() ? SessionValue.Slot.DROP_COPY_MARK : SessionValue.Slot.FIX_MARK;
-        slot = RecordSlot.fresh(context.core(), session, shard, key, kind, context.stir());
+        slot = RecordSlot.fresh(context.core(), session, shard, keyOf(context), kind, context.stir());
+    }
+
+    /** A drop copy's marks are in that record too, though it reads as session 0. */
+    static int keyOf(SessionContext context) {
+        return SessionKey.of(context.login().firm().id(), context.logon().session());
     }
 
     /** Reads on if it must. Returns whether {@link #latest} is known, so that {@link #write} may be called. */
@@ -61,13 +73,16 @@ final class MarkStore {
     @Nullable
     Stored latest() {
         SessionRecord.Stored stored = slot.stored();
-        if (stored != null && written != null && stored.value().text().equals(writtenText)) {
-            return new Stored(written, stored.position(), Era.of(stored.epoch()), stored.timeMicros());
+        if (stored == null) {
+            return null;
         }
-        if (stored != null) {
-            return Stored.of(stored.value().text(), stored.position(), stored.epoch(), stored.timeMicros());
+        String text = stored.value().text();
+        int era = Era.of(stored.epoch());
+        if (written != null && text.equals(writtenText)) {
+            return new Stored(written, writtenStep, stored.position(), era);
         }
-        return null;
+        Mark mark = Objects.requireNonNullElse(Mark.parse(text), Mark.first(0));
+        return new Stored(mark, mark.writer().turn() == Turn.NONE ? 0 : Mark.stepIn(text), stored.position(), era);
     }
 
     /** The position of the last mark that this object has written, or {@link Session#NO_POSITION}. */
@@ -79,29 +94,55 @@ final class MarkStore {
         return slot.hasMetFullDisk();
     }
 
-    /** If another connection has written meanwhile, this comes to nothing, and that one's mark is the latest. */
+    /** It comes to nothing if another connection has written meanwhile, or the shard has a higher generation. */
     void write(Mark mark) {
+        send(mark, stepFor(mark), session.tenure.offer());
+    }
+
+    /** A mark that confirms less is taken from any generation. One that lowers another connection's counts as that one's last. */
+    void withdraw(Mark mark, boolean isAnothers) {
+        send(mark, isAnothers ? Mark.LAST_STEP : stepFor(mark), Generation.NONE);
+    }
+
+    /** Whether the shard refuses this connection's marks. */
+    boolean isPassed() {
+        return slot.refuses(session.tenure.offer());
+    }
+
+    private long stepFor(Mark mark) {
+        return mark.equals(written) ? writtenStep : nextStep.getAsLong();
+    }
+
+    private void send(Mark mark, long step, long generation) {
         written = mark;
-        writtenText = mark.text();
+        writtenStep = step;
+        writtenText = mark.text(step);
         if (sentVersion != slot.version() + 1) {
             sentVersion = slot.version() + 1;
             sentTexts.clear();
         }
         sentTexts.add(writtenText);
-        slot.write(writtenText);
+        slot.write(writtenText, generation);
     }
 
-    /** Whether the latest mark is one of this connection's. */
+    /** Whether the latest mark is one of this connection's, whoever has raised its ceiling. */
     boolean isOwn() {
         if (slot.version() == sentVersion && sentTexts.contains(slot.text())) {
             ownVersion = sentVersion;
+            own = Objects.requireNonNull(latest()).mark();
+        } else if (slot.version() != ownVersion && own != null) {
+            Mark stored = Objects.requireNonNull(latest()).mark();
+            ownVersion = stored.equals(own.withCeiling(stored.ceiling())) ? slot.version() : ownVersion;
         }
         return slot.version() == ownVersion;
     }
 
     /** Whether that is the latest mark, and no write that is in doubt can replace it. */
     boolean holds(Mark mark) {
-        return slot.version() >= sentVersion && mark.text().equals(slot.text());
+        Stored stored = latest();
+        return slot.version() >= sentVersion
+                && stored != null
+                && mark.text(stored.step).equals(slot.text());
     }
 
     void readAgain() {

@@ -3,7 +3,9 @@ package halyard.fix.resume;
 import halyard.fix.session.SessionContext;
 import halyard.fix.wire.MsgType;
 import halyard.fix.wire.Tag;
+import halyard.gateway.core.queries.RankSearch;
 import halyard.gateway.core.session.Session;
+import halyard.orders.Generation;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -37,6 +39,10 @@ public final class Marks {
 
     private long searchEndsNs = NEVER;
     private @Nullable Origin origin;
+    /** A drop copy has no generation, so it asks for a rank only to order its marks. */
+    private long dropCopyRank;
+
+    private long steps;
     private long firstNumber;
     private long ceiling;
     private long receipts;
@@ -56,10 +62,17 @@ public final class Marks {
         this.session = session;
         this.context = context;
         shards = IntStream.range(0, context.shardCount())
-                .mapToObj(shard -> new ShardCursor(context, session, shard))
+                .mapToObj(shard -> new ShardCursor(context, session, shard, () -> ++steps))
                 .toList();
         askedNs = context.core().awakeNs();
         openedNs = context.server().loop.nanoTime();
+        if (context.logon().dropCopy()) {
+            RankSearch.start(
+                    context.core().shards,
+                    MarkStore.keyOf(context),
+                    () -> origin == null && session.isOpen(),
+                    rank -> dropCopyRank = rank);
+        }
     }
 
     public ShardCursor of(int instrument) {
@@ -85,7 +98,7 @@ public final class Marks {
                 shards.get(i).advance(loggedOn);
             }
         }
-        if (origin == null && isSearchOver()) {
+        if (origin == null && isSearchOver() && !awaitRank()) {
             begin();
             context.stir().run();
         }
@@ -104,6 +117,11 @@ public final class Marks {
     /** See {@link MarkStore#awaitsNotes}. */
     public boolean awaitNotes() {
         return shards.stream().anyMatch(ShardCursor::awaitsNotes);
+    }
+
+    /** Only a rank tells a shard that is away whether it has missed this ReplayAll. */
+    public boolean awaitRank() {
+        return context.logon().replaysAll() && rank() == 0 && !areAllSearched();
     }
 
     public boolean haveMetFullDisk() {
@@ -145,8 +163,7 @@ public final class Marks {
 
     /** Call it as the Logon is answered. */
     public void takeSession() {
-        Origin loggedOn = origin().afterLogon(context.core().venueMicros(session));
-        shards.forEach(shard -> shard.begin(loggedOn));
+        shards.forEach(ShardCursor::onTakeover);
     }
 
     /** Chooses the MsgSeqNum of the Logon's answer. */
@@ -281,7 +298,12 @@ public final class Marks {
         if (searchEndsNs == NEVER && shards.stream().anyMatch(ShardCursor::isSearched)) {
             searchEndsNs = context.core().awakeNs() + SEARCH_LIMIT_NS;
         }
-        return areAllSearched() || context.core().awakeNs() > searchEndsNs;
+        return (areAllSearched() && rank() != 0) || context.core().awakeNs() > searchEndsNs;
+    }
+
+    /** 0 until shard 0 has given one. */
+    private long rank() {
+        return context.logon().dropCopy() ? dropCopyRank : Generation.rankOf(session.tenure.offer());
     }
 
     private boolean areAllSearched() {
@@ -295,8 +317,12 @@ public final class Marks {
                 && IntStream.range(0, shards.size())
                         .anyMatch(shard -> context.core().era(shard) > 0);
         boolean isNew = found.isEmpty() && areAllSearched() && !mayHaveLostAll;
-        origin = Origin.of(
-                context.logon(), found, areAllSearched(), isNew, context.core().venueMicros(session));
+        long highestTurn =
+                found.stream().mapToLong(MarkStore.Stored::turn).max().orElse(Turn.NONE);
+        long turn = rank() != 0
+                ? Turn.ofRank(rank())
+                : Turn.after(highestTurn, context.server().loop.random());
+        origin = Origin.of(context.logon(), found, areAllSearched(), isNew, turn);
         shards.forEach(shard -> shard.begin(origin()));
     }
 

@@ -4,10 +4,12 @@ import halyard.fix.session.SessionContext;
 import halyard.gateway.core.session.Session;
 import halyard.gateway.core.streams.Cursor;
 import halyard.gateway.core.streams.KnownCuts;
+import halyard.orders.Generation;
 import halyard.orders.HistoryCut;
 import halyard.orders.SessionRecord;
 import java.util.Objects;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,10 @@ public final class ShardCursor {
     private boolean searched;
     private MarkStore.@Nullable Stored last;
     private @Nullable Origin origin;
+    // Where the gateway had read this shard to as it answered the Logon. A mark up to there is from before the
+    // takeover.
+    private int eraAtTakeover = Integer.MAX_VALUE;
+    private long positionAtTakeover;
 
     private @Nullable Mark atLogon;
     private Writer.Start ownStart = Writer.UNKNOWN.start();
@@ -57,6 +63,9 @@ public final class ShardCursor {
     private boolean unwritten;
     private long firstNumber;
     private long lookedNs;
+    /** It confirms nothing more, since the reports may be owed to whoever has the mark now. */
+    private boolean hasLostMark;
+
     private boolean isReplaced;
     /** A receipt has turned out false, and the journal may still have its mark. */
     private boolean owesWithdrawal;
@@ -64,11 +73,11 @@ public final class ShardCursor {
     /** The first of the gateway's MsgSeqNums that the client has said it lacks. */
     private long firstLacked;
 
-    ShardCursor(SessionContext context, Session session, int shard) {
+    ShardCursor(SessionContext context, Session session, int shard, LongSupplier nextStep) {
         this.context = context;
         this.session = session;
         this.shard = shard;
-        store = new MarkStore(context, session, shard);
+        store = new MarkStore(context, session, shard, nextStep);
         firstLacked = context.logon().firstLacked();
     }
 
@@ -100,7 +109,12 @@ public final class ShardCursor {
         origin = found;
     }
 
-    /** Whether another connection has taken the mark over. This one then confirms nothing more. */
+    void onTakeover() {
+        eraAtTakeover = context.core().era(shard);
+        positionAtTakeover = context.core().shards[shard].streamPosition();
+    }
+
+    /** Whether this connection must end. */
     boolean isReplaced() {
         return isReplaced;
     }
@@ -161,26 +175,45 @@ public final class ShardCursor {
             restartAfter(resumedFrom.nextStart(session.reportPosition(shard)));
         } else if (unwritten && earned != null) {
             writeEarned(earned, found);
-        } else if (!store.isOwn()) {
-            isReplaced = true;
-        } else if (isLookDue()) {
-            lookedNs = context.core().awakeNs();
-            store.readAgain();
+        } else {
+            look(found);
+            if (isLookDue()) {
+                lookedNs = context.core().awakeNs();
+                store.readAgain();
+            }
         }
+    }
+
+    /**
+     * A later logon takes the mark, but may have been abandoned, so only its generation ends this connection. Without generations, and
+     * when a predecessor has lowered the mark, only a new logon can tell what is owed.
+     */
+    private void look(Mark ofLogon) {
+        hasLostMark |= !store.isOwn() || store.isPassed();
+        isReplaced |= hasLostMark
+                && (store.isPassed()
+                        || session.tenure.offer() == Generation.NONE
+                        || Objects.requireNonNull(store.latest()).turn()
+                                <= ofLogon.writer().turn());
     }
 
     private void writeEarned(Mark own, Mark ofLogon) {
         lookedNs = context.core().awakeNs();
-        isReplaced |= !store.isOwn();
+        look(ofLogon);
         MarkStore.Stored stored = Objects.requireNonNull(store.latest());
+        Mark kept = hasLostMark
+                ? stored.mark()
+                        .withCeiling(Math.max(own.ceiling(), stored.mark().ceiling()))
+                : own;
         // A successor may have begun from the false mark. It finds its own changed, and has its client log on again.
         Mark wanted = owesWithdrawal
-                ? (isReplaced ? stored.mark() : own)
-                        .backTo(ofLogon, stored.era() < context.core().era(shard))
-                : own;
+                ? kept.backTo(ofLogon, stored.era() < context.core().era(shard))
+                : kept;
         unwritten = (owesWithdrawal || !isReplaced) && !store.holds(wanted);
         owesWithdrawal &= unwritten;
-        if (unwritten) {
+        if (owesWithdrawal) {
+            store.withdraw(wanted, hasLostMark);
+        } else if (unwritten) {
             store.write(wanted);
         }
     }
@@ -268,10 +301,7 @@ public final class ShardCursor {
                 0,
                 false,
                 Objects.requireNonNull(atLogon).replays(),
-                new Writer(
-                        atLogon.writer().logonMicros(),
-                        ownStart,
-                        context.sender().nextNumber()),
+                new Writer(atLogon.writer().turn(), ownStart, context.sender().nextNumber()),
                 new Answered(firstUnanswered, 0),
                 rejected);
         askedUpTo = position;
@@ -280,7 +310,7 @@ public final class ShardCursor {
     }
 
     void onReceipt(long sentMillis) {
-        if (asked != null && earned != null && !isReplaced) {
+        if (asked != null && earned != null && !hasLostMark) {
             earned = new Mark(
                     asked.position(),
                     asked.firstUnanswered(),
@@ -351,7 +381,7 @@ public final class ShardCursor {
     private void writeAgain(Origin from) {
         int era = context.core().era(shard);
         Mark mark = last == null ? Mark.first(firstPosition(from)) : last.mark();
-        if (mark.writer().logonMicros() > from.logonMicros()) {
+        if (mark.writer().turn() > from.turn() || store.isPassed()) {
             isReplaced = true;
             return;
         }
@@ -364,7 +394,9 @@ public final class ShardCursor {
         Mark start = (replaysAll || mayKnowALostEra) ? Mark.first(0) : mark;
         boolean isSameSeries = !from.answered().equals(Answered.NONE)
                 && context.logon().number() > mark.answered().beforeNumber();
-        if (last != null && (from.doubts(last) || (isSameSeries && mark.writer().isRefutedBy(firstLacked)))) {
+        if (last != null
+                && (mayBeOfAReplacedWriter(last, from)
+                        || (isSameSeries && mark.writer().isRefutedBy(firstLacked)))) {
             start = start.withoutReceipt();
             changed |= mark.writer().start().changeUntold();
         }
@@ -376,11 +408,8 @@ public final class ShardCursor {
         Writer writer = isSameSeries
                         && context.logon().hidesNextExpected()
                         && start.writer().receiptNumber() > 0
-                ? new Writer(
-                        from.logonMicros(),
-                        start.writer().start(),
-                        start.writer().receiptNumber())
-                : new Writer(from.logonMicros(), ownStart, 0);
+                ? new Writer(from.turn(), start.writer().start(), start.writer().receiptNumber())
+                : new Writer(from.turn(), ownStart, 0);
         atLogon = new Mark(
                 start.position(),
                 from.firstUnanswered(),
@@ -391,6 +420,13 @@ public final class ShardCursor {
                 from.answered(),
                 start.rejected());
         store.write(atLogon);
+    }
+
+    private boolean mayBeOfAReplacedWriter(MarkStore.Stored stored, Origin from) {
+        boolean mayFollowTakeover =
+                stored.era() == eraAtTakeover ? stored.at() > positionAtTakeover : stored.era() > eraAtTakeover;
+        boolean isAnothers = stored.turn() != Turn.NONE && stored.turn() != from.turn();
+        return isAnothers && (mayFollowTakeover || from.doubts(stored));
     }
 
     /** A mark lies before its own entry, so it survives whatever that entry does, and is good in the present era. */

@@ -19,6 +19,7 @@ import halyard.gateway.core.Shard;
 import halyard.gateway.core.directory.Login;
 import halyard.gateway.core.session.Deadline;
 import halyard.gateway.core.session.FormerNotes;
+import halyard.gateway.core.session.Presence;
 import halyard.gateway.core.session.Session;
 import halyard.orders.Generation;
 import io.netty.buffer.Unpooled;
@@ -220,16 +221,22 @@ public final class FixSession implements Sequencing.Listener {
         if (state == State.LOGGING_ON && orderEntry.marks.areFound(late) && (late || !session.tenure.isRanking())) {
             acceptLogon();
         } else if (state == State.LOGGING_ON && core.awakeNs() - stateNs > LOGON_LIMIT_NS) {
-            connection.logOut(
-                    orderEntry.marks.haveMetFullDisk()
-                            ? "a logon must be journaled, and the disks are full; log on again"
-                            : "no shard has answered; log on again");
+            connection.logOut(whyLogonIsLate());
         } else if (state == State.LOGGING_OUT && (late || isSettled())) {
             connection.logOut(Objects.requireNonNullElse(dismissal, "logged out"));
         }
         if (state != State.CLOSED && (orderEntry.release() || state != State.LOGGED_ON)) {
             stir();
         }
+    }
+
+    private String whyLogonIsLate() {
+        if (orderEntry.marks.haveMetFullDisk()) {
+            return "a logon must be journaled, and the disks are full; log on again";
+        }
+        return orderEntry.marks.awaitRank()
+                ? "ReplayAll needs shard 0, which has not answered; log on again"
+                : "no shard has answered; log on again";
     }
 
     void onClosed() {
@@ -442,7 +449,13 @@ public final class FixSession implements Sequencing.Listener {
     }
 
     private long responsiveForNs() {
-        return state == State.LOGGING_ON ? patienceNs() : heardNs + patienceNs() - core.awakeNs();
+        if (state == State.LOGGING_ON) {
+            return Presence.RESPONSIVE_NS;
+        }
+        // One that has yet to answer the guard's TestRequest may have given this logon up.
+        long untilNs =
+                session.tenure.hasSpokenSinceAnswer() ? heardNs + patienceNs() : stateNs + Presence.RESPONSIVE_NS;
+        return untilNs - core.awakeNs();
     }
 
     /** The allowance on top of the interval is for the way, and for a client whose timer ticks once a second. */

@@ -4,54 +4,64 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import halyard.fix.session.Logon;
 import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** A connection that logged on at 100 s, by clocks that may have been fast then, is replaced at 200 s. */
+/** Each mark is one shard's. */
 class OriginTest {
-    private static final long SECOND = 1_000_000;
-    private static final Logon LOGON = new Logon("key", "1", 1, false, 30, 1, true, 0, false, 0);
+    private static final Logon LOGON = new Logon("key", "1", 1, false, 30, 500, false, 0, false, 0);
+    private static final long UNRANKED = Turn.after(Turn.ofRank(1), new SplittableRandom(1));
 
-    @ParameterizedTest
-    @ValueSource(longs = {0, 3600})
-    void aReplacedConnectionsLaterMarkIsDoubtedByTheNextLogon(long errorSeconds) {
-        long replaced = (100 + errorSeconds) * SECOND;
-        long successor = logOnAt(200, markOf(replaced, 150)).logonMicros();
-        MarkStore.Stored late = markOf(replaced, 202);
+    @Test
+    void onlyAMarkWhoseShardHasMissedALogonIsDoubted() {
+        MarkStore.Stored replaced = markOf(Turn.ofRank(1), 9, 40);
+        MarkStore.Stored successors = markOf(Turn.ofRank(2), 1, 3);
+        Origin origin = logOn(replaced, successors);
 
-        assertThat(logOnAt(300, markOf(successor, 204), late).doubts(late)).isTrue();
-        assertThat(logOnAt(9000, markOf(successor, 204), late).doubts(late)).isTrue();
-    }
-
-    @ParameterizedTest
-    @ValueSource(longs = {0, 3600})
-    void andByItsSuccessorWhenThatReachesTheShard(long errorSeconds) {
-        long replaced = (100 + errorSeconds) * SECOND;
-
-        Origin successor = logOnAt(200, markOf(replaced, 150)).afterLogon(200 * SECOND);
-
-        assertThat(successor.doubts(markOf(replaced, 202))).isTrue();
-        assertThat(successor.doubts(markOf(replaced, 199))).isFalse();
+        assertThat(origin.doubts(replaced)).isTrue();
+        assertThat(origin.doubts(successors)).isFalse();
+        assertThat(origin.firstUnanswered()).isEqualTo(3);
     }
 
     @Test
-    void aMarkFromBeforeTheTakeoverIsBelieved() {
-        MarkStore.Stored early = markOf(100 * SECOND, 199);
+    void aWritersLastStepCountsThoughItConfirmsLess() {
+        Origin origin = logOn(markOf(Turn.ofRank(1), 7, 40), markOf(Turn.ofRank(1), 8, 20));
 
-        assertThat(logOnAt(300, markOf(200 * SECOND, 204), early).doubts(early)).isFalse();
+        assertThat(origin.firstUnanswered()).isEqualTo(20);
     }
 
-    private static Origin logOnAt(long seconds, MarkStore.Stored... found) {
-        return Origin.of(LOGON, List.of(found), true, false, seconds * SECOND);
+    @Test
+    void aLogonWithoutARankMayHaveFollowedAnyWhoseMarkItDidNotFind() {
+        MarkStore.Stored unranked = markOf(UNRANKED, 1, 3);
+        MarkStore.Stored ranked = markOf(Turn.ofRank(2), 1, 40);
+        Origin origin = logOn(unranked, ranked);
+
+        assertThat(List.of(unranked, ranked)).allMatch(origin::doubts);
+        assertThat(origin.firstUnanswered()).isOne();
+        assertThat(logOn(unranked, unranked).doubts(unranked)).isFalse();
     }
 
-    private static MarkStore.Stored markOf(long logonMicros, long writtenSeconds) {
-        var writer = new Writer(logonMicros, Writer.UNKNOWN.start(), 0);
+    @Test
+    void aMarkOf040ResumesItsSessionAndIsBelowEveryTurn() {
+        String time = Long.toString(1_799_424_346_102_252L, Character.MAX_RADIX);
+        Mark mark = Objects.requireNonNull(Mark.parse("~1.2s.0.14.1t.%1$s.%1$s.a.14.9.k.1.0".formatted(time)));
+        var stored = new MarkStore.Stored(mark, 0, 101, 0);
+        Origin origin = logOn(stored, stored);
+
+        assertThat(origin.doubts(stored)).isFalse();
+        assertThat(origin.firstUnanswered()).isEqualTo(40);
+        assertThat(List.of(stored.turn(), origin.replays())).allMatch(old -> old < Turn.ofRank(1));
+    }
+
+    private static Origin logOn(MarkStore.Stored... found) {
+        return Origin.of(LOGON, List.of(found), true, false, Turn.ofRank(3));
+    }
+
+    private static MarkStore.Stored markOf(long turn, long step, long firstUnanswered) {
+        var writer = new Writer(turn, Writer.UNKNOWN.start(), 0);
+        var answered = new Answered(firstUnanswered, 1);
         return new MarkStore.Stored(
-                new Mark(5, 1, 0, false, 0, writer, Answered.NONE, RejectedReports.NONE),
-                6,
-                0,
-                writtenSeconds * SECOND);
+                new Mark(5, firstUnanswered, 0, false, 0, writer, answered, RejectedReports.NONE), step, 6, 0);
     }
 }

@@ -103,7 +103,7 @@ final class SocketSession implements Client {
                 .integer("session", SessionKey.number(session.key))
                 .wide("clock_ns", connection.peer.clockNs())
                 .text("first_logon", session.start.firstLogon())
-                .wide("time_micros", core.venueMicros(session));
+                .wide("time_micros", core.wallMicros());
     }
 
     void onInput(long sinceNs) {

@@ -8,6 +8,7 @@ import halyard.orders.RejectCause;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
 import halyard.runtime.Loop;
+import halyard.shardprotocol.SessionWrite;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,7 @@ public final class SessionRecords {
         void onRecord(@Nullable SessionRecord record);
     }
 
-    private record Request(int session, @Nullable SessionValue value, Listener listener) {}
+    private record Request(int session, @Nullable SessionWrite write, Listener listener) {}
 
     private static final long RETRY_NS = 100_000_000;
 
@@ -45,9 +46,13 @@ public final class SessionRecords {
         reads.add(new Request(session, null, listener));
     }
 
-    /** The answer is from after the write. */
     public void write(SessionValue value, Listener listener) {
-        writes.add(new Request(value.session(), value, listener));
+        write(SessionWrite.ofAnyone(value), listener);
+    }
+
+    /** The answer is from after the write. */
+    public void write(SessionWrite write, Listener listener) {
+        writes.add(new Request(write.value().session(), write, listener));
     }
 
     /** They may have come with a key that has just ended. The sessions that go on write again. */
@@ -124,8 +129,8 @@ public final class SessionRecords {
         @Override
         public void ask(ReplicaRequests to, long id) {
             if (line.isOfWrites) {
-                List<SessionValue> values = requests.stream()
-                        .map(each -> Objects.requireNonNull(each.value))
+                List<SessionWrite> values = requests.stream()
+                        .map(each -> Objects.requireNonNull(each.write))
                         .toList();
                 to.changeSessions(id, Objects.requireNonNull(replica).epoch, values);
             } else {

@@ -2,8 +2,10 @@ package halyard.gateway.core.session;
 
 import halyard.gateway.core.GatewayCore;
 import halyard.gateway.core.queries.SessionRecords;
+import halyard.orders.Generation;
 import halyard.orders.SessionRecord;
 import halyard.orders.SessionValue;
+import halyard.shardprotocol.SessionWrite;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -69,15 +71,25 @@ public final class RecordSlot {
     }
 
     /** If another has written meanwhile, this comes to nothing, and the slot then shows that one's value. */
-    public void write(String text) {
-        var value = new SessionValue(session, slot, version() + 1, text);
+    void write(String text) {
+        write(text, Generation.NONE);
+    }
+
+    /** It also comes to nothing if the shard {@link #refuses} that generation by then. */
+    public void write(String text, long generation) {
+        var write = new SessionWrite(new SessionValue(session, slot, version() + 1, text), generation);
         isAsking = true;
-        records.write(value, answer -> {
+        records.write(write, answer -> {
             if (take(answer)) {
-                onWritten(value);
+                onWritten(write);
             }
             onNews.run();
         });
+    }
+
+    /** Whether the record has a higher generation. */
+    public boolean refuses(long generation) {
+        return generation != Generation.NONE && record().versionOf(SessionValue.Slot.GENERATION) > generation;
     }
 
     /** The position of the last value that this object has written, or {@link Session#NO_POSITION}. */
@@ -125,11 +137,12 @@ public final class RecordSlot {
         return true;
     }
 
-    private void onWritten(SessionValue value) {
+    private void onWritten(SessionWrite write) {
+        SessionValue value = write.value();
         SessionRecord.Stored stored = stored();
         if (stored != null && stored.value().equals(value)) {
             writtenAt = stored.position();
-        } else if (version() < value.version()) {
+        } else if (version() < value.version() && !refuses(write.generation())) {
             metFullDisk = true;
             pause();
         }

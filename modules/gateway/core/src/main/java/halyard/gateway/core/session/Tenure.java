@@ -115,6 +115,16 @@ public final class Tenure {
         return hasSpokenSinceAnswer ? logonPositions : LogonPositions.NONE;
     }
 
+    /** The generation that its rank gives it, though it may not have taken that yet. */
+    public long offer() {
+        return offer;
+    }
+
+    /** Until then its client may have given the logon up. */
+    public boolean hasSpokenSinceAnswer() {
+        return hasSpokenSinceAnswer;
+    }
+
     public boolean isRanking() {
         return state == State.RANKING;
     }

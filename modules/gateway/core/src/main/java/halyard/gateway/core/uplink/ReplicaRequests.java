@@ -8,12 +8,12 @@ import halyard.orders.FeatureLevel;
 import halyard.orders.FirmRequest;
 import halyard.orders.MarketControl.PullQuotes;
 import halyard.orders.MassCancel;
-import halyard.orders.SessionValue;
 import halyard.runtime.Link;
 import halyard.runtime.Loop;
 import halyard.shardprotocol.Naming;
 import halyard.shardprotocol.PresenceEntry;
 import halyard.shardprotocol.Ranking;
+import halyard.shardprotocol.SessionWrite;
 import halyard.shardprotocol.sbe.AskRanksEncoder;
 import halyard.shardprotocol.sbe.Bool;
 import halyard.shardprotocol.sbe.CarryTripsEncoder;
@@ -257,9 +257,9 @@ public final class ReplicaRequests extends LinkRequests {
                 .limit());
     }
 
-    public void changeSessions(long request, int epoch, List<SessionValue> values) {
+    public void changeSessions(long request, int epoch, List<SessionWrite> values) {
         tellHeeded();
-        byte[] bytes = EncodedLists.encode(values, SessionValue::write);
+        byte[] bytes = EncodedLists.encode(values, SessionWrite::write);
         commit(new ChangeSessionsEncoder()
                 .wrapAndApplyHeader(claim(ROOM + bytes.length), 0, header)
                 .request(request)

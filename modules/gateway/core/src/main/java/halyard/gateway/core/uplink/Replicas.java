@@ -151,10 +151,6 @@ public final class Replicas {
         return true;
     }
 
-    public boolean hasStreamed(int epoch) {
-        return streamEpoch >= epoch;
-    }
-
     public void choose() {
         choosePrimary();
         chooseSource();
@@ -189,19 +185,6 @@ public final class Replicas {
 
     public List<ReplicaLink> heard() {
         return Arrays.stream(links).filter(ReplicaLink::isHeard).toList();
-    }
-
-    /** Its primary's time of day at a time on the loop's clock, or with none in reach the {@link #earliestMicrosAt}. */
-    public long primaryMicrosAt(long loopNs) {
-        return primary == null ? earliestMicrosAt(loopNs) : primary.timeMicrosAt(loopNs);
-    }
-
-    /** The earliest of the replicas' times of day at a time on the loop's clock, or {@link Long#MAX_VALUE}. */
-    public long earliestMicrosAt(long loopNs) {
-        return Arrays.stream(links)
-                .mapToLong(link -> link.timeMicrosAt(loopNs))
-                .min()
-                .orElseThrow();
     }
 
     /** This machine's time of day, corrected by the middle one of the replicas', or by the later of two. */
