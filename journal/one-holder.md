@@ -37,8 +37,30 @@ A model searched every state of three connections on two shards. `HolderStoriesT
 A logon without a generation of its own waits one trip to shard 0's primary, and one entry there. While shard 0 is halted, new programs and FIX logons place no orders.
 A gateway that is cut off from that primary alone asks through a backup. A connection's first request on a shard takes one more entry.
 
+## FIX's marks
+
+Marks had a sixth judge: each had its logon's time, which ordered the writers, and was compared with its entry's stamp to tell whether a receipt came after a takeover.
+Now a mark has its logon's rank (`fix/resume/Turn`) and a count of its writer's marks. A drop copy takes a rank only for that. Each write names its generation, and the primary leaves out a passed one's. A withdrawal names none, since it confirms less.
+
+A logon still writes the mark before its answer, and from then on the old connection confirms nothing. But only a higher generation logs that one out, so a Logon that was given up costs repeats, and no connection.
+A shard that missed a logon goes back to where the old connection began, unless the mark lies before the position that the new gateway had read there when it answered.
+
+| option | result |
+| --- | --- |
+| Trust every mark that the shard took before it had the new generation. | The old connection confirms what the new one is owed, for as long as the new gateway can't reach that shard. Kept as a mutant. |
+| Doubt every shard that answers late. | A slow takeover would replay each session's day. The read position spares that. Kept as a mutant. |
+| Let the holder take its mark back from a silent logon. | That logon may be a real successor that broke off, and would lose reports. Not built. |
+| Store the read positions, for the logon after next. | A mark has no room for one for each shard. So a shard that is away for a whole connection replays the one before. |
+| Take ReplayAll without a rank. | Two that reach no shard in common can't be ordered, so a shard could miss one. It is refused. |
+
+A logon's marks now wait for its rank, which is one more commit on shard 0 before the answer. That is not measured. `FixMarksTest` and `HolderStoriesTest` have the stories.
+
+## Lost ranks
+
+A resume may lose ranks that another shard has seen act. If that shard was away at the next logon, it later stopped the new program.
+Now a rank is the journaled count plus 2^18 for each of shard 0's eras. The era as the rank's upper bits was the first idea, but a session with more logons than the lower bits hold would get no lift.
+
 ## What is left
 
-- If shard 0 has lost history, and a shard with a higher holder is out of reach at a logon, that shard stops the new program when it is back. Its restart gets a higher rank.
-- FIX's marks are still handed over by their own versions, and their writers' times still say which receipt to doubt. A wrong guess there about a shard that was away costs a logon or repeats, or trusts a replaced connection's receipt.
+- A rank passes an absent shard's holder only if shard 0 has given that one. A generation that a client made up, or that 0.4.0 took on that shard alone, may stop the new program once.
 - A dead gateway's [owed guard](bugs/option-at-logon-never-armed.md) is lost. Heartbeats and a FIX News now show it as unconfirmed.

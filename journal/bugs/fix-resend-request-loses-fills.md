@@ -15,10 +15,12 @@ A ResendRequest gets a Logout in place of its gap fill, so the client asks again
 **Cost.** A few bytes in each mark. An engine that has lost messages which it confirmed gets that whole connection's reports again, and without NextExpectedMsgSeqNum logs on once more.
 
 **Still open.** If the gateway dies and the next logon resets the numbers, the journal and that logon are the same as after a true receipt. Only replaying a whole connection at every reset would be safe.
-A shard that is away for all of the next connection misses the evidence too.
+A shard that is away for all of the next connection misses the evidence too. That now loses nothing, since [a shard that has missed a logon](../one-holder.md#fixs-marks) doubts its mark anyway.
 
 No design can both keep these reports and trust a receipt. Take two runs that differ only in a ResendRequest, which the gateway reads just before it dies. Nothing else has seen it, and a reset logon says nothing of what was read.
 So the next gateway does the same in both: it loses reports in one, or replays confirmed ones in the other. The request may name any message of the connection, so that replay would be of all of it.
 It could be kept to connections whose gateway died, by a last mark at each close. That is not built: every resetting client of a lost site would get its whole day again, just as the others take over its load. ReplayAll mends a false receipt.
+
+The same holds for a Reject of a report that was already confirmed, and there the next logon need not reset: its numbers say that the report was read. Only a client that sends the Reject again gives any evidence, and the gateway doesn't use that for an earlier connection's report.
 
 **Test.** `ReceiptsTest.aReceiptIsTakenBackThoughItsConnectionEndsWhileItIsWritten`, and the five that follow it. The last is expected to fail.

@@ -10,4 +10,6 @@
 
 **Cost.** After such a correction, a shard that missed a logon may send confirmed reports again, with PossResend.
 
+**Since then** [ranks](../one-holder.md#fixs-marks) order the marks, and no time is compared.
+
 **Test.** `OriginTest`.

@@ -11,4 +11,6 @@ From level 7 a mark has its connection's logon time. An earlier logon that reach
 
 **Cost.** A read of each shard's record every 2 to 5 s for a session with nothing to confirm, and about 30 bytes in each mark. An abandoned Logon that is journaled late logs the live connection out once.
 
-**Test.** Three cases of `ReceiptsTest`. The rule for a mark written after a takeover has none.
+**Since then** [ranks and positions](../one-holder.md#fixs-marks) have replaced those times, and an abandoned Logon logs nobody out.
+
+**Test.** Three cases of `ReceiptsTest`, and `FixMarksTest`.

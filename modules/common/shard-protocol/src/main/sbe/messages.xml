@@ -214,7 +214,7 @@
   <sbe:message name="ChangeSessions" id="54" description="Answered by Sessions once the values are matched. Those that the disks have no room for are left out.">
     <field name="request" id="1" type="int64"/>
     <field name="epoch" id="2" type="int32" description="Only the primary of this epoch takes it."/>
-    <data name="values" id="3" type="Bytes" description="SessionValue.write, up to 2,048 times"/>
+    <data name="values" id="3" type="Bytes" description="SessionWrite.write, up to 2,048 times"/>
   </sbe:message>
 
   <!-- From a replica. -->
