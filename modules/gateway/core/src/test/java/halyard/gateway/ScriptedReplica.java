@@ -365,6 +365,7 @@ final class ScriptedReplica implements Duty {
                             shard.books.rules().definitions().directory().version())
                     .timeMicros(loop.wallMicros())
                     .booksMicros(shard.lastStampMicros)
+                    .trailsWholeFrom(1)
                     .lacksIndex(lacksIndex ? Bool.YES : Bool.NO)
                     .note("")
                     .limit());
